@@ -1,0 +1,78 @@
+//! The witness register of a group, and the calls that a replica makes on it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, Epoch, Generation, Pair, ReplicaId, StoreId, Term};
+
+/// The state that the witness stores for one group. It never holds a log index.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Register {
+    pub store_id: StoreId,
+    pub generation: Generation,
+    pub term: Term,
+    pub voted_for: Option<Vote>,
+    pub last_epoch: Epoch,
+    pub replication_set: ReplicationSet,
+}
+
+impl Register {
+    /// Returns the register with which a group is created.
+    pub fn new_initial(store_id: StoreId, pair: Pair) -> Self {
+        Self {
+            store_id,
+            generation: Generation(1),
+            term: Term(0),
+            voted_for: None,
+            last_epoch: Epoch::default(),
+            replication_set: ReplicationSet::Both(pair),
+        }
+    }
+}
+
+/// A vote names one process of a candidate (R10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub replica_id: ReplicaId,
+    pub boot_id: BootId,
+}
+
+/// The full replicas that hold every entry committed in `last_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicationSet {
+    Both(Pair),
+    Alone(ReplicaId),
+}
+
+/// The store's opaque token for one stored value. It never repeats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RegisterVersion(pub Bytes);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VersionedRegister {
+    pub register: Register,
+    pub version: RegisterVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RegisterRequest {
+    /// A linearizable read.
+    Read,
+    /// Writes `register` if the stored value has `expected_version`. Never creates a register.
+    CompareAndSwap { expected_version: RegisterVersion, register: Register },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RegisterReply {
+    /// The result of a read. It also answers a compare-and-swap that wrote nothing, if the store
+    /// returned the current value with the conflict.
+    Value(VersionedRegister),
+    /// The compare-and-swap succeeded, and the written value has this version.
+    Written(RegisterVersion),
+    /// The compare-and-swap wrote nothing, and the store did not return the current value.
+    Conflict,
+    /// The store has no valid register for the group (R13).
+    Missing,
+    /// A timeout or an error. A compare-and-swap may have been applied, or may be applied later.
+    Unknown,
+}

@@ -1,0 +1,20 @@
+//! Generates the Rust code and the descriptor set of every file in `proto/twinlog/v1`.
+
+use std::{env, error::Error, fs, path::PathBuf};
+
+use prost::Message;
+
+const PROTO_ROOT: &str = "../../proto";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed={PROTO_ROOT}");
+    let mut proto_files = fs::read_dir(format!("{PROTO_ROOT}/twinlog/v1"))?
+        .map(|entry| entry.map(|entry| entry.path()))
+        .collect::<Result<Vec<_>, _>>()?;
+    proto_files.sort();
+    let descriptors = protox::compile(proto_files, [PROTO_ROOT])?;
+    let output_directory = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(descriptors)?;
+    Ok(())
+}

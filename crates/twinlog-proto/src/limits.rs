@@ -1,0 +1,35 @@
+//! Limits and defaults of the client API.
+
+/// The largest key.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The largest value of one record.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The largest sum of the key and value sizes of one append.
+pub const MAX_APPEND_BYTES: usize = 2 << 20;
+/// The most records in one append.
+pub const MAX_APPEND_RECORDS: usize = 1024;
+/// The most conditions in one append.
+pub const MAX_CONDITIONS: usize = 128;
+/// The most keys in one get.
+pub const MAX_GET_KEYS: usize = 128;
+/// The largest sum of the key and value sizes in the reply to one get or read. Replies stay below
+/// the 4 MiB that generated gRPC clients accept by default.
+pub const MAX_REPLY_BYTES: usize = 3 << 20;
+/// The `max_bytes` of a read that sets none.
+pub const DEFAULT_READ_BYTES: usize = 1 << 20;
+/// The largest `max_records` of a read.
+pub const MAX_READ_RECORDS: usize = 16_384;
+/// The `max_records` of a read that sets none.
+pub const DEFAULT_READ_RECORDS: usize = 1000;
+/// The longest `producer_id`.
+pub const MAX_PRODUCER_ID_BYTES: usize = 128;
+/// The most results that a group stores for one producer.
+pub const MAX_UNCONFIRMED_RESULTS: usize = 16_384;
+/// The most calls in one `BatchRequest`.
+pub const MAX_BATCH_CALLS: usize = 4096;
+/// The largest encoded gRPC message.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The `timeout_ms` of a call that sets none.
+pub const DEFAULT_CALL_TIMEOUT_MS: u32 = 5000;
+/// The longest time that a node keeps a call. A longer timeout is reduced to it.
+pub const MAX_CALL_TIMEOUT_MS: u32 = 60_000;
