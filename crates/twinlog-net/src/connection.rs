@@ -1,0 +1,96 @@
+//! An established byte stream.
+
+use std::{
+    io::{self, IoSlice},
+    net::SocketAddr,
+    pin::Pin,
+    task::{Context, Poll},
+};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tonic::transport::server::Connected;
+
+use crate::{Permission, PermissionDenied, Role, listener::ConnectionPermit};
+
+/// A byte stream of any layer.
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// Describes the remote end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConnectionInfo {
+    pub remote_address: SocketAddr,
+    /// The role of the client's certificate. `None` on an outgoing connection, and without TLS, where every
+    /// request is allowed.
+    pub role: Option<Role>,
+}
+
+impl ConnectionInfo {
+    /// Checks that the remote end may make the requests of `permission`.
+    pub fn check_permission(&self, permission: Permission) -> Result<(), PermissionDenied> {
+        match self.role {
+            Some(role) if !role.has_permission(permission) => Err(PermissionDenied { role, permission }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A TCP connection with `TCP_NODELAY`, after its TLS handshake if TLS is on. Writes need a flush.
+pub struct Connection {
+    pub(crate) stream: Box<dyn ByteStream>,
+    pub(crate) info: ConnectionInfo,
+    /// Counts an accepted connection toward its listener's limits.
+    pub(crate) _permit: Option<ConnectionPermit>,
+}
+
+impl Connection {
+    /// Returns the description of the remote end.
+    pub fn get_info(&self) -> &ConnectionInfo {
+        &self.info
+    }
+}
+
+impl Connected for Connection {
+    type ConnectInfo = ConnectionInfo;
+
+    fn connect_info(&self) -> ConnectionInfo {
+        self.info.clone()
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

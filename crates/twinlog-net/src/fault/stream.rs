@@ -1,0 +1,249 @@
+//! A TCP stream with injected cuts and delays. While no rule names its remote, calls go straight to the socket.
+
+use std::{
+    collections::VecDeque,
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, Bytes};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    runtime::Handle,
+    sync::{mpsc, watch},
+    task::JoinHandle,
+    time::{Instant, sleep_until},
+};
+use tokio_util::sync::PollSender;
+
+use super::{DirectionFaults, FaultFile, FaultInjector, schema::Direction};
+
+const MAX_CHUNK_BYTES: usize = 64 << 10;
+/// The most chunks that one direction holds, in place of the kernel's socket buffer.
+const MAX_QUEUED_CHUNKS: usize = 1024;
+
+/// Bytes in transit. Empty bytes stand for the end of the stream.
+struct Chunk {
+    delivery_time: Instant,
+    bytes: Bytes,
+}
+
+impl Chunk {
+    fn new(bytes: Bytes, faults: DirectionFaults) -> Self {
+        Self { delivery_time: Instant::now() + faults.draw_delay(), bytes }
+    }
+}
+
+/// Decides when a chunk may pass one direction of a link.
+#[derive(Clone)]
+struct Link {
+    injector: FaultInjector,
+    remote: String,
+}
+
+impl Link {
+    async fn wait_until_deliverable(self, delivery_time: Instant, direction: Direction) {
+        if delivery_time > Instant::now() {
+            sleep_until(delivery_time).await;
+        }
+        self.injector.wait_until_healed(&self.remote, direction).await;
+    }
+}
+
+enum Writer {
+    Direct(OwnedWriteHalf),
+    /// A task owns the socket's write half, and returns it after the sender closes and the queue is empty.
+    Queued(PollSender<Chunk>, JoinHandle<io::Result<OwnedWriteHalf>>),
+    Failed,
+}
+
+pub(super) struct FaultyStream {
+    link: Link,
+    fault_file: watch::Receiver<FaultFile>,
+    outbound: DirectionFaults,
+    inbound: DirectionFaults,
+    writer: Writer,
+    reader: OwnedReadHalf,
+    received_chunks: VecDeque<Chunk>,
+    /// Completes when the first of `received_chunks` may be delivered.
+    delivery: Option<BoxFuture<'static, ()>>,
+}
+
+impl FaultyStream {
+    pub fn new(socket: TcpStream, injector: FaultInjector, remote: &str) -> Self {
+        let mut fault_file = injector.subscribe();
+        fault_file.mark_changed();
+        let (reader, writer) = socket.into_split();
+        Self {
+            link: Link { injector, remote: remote.into() },
+            fault_file,
+            outbound: DirectionFaults::default(),
+            inbound: DirectionFaults::default(),
+            writer: Writer::Direct(writer),
+            reader,
+            received_chunks: VecDeque::new(),
+            delivery: None,
+        }
+    }
+
+    fn refresh_faults(&mut self) {
+        if self.fault_file.has_changed().unwrap_or(false) {
+            let file = self.fault_file.borrow_and_update();
+            self.outbound = file.get_faults(&self.link.remote, Direction::Outbound);
+            self.inbound = file.get_faults(&self.link.remote, Direction::Inbound);
+        }
+    }
+
+    /// Moves the socket's write half to a task if an outbound fault is active.
+    fn start_write_queue(&mut self) {
+        self.refresh_faults();
+        if !self.outbound.is_active() {
+            return;
+        }
+        self.writer = match std::mem::replace(&mut self.writer, Writer::Failed) {
+            Writer::Direct(socket) => {
+                let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
+                Writer::Queued(PollSender::new(sender), tokio::spawn(write_chunks(socket, chunks, self.link.clone())))
+            }
+            writer => writer,
+        };
+    }
+
+    /// Prepares `self.writer` for one write: either direct, or with a reserved slot in the queue.
+    fn poll_writer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            self.start_write_queue();
+            let Writer::Queued(sender, task) = &mut self.writer else { return Poll::Ready(Ok(())) };
+            if self.outbound.is_active() && ready!(sender.poll_reserve(context)).is_ok() {
+                return Poll::Ready(Ok(()));
+            }
+            sender.abort_send();
+            sender.close();
+            let result = ready!(task.poll_unpin(context));
+            self.writer = Writer::Failed;
+            self.writer = Writer::Direct(result??);
+        }
+    }
+
+    /// Moves what the socket has received into `received_chunks`. A read error counts as the end of the stream.
+    fn receive_chunks(&mut self, context: &mut Context<'_>) {
+        let mut storage = [0; MAX_CHUNK_BYTES];
+        while self.received_chunks.len() < MAX_QUEUED_CHUNKS
+            && self.received_chunks.back().is_none_or(|chunk| !chunk.bytes.is_empty())
+        {
+            let mut buffer = ReadBuf::new(&mut storage);
+            if Pin::new(&mut self.reader).poll_read(context, &mut buffer).is_pending() {
+                return;
+            }
+            self.received_chunks.push_back(Chunk::new(Bytes::copy_from_slice(buffer.filled()), self.inbound));
+        }
+    }
+}
+
+async fn write_chunks(
+    mut socket: OwnedWriteHalf,
+    mut chunks: mpsc::Receiver<Chunk>,
+    link: Link,
+) -> io::Result<OwnedWriteHalf> {
+    while let Some(chunk) = chunks.recv().await {
+        link.clone().wait_until_deliverable(chunk.delivery_time, Direction::Outbound).await;
+        if chunk.bytes.is_empty() { socket.shutdown().await } else { socket.write_all(&chunk.bytes).await }?;
+    }
+    // If the stream was dropped, returning closes the socket, which the remote must not see during a cut.
+    link.wait_until_deliverable(Instant::now(), Direction::Outbound).await;
+    Ok(socket)
+}
+
+impl AsyncRead for FaultyStream {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let stream = self.get_mut();
+        stream.refresh_faults();
+        if stream.inbound.is_active() {
+            stream.receive_chunks(context);
+        } else if stream.received_chunks.is_empty() {
+            return Pin::new(&mut stream.reader).poll_read(context, buffer);
+        }
+        let Some(chunk) = stream.received_chunks.front_mut() else { return Poll::Pending };
+        let delivery = stream.delivery.get_or_insert_with(|| {
+            stream.link.clone().wait_until_deliverable(chunk.delivery_time, Direction::Inbound).boxed()
+        });
+        ready!(delivery.poll_unpin(context));
+        stream.delivery = None;
+        let byte_count = chunk.bytes.len().min(buffer.remaining());
+        buffer.put_slice(&chunk.bytes[..byte_count]);
+        chunk.bytes.advance(byte_count);
+        if chunk.bytes.is_empty() {
+            stream.received_chunks.pop_front();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for FaultyStream {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let stream = self.get_mut();
+        ready!(stream.poll_writer(context))?;
+        match &mut stream.writer {
+            Writer::Direct(socket) => Pin::new(socket).poll_write_vectored(context, slices),
+            Writer::Queued(sender, _) => {
+                let mut bytes = Vec::new();
+                for slice in slices {
+                    bytes.extend_from_slice(&slice[..slice.len().min(MAX_CHUNK_BYTES - bytes.len())]);
+                }
+                let byte_count = bytes.len();
+                if byte_count > 0 {
+                    sender.send_item(Chunk::new(bytes.into(), stream.outbound)).map_err(create_broken_pipe_error)?;
+                }
+                Poll::Ready(Ok(byte_count))
+            }
+            Writer::Failed => Poll::Ready(Err(create_broken_pipe_error(()))),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let stream = self.get_mut();
+        ready!(stream.poll_writer(context))?;
+        match &mut stream.writer {
+            Writer::Direct(socket) => Pin::new(socket).poll_shutdown(context),
+            Writer::Queued(sender, _) => Poll::Ready(
+                sender.send_item(Chunk::new(Bytes::new(), stream.outbound)).map_err(create_broken_pipe_error),
+            ),
+            Writer::Failed => Poll::Ready(Ok(())),
+        }
+    }
+}
+
+fn create_broken_pipe_error<T>(_cause: T) -> io::Error {
+    io::ErrorKind::BrokenPipe.into()
+}
+
+impl Drop for FaultyStream {
+    /// Keeps the socket open while the outbound direction is cut.
+    fn drop(&mut self) {
+        if Handle::try_current().is_ok() {
+            self.start_write_queue();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! gRPC channels and servers on top of [`Network`].
+
+use std::time::Duration;
+
+use hyper_util::rt::TokioIo;
+use tonic::{
+    Request, Status,
+    transport::{Channel, Endpoint, Server},
+};
+
+use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse_address};
+
+/// The HTTP/2 flow control window of a stream, which bounds the received bytes that it has not processed.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// The same for all streams of a connection.
+const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
+const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server pings a silent client at this interval, and disconnects it after as long again without an answer.
+const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+
+impl Network {
+    /// Returns a channel to `address` (`HOST:PORT`) that connects at its first call, and again after an error.
+    /// It sends no keepalive, so replace a channel whose calls time out. Needs a Tokio runtime.
+    pub fn create_channel(&self, address: &str, identity: ServerIdentity) -> Result<Channel, NetError> {
+        parse_address(address)?;
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))
+            .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_HTTP2_FRAME_BYTES);
+        let (network, address) = (self.clone(), address.to_owned());
+        Ok(endpoint.connect_with_connector_lazy(tower::service_fn(move |_uri| {
+            let (network, address) = (network.clone(), address.clone());
+            async move { network.connect(&address, identity).await.map(TokioIo::new) }
+        })))
+    }
+}
+
+/// Returns a server builder with twinlog's HTTP/2 limits. Pass a [`crate::Listener`] to `serve_with_incoming`.
+pub fn create_grpc_server() -> Server {
+    Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .http2_max_header_list_size(MAX_HEADER_BYTES)
+        .http2_keepalive_interval(Some(SERVER_KEEPALIVE_INTERVAL))
+        .http2_keepalive_timeout(Some(SERVER_KEEPALIVE_INTERVAL))
+}
+
+/// Returns the connection on which `request` arrived. Fails unless the server uses a [`crate::Listener`].
+pub fn get_connection_info<T>(request: &Request<T>) -> Result<&ConnectionInfo, Status> {
+    request.extensions().get().ok_or_else(|| Status::unauthenticated("not applied: the connection has no identity"))
+}
+
+/// Fails with `PERMISSION_DENIED` unless the caller's role has `permission`.
+pub fn require_permission<T>(request: &Request<T>, permission: Permission) -> Result<(), Status> {
+    get_connection_info(request)?
+        .check_permission(permission)
+        .map_err(|error| Status::permission_denied(format!("not applied: {error}")))
+}

@@ -1,0 +1,28 @@
+//! Process plumbing shared by nodes, witness processes and clients.
+//!
+//! A [`Network`] holds the TLS credentials and the [`FaultInjector`] of a process, and creates its listeners,
+//! connections and gRPC channels. The layers of a [`Connection`] are TCP, injected faults, and TLS.
+
+mod config;
+mod connection;
+mod error;
+pub mod fault;
+mod grpc;
+mod listener;
+mod logging;
+mod network;
+mod process;
+mod role;
+mod tls;
+
+pub use config::{load_toml_file, parse_address};
+pub use connection::{Connection, ConnectionInfo};
+pub use error::NetError;
+pub use fault::FaultInjector;
+pub use grpc::{create_grpc_server, get_connection_info, require_permission};
+pub use listener::{ConnectionLimits, Listener};
+pub use logging::{LogFormat, LogOptions, initialize_logging};
+pub use network::Network;
+pub use process::{listen_for_termination, raise_open_file_limit};
+pub use role::{Permission, PermissionDenied, Role};
+pub use tls::{ServerIdentity, TlsOptions};

@@ -1,0 +1,206 @@
+//! Listeners: the loopback rule, connection limits and TLS handshakes.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    sync::{Arc, Mutex, PoisonError},
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use futures::Stream;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    sync::mpsc,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Connection, ConnectionInfo, NetError, Network,
+    fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
+    parse_address,
+    tls::get_certificate_role,
+};
+
+const LISTEN_BACKLOG: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after `accept` fails, such as for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A listener logs at most one rejected connection in this time.
+const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A listener closes a new connection that would exceed one of these limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionLimits {
+    pub max_connections: usize,
+    /// The limit for one remote IP address.
+    pub max_connections_per_address: usize,
+}
+
+impl Default for ConnectionLimits {
+    fn default() -> Self {
+        Self { max_connections: 16_384, max_connections_per_address: 8192 }
+    }
+}
+
+/// A stream of authenticated connections. Dropping it closes the listening socket.
+pub struct Listener {
+    local_address: SocketAddr,
+    connections: mpsc::Receiver<Connection>,
+    _accept_task: JoinSet<()>,
+}
+
+impl Listener {
+    /// Returns the bound address, with the port that the kernel chose if the requested one was 0.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+}
+
+impl Stream for Listener {
+    type Item = io::Result<Connection>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.connections.poll_recv(context).map(|connection| connection.map(Ok))
+    }
+}
+
+impl Network {
+    /// Listens on `address` (`HOST:PORT`). Without TLS it must be a loopback address, unless the network is insecure.
+    pub async fn listen(&self, address: &str, limits: ConnectionLimits) -> Result<Listener, NetError> {
+        let socket_address = resolve_listen_address(address).await?;
+        match &self.tls {
+            Some(tls) if tls.acceptor.is_none() => {
+                return Err(NetError::InvalidTls("a server needs --tls-cert and --tls-key".into()));
+            }
+            None if !socket_address.ip().is_loopback() && !self.is_insecure => {
+                return Err(NetError::InsecureListener { address: socket_address });
+            }
+            _ => {}
+        }
+        let (socket, local_address) =
+            bind_socket(socket_address).map_err(|cause| NetError::Listen { address: address.into(), cause })?;
+        let (sender, connections) = mpsc::channel(64);
+        let mut accept_task = JoinSet::new();
+        accept_task.spawn(accept_connections(self.clone(), socket, limits, sender));
+        Ok(Listener { local_address, connections, _accept_task: accept_task })
+    }
+
+    async fn authenticate_connection(&self, socket: TcpStream, permit: ConnectionPermit) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let remote_address = socket.peer_addr()?;
+        // A cluster member applies the faults of the connections that it opens.
+        let mut stream = match remote_address.ip() {
+            MEMBER_SOURCE_ADDRESS => Box::new(socket),
+            _ => self.faults.wrap_socket(socket, CLIENTS_REMOTE),
+        };
+        let mut role = None;
+        if let Some(acceptor) = self.tls.as_ref().and_then(|tls| tls.acceptor.as_ref()) {
+            let tls_stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            let certificate = tls_stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            role = Some(get_certificate_role(certificate.ok_or_else(|| io::Error::other("no client certificate"))?)?);
+            stream = Box::new(tls_stream);
+        }
+        Ok(Connection { stream, info: ConnectionInfo { remote_address, role }, _permit: Some(permit) })
+    }
+}
+
+async fn resolve_listen_address(address: &str) -> Result<SocketAddr, NetError> {
+    let resolved = lookup_host(parse_address(address)?).await;
+    resolved
+        .and_then(|mut addresses| addresses.next().ok_or_else(|| io::Error::other("the host has no IP address")))
+        .map_err(|cause| NetError::Listen { address: address.into(), cause })
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let local_address = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+}
+
+async fn accept_connections(
+    network: Network,
+    listener: TcpListener,
+    limits: ConnectionLimits,
+    sender: mpsc::Sender<Connection>,
+) {
+    let counts = Arc::default();
+    let mut handshakes = JoinSet::new();
+    let mut next_log_time = Instant::now();
+    loop {
+        let rejection = tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((socket, remote_address)) => match ConnectionPermit::acquire(&counts, remote_address.ip(), limits) {
+                    Ok(permit) => {
+                        let (network, sender) = (network.clone(), sender.clone());
+                        handshakes.spawn(async move {
+                            match network.authenticate_connection(socket, permit).await {
+                                Ok(connection) => sender.send(connection).await.err().map(|error| error.to_string()),
+                                Err(error) => Some(format!("the handshake with {remote_address} failed: {error}")),
+                            }
+                        });
+                        None
+                    }
+                    Err(reason) => Some(reason),
+                },
+                Err(error) => {
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    Some(error.to_string())
+                }
+            },
+            Some(result) = handshakes.join_next() => result.ok().flatten(),
+        };
+        if let Some(reason) = rejection.filter(|_| Instant::now() >= next_log_time) {
+            next_log_time = Instant::now() + REJECTION_LOG_INTERVAL;
+            tracing::warn!(%reason, "rejected a connection");
+        }
+    }
+}
+
+#[derive(Default)]
+struct ConnectionCounts {
+    total: usize,
+    by_address: HashMap<IpAddr, usize>,
+}
+
+/// Counts one connection until it is dropped.
+pub(crate) struct ConnectionPermit {
+    counts: Arc<Mutex<ConnectionCounts>>,
+    address: IpAddr,
+}
+
+impl ConnectionPermit {
+    fn acquire(
+        shared_counts: &Arc<Mutex<ConnectionCounts>>,
+        address: IpAddr,
+        limits: ConnectionLimits,
+    ) -> Result<Self, String> {
+        let mut counts = shared_counts.lock().unwrap_or_else(PoisonError::into_inner);
+        if counts.total >= limits.max_connections {
+            return Err(format!("the listener has reached max_connections {}", limits.max_connections));
+        }
+        let limit = limits.max_connections_per_address;
+        if counts.by_address.get(&address).copied().unwrap_or(0) >= limit {
+            return Err(format!("{address} has reached max_connections_per_address {limit}"));
+        }
+        counts.total += 1;
+        *counts.by_address.entry(address).or_default() += 1;
+        Ok(Self { counts: shared_counts.clone(), address })
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        let mut counts = self.counts.lock().unwrap_or_else(PoisonError::into_inner);
+        counts.total -= 1;
+        match counts.by_address.get_mut(&self.address) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(counts.by_address.remove(&self.address)),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Structured logs on standard error.
+
+use serde::{Deserialize, Serialize};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
+
+use crate::NetError;
+
+/// The encoding of log lines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// A message and `key=value` fields.
+    #[default]
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+/// The logging flags, and the `[log]` table of a config file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogOptions {
+    /// The most verbose level that is logged: off, error, warn, info, debug or trace [default: info]
+    #[arg(id = "log_level", long = "log-level", env = "TWINLOG_LOG_LEVEL", value_name = "LEVEL")]
+    pub level: Option<String>,
+    /// The encoding of log lines [default: text]
+    #[arg(id = "log_format", long = "log-format", value_name = "FORMAT")]
+    pub format: Option<LogFormat>,
+}
+
+impl LogOptions {
+    /// Returns these options, with each unset one taken from `fallback`.
+    pub fn merge_with(self, fallback: Self) -> Self {
+        Self { level: self.level.or(fallback.level), format: self.format.or(fallback.format) }
+    }
+}
+
+/// Sends `tracing` events to standard error. Only the first call in a process takes effect.
+///
+/// Libraries log warnings and errors only, because their debug output can contain payloads and credentials.
+pub fn initialize_logging(options: &LogOptions) -> Result<(), NetError> {
+    let level_name = options.level.as_deref().unwrap_or("info");
+    let level = level_name
+        .parse::<LevelFilter>()
+        .map_err(|error| NetError::InvalidLogLevel { level: level_name.into(), reason: error.to_string() })?;
+    let filter = Targets::new().with_default(level.min(LevelFilter::WARN)).with_target("twinlog", level);
+    let registry = tracing_subscriber::registry().with(filter);
+    // An unwritable standard error must not stop the process.
+    let layer = fmt::layer().with_writer(std::io::stderr).with_ansi(false).log_internal_errors(false);
+    let _already_initialized = match options.format.unwrap_or_default() {
+        LogFormat::Text => registry.with(layer).try_init(),
+        LogFormat::Json => registry.with(layer.json().flatten_event(true)).try_init(),
+    };
+    Ok(())
+}

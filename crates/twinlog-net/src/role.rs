@@ -1,0 +1,85 @@
+//! Roles, and what each may do.
+
+use std::fmt;
+
+/// The role of a certificate. The certificate states it as a DNS subject alternative name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    /// Gets, reads and subscribes.
+    ReadOnly,
+    /// Also appends.
+    Client,
+    /// Also trims, runs operator commands and uses the witness store.
+    Operator,
+    /// A storage node.
+    Node,
+    /// A process of the CAS service.
+    Witness,
+}
+
+/// A class of requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    /// Get, Read, Subscribe and GetMetadata.
+    Read,
+    /// Append.
+    Append,
+    /// Trim. Nodes have it in order to forward an operator's call.
+    Trim,
+    /// Admin calls that only report. Nodes have it in order to run the placement controller.
+    Inspect,
+    /// Admin calls that change state.
+    Administer,
+    /// Distributing cluster metadata to nodes.
+    UpdateMetadata,
+    /// Connecting to a node's peer listener.
+    Replicate,
+    /// Reading, writing and probing the witness store.
+    UseWitness,
+    /// The replication calls among the processes of the CAS service.
+    ReplicateWitness,
+}
+
+/// A request that the role of the caller's certificate does not allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the certificate has the role {role}, which lacks the permission {permission:?}")]
+pub struct PermissionDenied {
+    pub role: Role,
+    pub permission: Permission,
+}
+
+impl Role {
+    /// Every role.
+    pub const ALL: [Self; 5] = [Self::ReadOnly, Self::Client, Self::Operator, Self::Node, Self::Witness];
+
+    /// Returns the subject alternative name that gives a certificate this role.
+    pub fn get_dns_name(self) -> String {
+        format!("{self}.twinlog.internal")
+    }
+
+    /// Returns whether this role may make the requests of `permission`.
+    pub fn has_permission(self, permission: Permission) -> bool {
+        match permission {
+            Permission::Read => self != Self::Witness,
+            Permission::Append => matches!(self, Self::Client | Self::Operator | Self::Node),
+            Permission::Trim | Permission::Inspect | Permission::UpdateMetadata | Permission::UseWitness => {
+                matches!(self, Self::Operator | Self::Node)
+            }
+            Permission::Administer => self == Self::Operator,
+            Permission::Replicate => self == Self::Node,
+            Permission::ReplicateWitness => self == Self::Witness,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::ReadOnly => "read-only",
+            Self::Client => "client",
+            Self::Operator => "operator",
+            Self::Node => "node",
+            Self::Witness => "witness",
+        })
+    }
+}

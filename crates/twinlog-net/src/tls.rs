@@ -1,0 +1,164 @@
+//! Mutual TLS: options, credentials, and the role of a certificate.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{NetError, Role, config::read_text_file, parse_address};
+
+/// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TlsOptions {
+    /// PEM file with the certificates of the trusted CAs. Turns TLS on
+    #[arg(id = "tls_ca", long = "tls-ca", env = "TWINLOG_TLS_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+    /// PEM file with this process's certificate chain
+    #[arg(id = "tls_cert", long = "tls-cert", env = "TWINLOG_TLS_CERT", value_name = "FILE")]
+    pub cert: Option<PathBuf>,
+    /// PEM file with the private key of --tls-cert
+    #[arg(id = "tls_key", long = "tls-key", env = "TWINLOG_TLS_KEY", value_name = "FILE")]
+    pub key: Option<PathBuf>,
+}
+
+impl TlsOptions {
+    /// Returns these options, with each unset one taken from `fallback`.
+    pub fn merge_with(self, fallback: Self) -> Self {
+        Self { ca: self.ca.or(fallback.ca), cert: self.cert.or(fallback.cert), key: self.key.or(fallback.key) }
+    }
+}
+
+/// What a server's certificate must prove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ServerIdentity {
+    /// The role `node`.
+    Node,
+    /// The role `witness`.
+    Witness,
+    /// The host of the address, for a server that is not part of twinlog.
+    Host,
+}
+
+impl ServerIdentity {
+    pub(crate) fn get_server_name(self, address: &str) -> io::Result<ServerName<'static>> {
+        let name = match self {
+            Self::Node => Role::Node.get_dns_name(),
+            Self::Witness => Role::Witness.get_dns_name(),
+            Self::Host => parse_address(address).map_err(io::Error::other)?.0.to_owned(),
+        };
+        ServerName::try_from(name).map_err(io::Error::other)
+    }
+}
+
+/// The loaded credentials of a process.
+pub(crate) struct TlsContext {
+    pub connector: TlsConnector,
+    /// `None` if the process has no certificate of its own.
+    pub acceptor: Option<TlsAcceptor>,
+    /// The role of the process's own certificate.
+    pub role: Option<Role>,
+}
+
+impl TlsContext {
+    /// Loads the files of `options`. Returns `None` if TLS is off.
+    pub fn load(options: &TlsOptions) -> Result<Option<Self>, NetError> {
+        let (ca_path, identity_paths) = match (&options.ca, &options.cert, &options.key) {
+            (None, None, None) => return Ok(None),
+            (Some(ca), None, None) => (ca, None),
+            (Some(ca), Some(cert), Some(key)) => (ca, Some((cert, key))),
+            (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
+            _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
+        };
+        let mut roots = RootCertStore::empty();
+        for certificate in load_certificates(ca_path)? {
+            roots.add(certificate).map_err(|error| create_file_error(ca_path, error))?;
+        }
+        let roots = Arc::new(roots);
+        let provider = Arc::new(create_crypto_provider());
+        let client_builder = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(create_tls_error)?
+            .with_root_certificates(roots.clone());
+        let Some((cert_path, key_path)) = identity_paths else {
+            let connector = create_connector(client_builder.with_no_client_auth());
+            return Ok(Some(Self { connector, acceptor: None, role: None }));
+        };
+
+        let chain = load_certificates(cert_path)?;
+        let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
+            .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
+        let role = get_certificate_role(&chain[0]).ok();
+        let client_config = client_builder.with_client_auth_cert(chain.clone(), key.clone_key()).map_err(|error| {
+            create_file_error(key_path, format!("it is not a usable key for {}: {error}", cert_path.display()))
+        })?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
+        let mut server_config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map_err(create_tls_error)?;
+        server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+        let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
+        Ok(Some(Self { connector: create_connector(client_config), acceptor, role }))
+    }
+}
+
+/// The ALPN identifier that gRPC libraries require.
+const HTTP2_PROTOCOL: &[u8] = b"h2";
+
+/// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds much faster than aws-lc")]
+fn create_crypto_provider() -> CryptoProvider {
+    let mut provider = ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider
+}
+
+fn create_connector(mut config: ClientConfig) -> TlsConnector {
+    config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+    TlsConnector::from(Arc::new(config))
+}
+
+fn create_tls_error(error: impl ToString) -> NetError {
+    NetError::InvalidTls(error.to_string())
+}
+
+fn create_file_error(path: &Path, reason: impl ToString) -> NetError {
+    NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
+}
+
+/// Returns the certificates of a PEM file, at least one.
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetError> {
+    CertificateDer::pem_slice_iter(read_text_file(path)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .ok()
+        .filter(|certificates| !certificates.is_empty())
+        .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
+}
+
+/// Returns the one role that `certificate` names.
+pub(crate) fn get_certificate_role(certificate: &CertificateDer<'_>) -> io::Result<Role> {
+    let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
+    let has_role = |role: &Role| {
+        ServerName::try_from(role.get_dns_name())
+            .is_ok_and(|name| rustls::client::verify_server_name(&certificate, &name).is_ok())
+    };
+    match Role::ALL.into_iter().filter(has_role).collect::<Vec<_>>()[..] {
+        [role] => Ok(role),
+        ref roles => Err(io::Error::other(format!(
+            "the certificate must have exactly one subject alternative name ROLE.twinlog.internal, and has {}",
+            roles.len()
+        ))),
+    }
+}
