@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Epoch, Generation, LogIndex, Pair, StoreId};
 
@@ -28,4 +29,16 @@ pub struct EpochStart {
     pub is_solo: bool,
     pub generation: Generation,
     pub store_id: StoreId,
+    /// The index up to which the leader knew the log to be on both replicas when the epoch started.
+    pub two_copy_index: LogIndex,
+}
+
+/// Consecutive entries. One entry needs no allocation.
+pub type Entries = SmallVec<[Entry; 1]>;
+
+/// Identifies an entry and the whole log before it. The order is Raft's order of logs: by epoch, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub epoch: Epoch,
+    pub index: LogIndex,
 }

@@ -55,11 +55,34 @@ define_identifier!(
     LogIndex(u64)
 );
 
+define_identifier!(
+    /// Numbers the disk writes of one [`Replica`](crate::Replica) value consecutively from 1.
+    WriteId(u64)
+);
+
+impl LogIndex {
+    /// Returns the following index.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Returns the preceding index, or 0 for 0.
+    pub fn get_previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+}
+
 /// A term and a subterm, ordered lexicographically.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     pub term: Term,
     pub subterm: Subterm,
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.term, self.subterm)
+    }
 }
 
 /// Identifies a replica. An empty disk has a new storage ID, and is therefore a new replica.
@@ -69,16 +92,43 @@ pub struct ReplicaId {
     pub storage_id: StorageId,
 }
 
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "node {} (storage ID {:016x})", self.node_id, self.storage_id.0)
+    }
+}
+
+/// One process of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId {
+    pub replica_id: ReplicaId,
+    pub boot_id: BootId,
+}
+
 /// The two full replicas of a group, in ascending order.
+///
+/// After a forced recovery (R12) both members are the kept replica, until a learner replaces one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Pair([ReplicaId; 2]);
 
 impl Pair {
+    /// Returns the pair of two replicas, given in any order.
     pub fn new(first: ReplicaId, second: ReplicaId) -> Self {
         Self([first.min(second), first.max(second)])
     }
 
+    /// Returns both members in ascending order.
     pub fn get_members(&self) -> [ReplicaId; 2] {
         self.0
+    }
+
+    /// Returns whether `replica_id` is a member.
+    pub fn contains(&self, replica_id: ReplicaId) -> bool {
+        self.0.contains(&replica_id)
+    }
+
+    /// Returns the other member, or `None` if `replica_id` is not a member or is the only one.
+    pub fn get_peer(&self, replica_id: ReplicaId) -> Option<ReplicaId> {
+        self.0.into_iter().find(|member| *member != replica_id).filter(|_| self.contains(replica_id))
     }
 }

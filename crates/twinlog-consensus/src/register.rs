@@ -28,6 +28,19 @@ impl Register {
             replication_set: ReplicationSet::Both(pair),
         }
     }
+
+    /// Returns a key that every write to a register increases or keeps.
+    pub fn get_rank(&self) -> RegisterRank {
+        RegisterRank { generation: self.generation, term: self.term, last_epoch: self.last_epoch }
+    }
+}
+
+/// The fields by which the successive values of one register are ordered (R12, R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RegisterRank {
+    pub generation: Generation,
+    pub term: Term,
+    pub last_epoch: Epoch,
 }
 
 /// A vote names one process of a candidate (R10).
@@ -60,6 +73,17 @@ pub enum RegisterRequest {
     Read,
     /// Writes `register` if the stored value has `expected_version`. Never creates a register.
     CompareAndSwap { expected_version: RegisterVersion, register: Register },
+    /// Writes `register` if the group has no register, and is answered like a compare-and-swap.
+    /// Only follows an operator's command: a forced recovery (R12) or a new store identity (R13).
+    Create { register: Register },
+}
+
+/// Identifies a register call (R4). The caller returns it unchanged with the reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RegisterCallTag {
+    pub boot_id: BootId,
+    pub epoch: Epoch,
+    pub sequence: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -1,0 +1,49 @@
+//! The durable state of a replica, apart from its log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Generation, LogIndex, Pair, RegisterRank, StoreId, Term, Vote};
+
+/// What a replica keeps on disk beside its log. Storage treats the serialized form as opaque.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HardState {
+    pub generation: Generation,
+    pub term: Term,
+    pub ballot: Ballot,
+    pub verification: Verification,
+    /// The pair with which the group was created, which holds while the log is empty. `None` for a learner.
+    pub initial_pair: Option<Pair>,
+    /// The newest register that the replica has seen (R13).
+    pub newest_register: Option<(StoreId, RegisterRank)>,
+    pub stop_reason: Option<StopReason>,
+}
+
+/// The replica's vote in its current term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ballot {
+    Unused,
+    Cast(Vote),
+    /// The replica grants no vote, because its disk may have lost one (R10.1).
+    Withheld,
+}
+
+/// Whether the replica's disk is known to hold everything that the replica acknowledged (R10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Verification {
+    Verified,
+    /// The disk may be an old copy.
+    Unverified,
+    /// The disk is known to be incomplete. The replica neither votes nor campaigns. A learner starts like this.
+    Old,
+}
+
+/// Why a replica takes no further part in its group. Its data stays on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum StopReason {
+    #[error("an operator retired the replica")]
+    Retired,
+    #[error("a forced recovery started generation {generation} without this replica")]
+    Superseded { generation: Generation },
+    #[error("the replica's log and its peer's log disagree on committed index {index}; run a forced recovery")]
+    CommittedEntryConflict { index: LogIndex },
+}

@@ -1,0 +1,157 @@
+//! What a replica reports about itself.
+
+use crate::{Epoch, Generation, LogIndex, Pair, RegisterRank, ReplicaId, StopReason, StoreId, Term, Verification};
+
+/// The slowly changing state of a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Status {
+    pub role: Role,
+    /// `Unavailable` unless the replica leads.
+    pub group_state: GroupState,
+    pub generation: Generation,
+    /// The current term, with the subterm of the last entry if that entry is of this term.
+    pub epoch: Epoch,
+    pub leader: Option<ReplicaId>,
+    /// The last pair in the log.
+    pub pair: Option<Pair>,
+    /// Set on a leader.
+    pub commit_mode: Option<CommitMode>,
+    pub learner: Option<ReplicaId>,
+    pub verification: Verification,
+    pub is_transferring_leadership: bool,
+    /// Why the replica cannot lead or serve.
+    pub blocked_reason: Option<BlockedReason>,
+    /// Why the last register that the replica read is unusable (R13). A paired group commits regardless.
+    pub register_error: Option<RegisterError>,
+}
+
+/// The part that a replica plays in its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Follower,
+    /// In a pre-vote or an election, also if it has lost and waits for its peer.
+    Candidate,
+    Leader,
+    /// The last pair in the log does not name the replica (R11).
+    Learner,
+    Stopped,
+}
+
+/// The redundancy of a group, as its leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum GroupState {
+    /// Nothing commits: there is no leader, or it waits for its first commit or for a fence.
+    Unavailable,
+    /// A paired epoch has committed, the peer is verified, and the register names both replicas (R7).
+    Paired,
+    /// The leader commits alone, and no other replica receives the log.
+    Solo,
+    /// The leader commits, and the conditions of `Paired` are being restored.
+    CatchingUp,
+}
+
+/// How a leader commits in its current subterm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CommitMode {
+    /// On both replicas (R2).
+    Paired,
+    /// Not at all: the subterm is solo, and its fence has not succeeded yet (R3).
+    Fencing,
+    /// Not at all: the leader fences a healthy peer, and then pairs with the learner (R11).
+    Moving,
+    /// Alone, behind a successful fence (R3).
+    Solo,
+}
+
+/// What a leader knows about its peer or its learner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FollowerProgress {
+    /// The follower durably holds the leader's log up to this index.
+    pub durable_index: LogIndex,
+    /// The index of the next entry to send. If that entry is compacted, the follower needs a snapshot.
+    pub next_index: LogIndex,
+    /// The highest index that may be sent now. There is something to send if it is at least `next_index`.
+    pub sendable_index: LogIndex,
+    pub is_verified: bool,
+    /// A read waits for the next `Append` to this follower, so build one now, even without entries.
+    pub is_read_round_due: bool,
+    /// The follower has not been sent the current commit index. Nothing waits for that.
+    pub is_commit_index_due: bool,
+}
+
+/// Why a replica cannot lead or serve, and what ends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum BlockedReason {
+    #[error("{0}")]
+    Stopped(StopReason),
+    #[error("{0}")]
+    InvalidRegister(RegisterError),
+    #[error("a forced recovery waits for the witness")]
+    RecoveryInProgress,
+    #[error("the replica is unverified and waits for the witness to return its register")]
+    RegisterNotRead,
+    #[error("the replica's log is incomplete, so it waits for a leader; if none can return, run a forced recovery")]
+    Old,
+    #[error("the replica is unverified after a reboot and waits for its peer; if that is lost, run a forced recovery")]
+    Unverified,
+    #[error(
+        "the peer may have committed alone in epoch {last_epoch}, so the replica waits for it; if it is lost, run a \
+         forced recovery"
+    )]
+    Fenced { last_epoch: Epoch },
+    #[error("the replica waits for its peer or for the witness")]
+    NoQuorum,
+}
+
+/// A register that a replica must not act on (R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum RegisterError {
+    #[error("the store has no register for the group; rebuild the store")]
+    Missing,
+    #[error("the register has store ID {actual}, expected {expected}; rebuild the store")]
+    StoreMismatch { expected: StoreId, actual: StoreId },
+    #[error(
+        "the register (generation {}, term {}, epoch {}) is older than one already seen (generation {}, term {}, \
+         epoch {}); rebuild the store",
+        actual.generation, actual.term, actual.last_epoch, newest.generation, newest.term, newest.last_epoch
+    )]
+    RolledBack { newest: RegisterRank, actual: RegisterRank },
+    #[error("a forced recovery to generation {generation} was interrupted; run it again")]
+    RecoveryInterrupted { generation: Generation },
+}
+
+/// Why a replica refused a request. A refused request has no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("the replica does not lead the group")]
+    NotLeader,
+    #[error("the leader is transferring its leadership")]
+    TransferInProgress,
+    #[error("the group is in state {group_state:?}, expected Paired")]
+    NotPaired { group_state: GroupState },
+    #[error("{replica_id} is not a synchronized peer, or a synchronized and verified learner")]
+    FollowerNotReady { replica_id: ReplicaId },
+    #[error("{replica_id} is a member of the pair, so it cannot be a learner")]
+    AlreadyMember { replica_id: ReplicaId },
+    #[error("the entries do not continue the follower's log from next_index {next_index}")]
+    EntriesNotSendable { next_index: LogIndex },
+    #[error("the replica cannot be recovered, because {0}")]
+    Stopped(StopReason),
+}
+
+/// A read's claim to a proof of leadership (R8). Later tickets of a term are never confirmed before earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadTicket {
+    pub(crate) term: Term,
+    pub(crate) round: u64,
+}
+
+/// Whether the read of a [`ReadTicket`] may be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReadStatus {
+    /// Serve the read from the state at the current commit index or at any later one.
+    Confirmed,
+    Pending,
+    /// The replica no longer leads the ticket's term.
+    Void,
+}
