@@ -1,6 +1,13 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
+mod error;
 pub mod limits;
+mod requests;
+mod routing;
+mod validation;
+
+pub use error::ERROR_TRAILER;
+pub use routing::hash_key;
 
 /// The generated messages and services of the package `twinlog.v1`.
 pub mod v1 {

@@ -1,0 +1,163 @@
+//! Constructors and accessors of requests and replies.
+
+use bytes::Bytes;
+
+use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, MAX_CALL_TIMEOUT_MS};
+use crate::v1::{
+    AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetReply, GetRequest, KeyVersion,
+    NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, TrimReply, TrimRequest, call::Request, call_reply,
+    condition::Kind,
+};
+
+impl NewRecord {
+    /// Creates a record that sets `key` to `value`. An empty `key` creates a record without a key.
+    pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), value: value.into(), ..Self::default() }
+    }
+
+    /// Creates a tombstone, which deletes `key`.
+    pub fn delete(key: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), tombstone: true, ..Self::default() }
+    }
+
+    /// Creates a record that adds `delta` to the balance of `key`, unless the result is below `minimum`.
+    pub fn add_to_balance(key: impl Into<Bytes>, delta: i64, minimum: Option<i64>) -> Self {
+        Self { key: key.into(), add: Some(BalanceChange { delta, minimum }), ..Self::default() }
+    }
+}
+
+impl Record {
+    /// Returns the value as a balance, or `None` if it is not a signed 64-bit decimal integer.
+    pub fn parse_balance(&self) -> Option<i64> {
+        str::from_utf8(&self.value).ok()?.parse().ok()
+    }
+}
+
+impl Condition {
+    /// Requires that the latest record of `key` has the offset `version`.
+    pub fn require_version(key: impl Into<Bytes>, version: u64) -> Self {
+        Self { kind: Some(Kind::KeyVersion(KeyVersion { key: key.into(), version })) }
+    }
+
+    /// Requires that `key` has no record, or was deleted.
+    pub fn require_absent(key: impl Into<Bytes>) -> Self {
+        Self { kind: Some(Kind::KeyAbsent(key.into())) }
+    }
+
+    /// Requires that the group's next offset is `next_offset`.
+    pub fn require_next_offset(next_offset: u64) -> Self {
+        Self { kind: Some(Kind::NextOffset(next_offset)) }
+    }
+
+    /// Returns the key that the condition examines, if any.
+    pub fn get_key(&self) -> Option<&Bytes> {
+        match self.kind.as_ref()? {
+            Kind::KeyVersion(KeyVersion { key, .. }) | Kind::KeyAbsent(key) => Some(key),
+            Kind::NextOffset(_) => None,
+        }
+    }
+}
+
+impl AppendRequest {
+    /// Creates an unconditional append to the group that the keys of `records` select.
+    pub fn new(records: impl IntoIterator<Item = NewRecord>) -> Self {
+        Self { records: records.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Returns the generation that the group must have, or `None` if any is accepted.
+    pub fn get_required_generation(&self) -> Option<u64> {
+        let names_offset = |condition: &Condition| !matches!(condition.kind, Some(Kind::KeyAbsent(_)));
+        match self.generation {
+            0 => self.conditions.iter().any(names_offset).then_some(1),
+            generation => Some(generation),
+        }
+    }
+}
+
+impl GetRequest {
+    /// Creates a get from the group that `keys` select.
+    pub fn new(keys: impl IntoIterator<Item = impl Into<Bytes>>) -> Self {
+        Self { keys: keys.into_iter().map(Into::into).collect(), ..Self::default() }
+    }
+}
+
+impl Call {
+    /// Returns `timeout_ms` with the default and the limit applied.
+    pub fn get_effective_timeout_ms(&self) -> u32 {
+        match self.timeout_ms {
+            0 => DEFAULT_CALL_TIMEOUT_MS,
+            timeout_ms => timeout_ms.min(MAX_CALL_TIMEOUT_MS),
+        }
+    }
+}
+
+impl Request {
+    /// Returns true for an append or a trim, the requests that can have an unknown outcome.
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Append(_) | Self::Trim(_))
+    }
+
+    /// Returns the request's `no_forward` field.
+    pub fn get_no_forward(&self) -> bool {
+        match self {
+            Self::Append(request) => request.no_forward,
+            Self::Get(request) => request.no_forward,
+            Self::Read(request) => request.no_forward,
+            Self::Trim(request) => request.no_forward,
+        }
+    }
+
+    /// Sets the request's `no_forward` field.
+    pub fn set_no_forward(&mut self, no_forward: bool) {
+        match self {
+            Self::Append(request) => request.no_forward = no_forward,
+            Self::Get(request) => request.no_forward = no_forward,
+            Self::Read(request) => request.no_forward = no_forward,
+            Self::Trim(request) => request.no_forward = no_forward,
+        }
+    }
+}
+
+impl call_reply::Result {
+    /// Returns the header of the reply or of the error.
+    pub fn get_header(&self) -> Option<ReplyHeader> {
+        match self {
+            Self::Error(error) => error.header,
+            Self::Append(reply) => reply.header,
+            Self::Get(reply) => reply.header,
+            Self::Read(reply) => reply.header,
+            Self::Trim(reply) => reply.header,
+        }
+    }
+}
+
+/// Implements `From<$request>` for a call's request, and `TryFrom` of a call's result for `$reply`.
+macro_rules! implement_conversions {
+    ($variant:ident, $request:ty, $reply:ty) => {
+        impl From<$request> for Request {
+            fn from(request: $request) -> Self {
+                Self::$variant(request)
+            }
+        }
+
+        impl TryFrom<call_reply::Result> for $reply {
+            type Error = Error;
+
+            fn try_from(result: call_reply::Result) -> Result<Self, Error> {
+                match result {
+                    call_reply::Result::$variant(reply) => Ok(reply),
+                    call_reply::Result::Error(error) => Err(error),
+                    _ => Err(Error::outcome_unknown(
+                        ErrorCode::Unspecified,
+                        concat!("the node's reply is not of type ", stringify!($reply)),
+                    )),
+                }
+            }
+        }
+    };
+}
+
+implement_conversions!(Append, AppendRequest, AppendReply);
+implement_conversions!(Get, GetRequest, GetReply);
+implement_conversions!(Read, ReadRequest, ReadReply);
+implement_conversions!(Trim, TrimRequest, TrimReply);

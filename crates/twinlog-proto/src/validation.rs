@@ -1,0 +1,140 @@
+//! Checks a request against [`crate::limits`] and resolves its group.
+
+use crate::limits::*;
+use crate::v1::{AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, call::Request};
+
+impl Request {
+    /// Checks the request against every limit, and returns its group, which exists in `metadata`.
+    /// Allocates only on failure. Errors are not applied, and contain no key or value bytes.
+    pub fn validate_and_resolve_group(&self, metadata: &ClusterMetadata) -> Result<u32, Error> {
+        let group = match self {
+            Self::Append(append) => {
+                validate_append(append)?;
+                let record_keys = append.records.iter().map(|record| &record.key).filter(|key| !key.is_empty());
+                let condition_keys = append.conditions.iter().filter_map(|condition| condition.get_key());
+                resolve_group(append.group, record_keys.chain(condition_keys), metadata)?
+            }
+            Self::Get(get) => {
+                validate_get(get)?;
+                resolve_group(get.group, get.keys.iter(), metadata)?
+            }
+            Self::Read(read) => {
+                validate_read(read)?;
+                read.group
+            }
+            Self::Trim(trim) => trim.group,
+        };
+        let group_count = metadata.groups.len();
+        if group as usize >= group_count {
+            let message =
+                format!("group {group} does not exist: the cluster has {group_count} groups, numbered from 0");
+            return Err(Error::not_applied(ErrorCode::UnknownGroup, message));
+        }
+        Ok(group)
+    }
+}
+
+/// Returns an `INVALID_ARGUMENT` error with the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(Error::invalid_argument(format!($($message)+)));
+        }
+    };
+}
+
+#[inline]
+fn check_limit(name: impl std::fmt::Display, value: usize, limit: usize) -> Result<(), Error> {
+    require!(value <= limit, "{name} is {value}, which exceeds the limit of {limit}");
+    Ok(())
+}
+
+#[inline]
+fn validate_key(field: &str, index: usize, key: &[u8]) -> Result<(), Error> {
+    require!(!key.is_empty(), "{field}[{index}]: the key is empty");
+    check_limit(format_args!("{field}[{index}]: the key size in bytes"), key.len(), MAX_KEY_BYTES)
+}
+
+fn validate_append(append: &AppendRequest) -> Result<(), Error> {
+    require!(!append.records.is_empty(), "records is empty: an append needs at least 1 record");
+    check_limit("the record count", append.records.len(), MAX_APPEND_RECORDS)?;
+    check_limit("the condition count", append.conditions.len(), MAX_CONDITIONS)?;
+    check_limit("min_copies", append.min_copies as usize, 2)?;
+    let mut total_bytes = 0;
+    for (index, record) in append.records.iter().enumerate() {
+        validate_record(index, record)?;
+        total_bytes += record.key.len() + record.value.len();
+    }
+    check_limit("the total size of keys and values in bytes", total_bytes, MAX_APPEND_BYTES)?;
+    for (index, condition) in append.conditions.iter().enumerate() {
+        require!(condition.kind.is_some(), "conditions[{index}]: set key_version, key_absent or next_offset");
+        if let Some(key) = condition.get_key() {
+            validate_key("conditions", index, key)?;
+        }
+    }
+    validate_producer(append)
+}
+
+fn validate_record(index: usize, record: &NewRecord) -> Result<(), Error> {
+    let value_bytes = record.value.len();
+    if record.tombstone || record.add.is_some() {
+        require!(!record.tombstone || record.add.is_none(), "records[{index}]: tombstone and add are both set");
+        let operation = if record.tombstone { "tombstone" } else { "add" };
+        require!(!record.key.is_empty(), "records[{index}]: {operation} requires a key");
+        require!(value_bytes == 0, "records[{index}]: {operation} requires an empty value, not {value_bytes} bytes");
+    }
+    if !record.key.is_empty() {
+        validate_key("records", index, &record.key)?;
+    }
+    check_limit(format_args!("records[{index}]: the value size in bytes"), value_bytes, MAX_VALUE_BYTES)
+}
+
+fn validate_producer(append: &AppendRequest) -> Result<(), Error> {
+    let sequence = append.sequence;
+    let earlier_sequences =
+        [("confirmed_sequence", append.confirmed_sequence), ("after_sequence", append.after_sequence)];
+    if append.producer_id.is_empty() {
+        for (name, value) in [("sequence", sequence)].into_iter().chain(earlier_sequences) {
+            require!(value == 0, "{name} is {value}, but producer_id is empty");
+        }
+        return Ok(());
+    }
+    check_limit("the size of producer_id in bytes", append.producer_id.len(), MAX_PRODUCER_ID_BYTES)?;
+    require!(sequence > 0, "sequence is 0, but producer_id is set: sequences count from 1");
+    for (name, value) in earlier_sequences {
+        require!(value < sequence, "{name} is {value}, but must be below sequence {sequence}");
+    }
+    Ok(())
+}
+
+fn validate_get(get: &GetRequest) -> Result<(), Error> {
+    require!(!get.keys.is_empty(), "keys is empty: a get needs at least 1 key");
+    check_limit("the key count", get.keys.len(), MAX_GET_KEYS)?;
+    get.keys.iter().enumerate().try_for_each(|(index, key)| validate_key("keys", index, key))
+}
+
+fn validate_read(read: &ReadRequest) -> Result<(), Error> {
+    check_limit("max_records", read.max_records as usize, MAX_READ_RECORDS)?;
+    check_limit("max_bytes", read.max_bytes as usize, MAX_REPLY_BYTES)?;
+    check_limit("wait_ms", read.wait_ms as usize, MAX_CALL_TIMEOUT_MS as usize)
+}
+
+fn resolve_group<'a>(
+    named_group: Option<u32>,
+    keys: impl Iterator<Item = &'a bytes::Bytes>,
+    metadata: &ClusterMetadata,
+) -> Result<u32, Error> {
+    if let Some(group) = named_group {
+        return Ok(group);
+    }
+    let mut first_group = None;
+    for key in keys {
+        let Some(group) = metadata.find_group(key) else {
+            let message = format!("metadata version {} has no hash range for a key", metadata.version);
+            return Err(Error::not_applied(ErrorCode::Unavailable, message));
+        };
+        let first = *first_group.get_or_insert(group);
+        require!(first == group, "the keys map to groups {first} and {group}: set group, or use keys of one group");
+    }
+    first_group.ok_or_else(|| Error::invalid_argument("group is unset, and the request has no key that selects one"))
+}
