@@ -1,0 +1,60 @@
+//! Arguments that several commands share.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use twinlog_net::{Network, TlsOptions};
+
+/// Selects a cluster, and the credentials for it.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArguments {
+    /// The client addresses of one or more nodes
+    #[arg(long, env = "TWINLOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',', global = true)]
+    pub endpoints: Vec<String>,
+    /// The directory of a cluster from `twinlog local up`. Takes precedence over the endpoints
+    #[arg(long, value_name = "DIR", global = true)]
+    pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub tls: TlsOptions,
+}
+
+impl ClusterArguments {
+    /// Returns the client addresses of the selected cluster, at least one.
+    pub fn resolve_endpoints(&self) -> anyhow::Result<Vec<String>> {
+        let endpoints = match &self.dir {
+            Some(directory) => read_local_endpoints(directory)?,
+            None => self.endpoints.iter().map(|text| text.trim().to_owned()).filter(|text| !text.is_empty()).collect(),
+        };
+        ensure!(!endpoints.is_empty(), "no cluster is selected: set --endpoints, TWINLOG_ENDPOINTS or --dir");
+        for endpoint in &endpoints {
+            twinlog_net::parse_address(endpoint)?;
+        }
+        Ok(endpoints)
+    }
+
+    /// Loads the TLS credentials, if any.
+    pub fn create_network(&self) -> anyhow::Result<Network> {
+        Ok(Network::new(&self.tls)?)
+    }
+}
+
+/// Selects the output format.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct OutputArguments {
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+fn read_local_endpoints(directory: &Path) -> anyhow::Result<Vec<String>> {
+    #[derive(serde::Deserialize)]
+    struct ClusterFile {
+        endpoints: Vec<String>,
+    }
+    let path = directory.join("cluster.json");
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file: ClusterFile = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
+    Ok(file.endpoints)
+}
