@@ -1,0 +1,73 @@
+//! A store in the memory of one process, for tests.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::Mutex;
+
+use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
+
+/// A volatile [`Store`] for tests. Clones share their contents.
+#[derive(Clone, Default)]
+pub struct MemoryStore {
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    values: BTreeMap<Key, Bytes>,
+    is_unavailable: bool,
+}
+
+impl MemoryStore {
+    /// Makes every request fail while `is_available` is false.
+    pub async fn set_available(&self, is_available: bool) {
+        self.state.lock().await.is_unavailable = !is_available;
+    }
+
+    /// Deletes every key, like the loss of a store (R13).
+    pub async fn clear(&self) {
+        self.state.lock().await.values.clear();
+    }
+}
+
+impl State {
+    fn check_available(&self) -> Result<(), StoreError> {
+        if self.is_unavailable { Err(StoreError::Unavailable("the memory store is disabled".into())) } else { Ok(()) }
+    }
+
+    fn apply_operation(&mut self, key: Key, operation: Operation) -> Outcome {
+        let current = self.values.get(&key).cloned();
+        let value = match operation {
+            Operation::Create { value } if current.is_none() => value,
+            Operation::CompareAndSwap { expected_version, value } if current.as_ref() == Some(&expected_version.0) => {
+                value
+            }
+            Operation::Delete => {
+                self.values.remove(&key);
+                return Outcome::Absent;
+            }
+            _ => {
+                let into_outcome =
+                    |value: Bytes| Outcome::Found(StoredValue { version: ValueVersion(value.clone()), value });
+                return current.map_or(Outcome::Absent, into_outcome);
+            }
+        };
+        self.values.insert(key, value.clone());
+        Outcome::Written(ValueVersion(value))
+    }
+}
+
+#[async_trait]
+impl Store for MemoryStore {
+    async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        let mut state = self.state.lock().await;
+        state.check_available()?;
+        Ok(operations.into_iter().map(|(key, operation)| state.apply_operation(key, operation)).collect())
+    }
+
+    async fn probe(&self) -> Result<(), StoreError> {
+        self.state.lock().await.check_available()
+    }
+}

@@ -1,0 +1,5 @@
+//! The implementations of [`crate::Store`].
+
+mod memory;
+
+pub use memory::MemoryStore;

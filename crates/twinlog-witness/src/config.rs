@@ -1,0 +1,196 @@
+//! The settings that select a store, shared by nodes and by the `cluster` commands.
+
+use std::{path::PathBuf, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use twinlog_net::{Network, TlsOptions, parse_address};
+
+use crate::{ProbeConfig, SchedulerConfig, Witness, WitnessError};
+
+const MAX_PREFIX_BYTES: usize = 128;
+
+/// The kind of external store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Backend {
+    /// The CAS service of `twinlog witness`.
+    #[default]
+    Cas,
+    /// etcd 3.4 or later.
+    Etcd,
+    /// S3-compatible object storage with conditional PUT.
+    S3,
+}
+
+/// The `[witness]` table of a config file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WitnessConfig {
+    pub backend: Backend,
+    /// `HOST:PORT` of each process of the CAS service or of etcd. For S3, at most one URL.
+    pub endpoints: Vec<String>,
+    /// The prefix of every key. Clusters that share a store need distinct prefixes.
+    pub prefix: String,
+    /// The most probes per second from the whole cluster (R9). The default depends on the backend.
+    pub probe_budget: Option<u32>,
+    /// For how long a probe reply lets a solo leader acknowledge writes without another probe (R9).
+    #[serde(with = "humantime_serde")]
+    pub contact_grace: Duration,
+    /// The S3 bucket.
+    pub bucket: Option<String>,
+    /// The etcd user.
+    pub username: Option<String>,
+    /// A file with the password of `username`.
+    pub password_file: Option<PathBuf>,
+    /// The certificates for etcd or S3. The CAS service uses those of the process.
+    pub tls: TlsOptions,
+}
+
+impl Default for WitnessConfig {
+    fn default() -> Self {
+        Self {
+            backend: Backend::default(),
+            endpoints: Vec::new(),
+            prefix: "twinlog".into(),
+            probe_budget: None,
+            contact_grace: Duration::ZERO,
+            bucket: None,
+            username: None,
+            password_file: None,
+            tls: TlsOptions::default(),
+        }
+    }
+}
+
+impl WitnessConfig {
+    /// Validates the settings and creates a client. It connects on first use, so this succeeds
+    /// while the store is down. Needs a Tokio runtime.
+    pub fn connect(&self, _network: &Network) -> Result<Witness, WitnessError> {
+        self.validate()?;
+        Err(WitnessError::InvalidConfig("this build has no backend".into()))
+    }
+
+    /// Checks the settings without contacting the store.
+    pub fn validate(&self) -> Result<(), WitnessError> {
+        self.check_values().map_err(WitnessError::InvalidConfig)
+    }
+
+    fn check_values(&self) -> Result<(), String> {
+        let is_valid_segment = |segment: &str| {
+            !segment.is_empty() && segment.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+        };
+        if self.prefix.len() > MAX_PREFIX_BYTES || !self.prefix.split('/').all(is_valid_segment) {
+            return Err(format!(
+                "prefix {:?} must be at most {MAX_PREFIX_BYTES} letters, digits, '-' and '_', with '/' between segments",
+                self.prefix
+            ));
+        }
+        if self.probe_budget == Some(0) {
+            return Err("probe_budget must be at least 1, but is 0".into());
+        }
+        if self.bucket.is_some() != (self.backend == Backend::S3) {
+            return Err("bucket (--witness-bucket) is required for the s3 backend, and invalid for the others".into());
+        }
+        if self.username.is_some() != self.password_file.is_some() {
+            return Err("username and password_file must be set together".into());
+        }
+        if self.username.is_some() && self.backend != Backend::Etcd {
+            return Err("username applies only to the etcd backend".into());
+        }
+        match self.backend {
+            Backend::S3 if self.endpoints.len() > 1 => {
+                Err(format!("the s3 backend takes at most one endpoint, but got {}", self.endpoints.len()))
+            }
+            Backend::S3 => Ok(()),
+            Backend::Cas if self.tls != TlsOptions::default() => {
+                Err("witness.tls does not apply to the cas backend, which uses --tls-ca, --tls-cert and --tls-key"
+                    .into())
+            }
+            _ if self.endpoints.is_empty() => Err("endpoints (--witness-endpoints) is empty".into()),
+            _ => self
+                .endpoints
+                .iter()
+                .try_for_each(|endpoint| parse_address(endpoint).map(drop).map_err(|error| error.to_string())),
+        }
+    }
+
+    /// Returns the limits of the register scheduler that suit the backend.
+    pub fn get_scheduler_config(&self) -> SchedulerConfig {
+        match self.backend {
+            Backend::Cas => SchedulerConfig::default(),
+            Backend::Etcd => SchedulerConfig {
+                max_batch_calls: 64,
+                min_timeout: Duration::from_millis(400),
+                ..SchedulerConfig::default()
+            },
+            // Each call is an HTTP request with its own connection and an independent latency.
+            Backend::S3 => SchedulerConfig {
+                max_batch_calls: 8,
+                initial_window_calls: 32,
+                max_window_calls: 256,
+                min_timeout: Duration::from_secs(2),
+                ..SchedulerConfig::default()
+            },
+        }
+    }
+
+    /// Returns the settings of the probe scheduler, with the backend's default budget if none is set.
+    pub fn get_probe_config(&self) -> ProbeConfig {
+        let default_budget = match self.backend {
+            Backend::Cas => ProbeConfig::default().probe_budget,
+            Backend::Etcd => 10_000,
+            Backend::S3 => 2000,
+        };
+        ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), contact_grace: self.contact_grace }
+    }
+}
+
+/// The command-line flags that override a [`WitnessConfig`].
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Witness store")]
+pub struct WitnessArgs {
+    /// The kind of store [default: cas]
+    #[arg(long, env = "TWINLOG_WITNESS_BACKEND", value_name = "BACKEND")]
+    pub witness_backend: Option<Backend>,
+    /// HOST:PORT of each process of the store, or the URL of an S3-compatible service
+    #[arg(long, env = "TWINLOG_WITNESS_ENDPOINTS", value_name = "ADDRESS,...", value_delimiter = ',')]
+    pub witness_endpoints: Vec<String>,
+    /// The prefix of every key in the store [default: twinlog]
+    #[arg(long, env = "TWINLOG_WITNESS_PREFIX", value_name = "PREFIX")]
+    pub witness_prefix: Option<String>,
+    /// The S3 bucket
+    #[arg(long, env = "TWINLOG_WITNESS_BUCKET", value_name = "BUCKET")]
+    pub witness_bucket: Option<String>,
+    /// The etcd user
+    #[arg(long, value_name = "USER")]
+    pub witness_username: Option<String>,
+    /// File with the password of the etcd user
+    #[arg(long, value_name = "FILE")]
+    pub witness_password_file: Option<PathBuf>,
+    /// PEM file with the CA certificates of etcd or S3. Turns TLS to etcd on
+    #[arg(long, value_name = "FILE")]
+    pub witness_tls_ca: Option<PathBuf>,
+    /// PEM file with the client certificate for etcd
+    #[arg(long, value_name = "FILE")]
+    pub witness_tls_cert: Option<PathBuf>,
+    /// PEM file with the private key of --witness-tls-cert
+    #[arg(long, value_name = "FILE")]
+    pub witness_tls_key: Option<PathBuf>,
+}
+
+impl WitnessArgs {
+    /// Returns `config` with each flag that is set in place of its setting.
+    pub fn apply_to(self, config: WitnessConfig) -> WitnessConfig {
+        let tls = TlsOptions { ca: self.witness_tls_ca, cert: self.witness_tls_cert, key: self.witness_tls_key };
+        WitnessConfig {
+            backend: self.witness_backend.unwrap_or(config.backend),
+            endpoints: if self.witness_endpoints.is_empty() { config.endpoints } else { self.witness_endpoints },
+            prefix: self.witness_prefix.unwrap_or(config.prefix),
+            bucket: self.witness_bucket.or(config.bucket),
+            username: self.witness_username.or(config.username),
+            password_file: self.witness_password_file.or(config.password_file),
+            tls: tls.merge_with(config.tls),
+            ..config
+        }
+    }
+}

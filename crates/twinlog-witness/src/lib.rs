@@ -1,0 +1,25 @@
+//! The witness of twinlog: one compare-and-swap register per group in an external store.
+//!
+//! - [`RegisterScheduler`] and [`ProbeScheduler`] decide when a node calls the store. They do no
+//!   I/O and read no clock, so the shard owns them.
+//! - [`Witness`] executes their batches and probes, and stores the cluster metadata.
+//! - [`Store`] is the key-value interface that each backend implements.
+
+mod backend;
+mod codec;
+mod config;
+mod metadata;
+mod race_check;
+mod scheduler;
+mod store;
+mod witness;
+
+pub use backend::MemoryStore;
+pub use config::{Backend, WitnessArgs, WitnessConfig};
+pub use metadata::{MetadataSummary, StoredMetadata};
+pub use scheduler::{
+    BatchId, BatchResult, Priority, ProbeConfig, ProbeId, ProbeScheduler, ProbeTicket, RegisterBatch,
+    RegisterScheduler, SchedulerConfig, SchedulerStatistics,
+};
+pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
+pub use witness::{Witness, WitnessError};

@@ -1,0 +1,172 @@
+//! The cluster metadata in the store.
+//!
+//! Stores limit the size of a value, and every node polls the metadata's version. So the encoded
+//! metadata is split into immutable chunks, and a small head value names them. An update writes new
+//! chunks, replaces the head with a compare-and-swap, and then deletes the old chunks.
+
+use bytes::{Bytes, BytesMut};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::StoreId;
+use twinlog_proto::v1::ClusterMetadata;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Key, Operation, Outcome, ValueVersion, Witness, WitnessError,
+    codec::{decode_value, encode_value},
+};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// The fields that identify one version of the metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataSummary {
+    pub cluster_id: u64,
+    pub store_id: StoreId,
+    pub version: u64,
+}
+
+/// The metadata as it was read from or written to the store. It is the precondition of
+/// [`Witness::replace_metadata`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoredMetadata {
+    pub metadata: ClusterMetadata,
+    head: StoredHead,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Head {
+    summary: MetadataSummary,
+    /// Drawn for each update, so that concurrent updates write distinct chunks.
+    upload_id: u128,
+    chunk_count: u16,
+    checksum: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct StoredHead {
+    head: Head,
+    version: ValueVersion,
+}
+
+impl Head {
+    fn list_chunk_keys(&self) -> impl Iterator<Item = Key> + use<> {
+        let upload_id = self.upload_id;
+        (0..self.chunk_count).map(move |index| Key::Named(format!("metadata-chunks/{upload_id:032x}-{index}")))
+    }
+}
+
+fn get_head_key() -> Key {
+    Key::Named("metadata".into())
+}
+
+impl Witness {
+    /// Returns the identity and version of the stored metadata, with one small read.
+    pub async fn get_metadata_summary(&self) -> Result<Option<MetadataSummary>, WitnessError> {
+        Ok(self.read_head().await?.map(|stored| stored.head.summary))
+    }
+
+    /// Returns the stored metadata, or `None` if the store has none.
+    pub async fn get_metadata(&self) -> Result<Option<StoredMetadata>, WitnessError> {
+        let mut current_head = self.read_head().await?;
+        while let Some(head) = current_head {
+            if let Some(metadata) = self.read_chunks(&head.head).await? {
+                return Ok(Some(StoredMetadata { metadata, head }));
+            }
+            // A concurrent update deletes the chunks, but only after it has replaced the head.
+            current_head = self.read_head().await?;
+            if current_head.as_ref() == Some(&head) {
+                let reason = "a chunk of the metadata is missing or damaged".into();
+                return Err(WitnessError::InvalidValue { key: get_head_key(), reason });
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stores the first metadata of a store identity. Returns `None` if the store has metadata.
+    pub async fn create_metadata(&self, metadata: ClusterMetadata) -> Result<Option<StoredMetadata>, WitnessError> {
+        // A head without its identity key is a leftover of a stale writer, and is overwritten.
+        let leftover_version = match self.read_value(get_head_key()).await? {
+            Some(_) if self.read_head().await?.is_some() => return Ok(None),
+            stored => stored.map(|stored| stored.version),
+        };
+        self.create_identities([StoreId(metadata.store_id)].into_iter()).await?;
+        self.write_metadata(leftover_version, metadata).await
+    }
+
+    /// Replaces `expected` with `metadata`, whose `version` the caller has increased. After `None`
+    /// the caller reads the metadata again: the write may have been applied and then overwritten.
+    pub async fn replace_metadata(
+        &self,
+        expected: &StoredMetadata,
+        metadata: ClusterMetadata,
+    ) -> Result<Option<StoredMetadata>, WitnessError> {
+        let store_id = StoreId(metadata.store_id);
+        if store_id != expected.head.head.summary.store_id {
+            self.create_identities([store_id].into_iter()).await?;
+        }
+        let stored = self.write_metadata(Some(expected.head.version.clone()), metadata).await?;
+        if stored.is_some() {
+            self.delete_chunks(&expected.head.head).await;
+        }
+        Ok(stored)
+    }
+
+    async fn write_metadata(
+        &self,
+        expected_version: Option<ValueVersion>,
+        metadata: ClusterMetadata,
+    ) -> Result<Option<StoredMetadata>, WitnessError> {
+        let encoded = Bytes::from(metadata.encode_to_vec());
+        let store_id = StoreId(metadata.store_id);
+        let head = Head {
+            summary: MetadataSummary { cluster_id: metadata.cluster_id, store_id, version: metadata.version },
+            upload_id: rand::random(),
+            chunk_count: u16::try_from(encoded.len().div_ceil(CHUNK_BYTES)).map_err(|_| {
+                WitnessError::InvalidValue {
+                    key: get_head_key(),
+                    reason: format!("its {} bytes need more than {} chunks", encoded.len(), u16::MAX),
+                }
+            })?,
+            checksum: xxh3_64(&encoded),
+        };
+        for (key, chunk) in head.list_chunk_keys().zip(encoded.chunks(CHUNK_BYTES)) {
+            self.execute_with_retries(vec![(key, Operation::Create { value: encoded.slice_ref(chunk) })]).await?;
+        }
+        let operation = Operation::new_conditional_write(expected_version, encode_value(&head));
+        // After an error the head may still be written, so the chunks must stay.
+        match self.execute_with_retries(vec![(get_head_key(), operation)]).await?.pop() {
+            Some(Outcome::Written(version)) if self.check_identity(store_id).await? => {
+                Ok(Some(StoredMetadata { metadata, head: StoredHead { head, version } }))
+            }
+            _ => {
+                self.delete_chunks(&head).await;
+                Ok(None)
+            }
+        }
+    }
+
+    async fn read_head(&self) -> Result<Option<StoredHead>, WitnessError> {
+        let Some(stored) = self.read_value(get_head_key()).await? else { return Ok(None) };
+        let head: Head = decode_value(&get_head_key(), &stored.value)?;
+        let is_valid = self.check_identity(head.summary.store_id).await?;
+        Ok(is_valid.then_some(StoredHead { head, version: stored.version }))
+    }
+
+    /// Returns `None` if a chunk is missing or damaged.
+    async fn read_chunks(&self, head: &Head) -> Result<Option<ClusterMetadata>, WitnessError> {
+        let mut encoded = BytesMut::new();
+        for key in head.list_chunk_keys() {
+            let Some(chunk) = self.read_value(key).await? else { return Ok(None) };
+            encoded.extend_from_slice(&chunk.value);
+        }
+        Ok((xxh3_64(&encoded) == head.checksum).then(|| ClusterMetadata::decode(encoded).ok()).flatten())
+    }
+
+    async fn delete_chunks(&self, head: &Head) {
+        let operations = head.list_chunk_keys().map(|key| (key, Operation::Delete)).collect();
+        if let Err(error) = self.execute_with_retries(operations).await {
+            tracing::warn!(%error, "unused metadata chunks remain in the store");
+        }
+    }
+}

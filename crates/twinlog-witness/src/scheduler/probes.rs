@@ -1,0 +1,191 @@
+//! R9: proves that the node was in contact with the store after a write arrived.
+
+use std::{collections::VecDeque, time::Duration};
+
+use twinlog_consensus::MonotonicTime;
+
+use super::congestion::RoundTripEstimate;
+
+/// A probe runs beside a flush, so closer probes would cost CPU time and release no write sooner.
+const MIN_SPACING: Duration = Duration::from_micros(500);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Beyond this many unanswered probes, probes are sent only at the retry interval.
+const MAX_PIPELINED_PROBES: usize = 256;
+
+/// The settings of a [`ProbeScheduler`], from [`crate::WitnessConfig::get_probe_config`]. The
+/// default is that of the CAS service.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeConfig {
+    /// The most probes per second from the whole cluster.
+    pub probe_budget: u32,
+    /// A probe reply also proves contact for the writes of this period after it.
+    pub contact_grace: Duration,
+}
+
+impl Default for ProbeConfig {
+    fn default() -> Self {
+        Self { probe_budget: 100_000, contact_grace: Duration::ZERO }
+    }
+}
+
+/// Marks the arrival of a write. Tickets never decrease, and many writes share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProbeTicket(pub u64);
+
+/// Identifies a probe of one scheduler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProbeId(pub u64);
+
+/// Schedules the probes of one node.
+///
+/// A write takes a ticket when it arrives. If its group is solo, the shard calls
+/// [`Self::request_contact`] at once, so that the probe runs beside the flush, and releases the
+/// acknowledgement when [`Self::get_proven_ticket`] is at least the ticket.
+pub struct ProbeScheduler {
+    config: ProbeConfig,
+    spacing: Duration,
+    /// The ticket of the writes that arrive now. No probe that has been sent covers it.
+    current_ticket: ProbeTicket,
+    proven_ticket: ProbeTicket,
+    /// The newest ticket for which a write waits.
+    requested_ticket: ProbeTicket,
+    /// The unanswered probes in ascending order. A probe covers the tickets up to its ID.
+    probes_in_flight: VecDeque<(ProbeId, MonotonicTime)>,
+    last_probe: Option<(ProbeId, MonotonicTime)>,
+    last_reply_time: Option<MonotonicTime>,
+    /// Set if a write used the grace period when half of it had elapsed.
+    is_refresh_due: bool,
+    /// Probes that failed or were repeated since the last reply.
+    failure_count: u32,
+    round_trip: RoundTripEstimate,
+}
+
+impl ProbeScheduler {
+    /// Creates an idle scheduler for a node in a cluster of `node_count` nodes.
+    pub fn new(config: ProbeConfig, node_count: usize) -> Self {
+        let mut scheduler = Self {
+            config,
+            spacing: MIN_SPACING,
+            current_ticket: ProbeTicket(1),
+            proven_ticket: ProbeTicket(0),
+            requested_ticket: ProbeTicket(0),
+            probes_in_flight: VecDeque::new(),
+            last_probe: None,
+            last_reply_time: None,
+            is_refresh_due: false,
+            failure_count: 0,
+            round_trip: RoundTripEstimate::default(),
+        };
+        scheduler.set_node_count(node_count);
+        scheduler
+    }
+
+    /// Divides the probe budget among `node_count` nodes.
+    pub fn set_node_count(&mut self, node_count: usize) {
+        let seconds = node_count as f64 / f64::from(self.config.probe_budget.max(1));
+        self.spacing = Duration::from_secs_f64(seconds).max(MIN_SPACING);
+    }
+
+    /// Returns the ticket of a write that arrives now.
+    #[inline]
+    pub fn take_ticket(&self) -> ProbeTicket {
+        self.current_ticket
+    }
+
+    /// Reports that a write with `ticket` needs proof of contact.
+    #[inline]
+    pub fn request_contact(&mut self, ticket: ProbeTicket) {
+        self.requested_ticket = self.requested_ticket.max(ticket);
+    }
+
+    /// Reports that no write waits any more, for example after a timeout, so that probing stops.
+    pub fn cancel_requests(&mut self) {
+        self.requested_ticket = ProbeTicket(0);
+    }
+
+    /// Returns the newest ticket for which contact is proven. The result never decreases.
+    pub fn get_proven_ticket(&mut self, now: MonotonicTime) -> ProbeTicket {
+        if self.is_write_waiting()
+            && let Some(reply_age) = self.last_reply_time.map(|reply_time| now.duration_since(reply_time))
+            && reply_age < self.config.contact_grace
+        {
+            self.proven_ticket = self.close_current_ticket();
+            self.is_refresh_due |= reply_age >= self.config.contact_grace / 2;
+        }
+        self.proven_ticket
+    }
+
+    /// Returns a probe to send, if one is due. Call [`Self::get_proven_ticket`] first, so that the
+    /// grace period saves the probe.
+    pub fn poll_probe(&mut self, now: MonotonicTime) -> Option<ProbeId> {
+        if self.get_next_deadline()? > now {
+            return None;
+        }
+        if !self.has_uncovered_write() && !self.probes_in_flight.is_empty() {
+            self.failure_count = self.failure_count.saturating_add(1);
+        }
+        if self.probes_in_flight.len() >= 2 * MAX_PIPELINED_PROBES {
+            self.probes_in_flight.pop_front();
+        }
+        let id = ProbeId(self.close_current_ticket().0);
+        self.probes_in_flight.push_back((id, now));
+        self.last_probe = Some((id, now));
+        self.is_refresh_due = false;
+        Some(id)
+    }
+
+    /// Takes the result of a probe. Results may come late, in any order, or never.
+    pub fn complete_probe(&mut self, now: MonotonicTime, id: ProbeId, is_answered: bool) {
+        let Ok(index) = self.probes_in_flight.binary_search_by_key(&id, |(id, _)| *id) else { return };
+        if !is_answered {
+            self.probes_in_flight.remove(index);
+            self.failure_count = self.failure_count.saturating_add(1);
+            return;
+        }
+        self.round_trip.add_sample(now.duration_since(self.probes_in_flight[index].1));
+        self.probes_in_flight.drain(..=index);
+        self.proven_ticket = self.proven_ticket.max(ProbeTicket(id.0));
+        self.last_reply_time = Some(now);
+        self.is_refresh_due = false;
+        self.failure_count = 0;
+    }
+
+    /// Returns when the next probe is due.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if !self.is_write_waiting() && !self.is_refresh_due {
+            return None;
+        }
+        let Some((_, last_send_time)) = self.last_probe else { return Some(MonotonicTime::default()) };
+        let is_store_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
+        if is_store_responsive && (self.probes_in_flight.is_empty() || self.has_uncovered_write()) {
+            // With a distant store, this adds at most a sixteenth to the wait.
+            return Some(last_send_time + self.spacing.max(self.round_trip.get_value().min(MAX_RETRY_INTERVAL) / 16));
+        }
+        let base_interval = (self.round_trip.get_value() * 2).max(MIN_RETRY_INTERVAL);
+        let retry_interval =
+            (base_interval * (1 << self.failure_count.saturating_sub(1).min(8))).min(MAX_RETRY_INTERVAL);
+        Some(last_send_time + retry_interval.max(self.spacing))
+    }
+
+    /// Returns the measured latency of a probe.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip.get_value()
+    }
+
+    fn is_write_waiting(&self) -> bool {
+        self.requested_ticket > self.proven_ticket
+    }
+
+    /// Returns whether a waiting write arrived after the last probe was sent.
+    fn has_uncovered_write(&self) -> bool {
+        self.is_write_waiting() && self.last_probe.is_none_or(|(id, _)| id.0 < self.requested_ticket.0)
+    }
+
+    /// Returns the current ticket, and gives later writes a greater one.
+    fn close_current_ticket(&mut self) -> ProbeTicket {
+        let ticket = self.current_ticket;
+        self.current_ticket.0 += 1;
+        ticket
+    }
+}

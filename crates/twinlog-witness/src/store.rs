@@ -1,0 +1,106 @@
+//! The key-value interface that every backend implements.
+
+use std::fmt;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use twinlog_consensus::GroupId;
+
+/// A key within the configured prefix.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    /// The register of a group.
+    Register(GroupId),
+    /// Any other value, such as a part of the cluster metadata.
+    Named(String),
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Register(group_id) => write!(formatter, "registers/{group_id}"),
+            Self::Named(name) => formatter.write_str(name),
+        }
+    }
+}
+
+/// The store's token for a value. It derives from the value's bytes and not from a counter, so it
+/// matches no other value even after the store was emptied or restored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ValueVersion(pub Bytes);
+
+/// A value and its version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredValue {
+    pub value: Bytes,
+    pub version: ValueVersion,
+}
+
+/// One linearizable operation on one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Read,
+    /// Writes `value` if the key is absent.
+    Create {
+        value: Bytes,
+    },
+    /// Writes `value` if the key is present with `expected_version`.
+    CompareAndSwap {
+        expected_version: ValueVersion,
+        value: Bytes,
+    },
+    Delete,
+}
+
+impl Operation {
+    /// Returns a write that expects `expected_version`, or an absent key if that is `None`.
+    pub fn new_conditional_write(expected_version: Option<ValueVersion>, value: Bytes) -> Self {
+        match expected_version {
+            Some(expected_version) => Self::CompareAndSwap { expected_version, value },
+            None => Self::Create { value },
+        }
+    }
+}
+
+/// The result of an [`Operation`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The current value. A write with this outcome was not applied.
+    Found(StoredValue),
+    /// The key is absent. This is the outcome of every delete, and a write with it was not applied.
+    Absent,
+    /// The write was applied.
+    Written(ValueVersion),
+    /// The write was not applied, and the store did not return the current value.
+    Conflict,
+    /// The operation failed while others of its request may have succeeded. It may still be applied.
+    Unknown(StoreError),
+}
+
+/// A failed request. Each of its writes may have been applied, or may be applied later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// A later attempt may succeed.
+    #[error("the witness store is unavailable: {0}")]
+    Unavailable(String),
+    /// The credentials, the configuration or the request must change first.
+    #[error("the witness store refused the request: {0}")]
+    Refused(String),
+}
+
+/// An external store with conditional writes. An implementation never resends a write.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Executes operations on distinct keys, and returns one outcome for each, in order. The
+    /// operations are not atomic as a whole.
+    async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError>;
+
+    /// Sends the store's cheapest request, and succeeds only when the store answers that request.
+    async fn probe(&self) -> Result<(), StoreError>;
+
+    /// Returns whether a compare-and-swap on an absent key is certain to write nothing. Otherwise
+    /// [`crate::Witness`] checks the store's identity after every request.
+    async fn refuses_cas_on_absent_key(&self) -> bool {
+        true
+    }
+}

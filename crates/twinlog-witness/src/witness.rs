@@ -1,0 +1,271 @@
+//! Registers on top of a [`Store`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use twinlog_consensus::{
+    GroupId, Register, RegisterReply, RegisterRequest, RegisterVersion, StoreId, VersionedRegister,
+};
+
+use crate::{
+    BatchResult, Key, Operation, Outcome, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
+    codec::{decode_value, encode_value},
+};
+
+/// Bounds the memory that unanswered batches hold. The scheduler gives up on a batch earlier.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time for which the methods that retry keep trying one request.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const BULK_REQUEST_OPERATIONS: usize = 128;
+const BULK_REQUESTS_IN_FLIGHT: usize = 4;
+
+/// A failure of a [`Witness`] method.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("invalid witness configuration: {0}")]
+    InvalidConfig(String),
+    #[error("the witness store holds an invalid value under key {key}: {reason}")]
+    InvalidValue { key: Key, reason: String },
+    #[error("the witness store does not honour conditional writes: {0}")]
+    ConditionIgnored(String),
+}
+
+/// Typed access to the registers and the cluster metadata in a store. Clones share connections.
+///
+/// [`Self::execute_batch`] and [`Self::probe`] make one attempt, because the schedulers decide on
+/// retries. All other methods retry each request for up to 15 s.
+#[derive(Clone)]
+pub struct Witness {
+    store: Arc<dyn Store>,
+}
+
+impl Witness {
+    /// Wraps `store`. [`crate::WitnessConfig::connect`] does this for a configured backend.
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self { store }
+    }
+
+    /// Returns the underlying store.
+    pub fn get_store(&self) -> &Arc<dyn Store> {
+        &self.store
+    }
+
+    /// Executes a batch of the scheduler. A failure yields [`RegisterReply::Unknown`].
+    pub async fn execute_batch(&self, batch: RegisterBatch) -> BatchResult {
+        let result = timeout(BATCH_TIMEOUT, self.execute_calls(&batch.calls)).await;
+        let result = result.unwrap_or_else(|_| Err(create_timeout_error(BATCH_TIMEOUT)));
+        let replies = result.unwrap_or_else(|error| {
+            tracing::warn!(%error, call_count = batch.calls.len(), "register calls failed");
+            vec![RegisterReply::Unknown; batch.calls.len()]
+        });
+        BatchResult { id: batch.id, replies }
+    }
+
+    /// Sends one probe (R9), and succeeds when the store has answered it.
+    pub async fn probe(&self) -> Result<(), StoreError> {
+        timeout(PROBE_TIMEOUT, self.store.probe()).await.unwrap_or_else(|_| Err(create_timeout_error(PROBE_TIMEOUT)))
+    }
+
+    /// Reads the registers of `group_ids`, in order. A missing or invalid register is `None`.
+    pub async fn read_registers(&self, group_ids: &[GroupId]) -> Result<Vec<Option<VersionedRegister>>, WitnessError> {
+        let operations = group_ids.iter().map(|group_id| (Key::Register(*group_id), Operation::Read)).collect();
+        let outcomes = self.execute_with_retries(operations).await?;
+        let calls: Vec<_> = group_ids.iter().map(|group_id| (*group_id, RegisterRequest::Read)).collect();
+        let replies = self.convert_outcomes(&calls, outcomes).await?;
+        Ok(replies
+            .into_iter()
+            .map(|reply| if let RegisterReply::Value(value) = reply { Some(value) } else { None })
+            .collect())
+    }
+
+    /// Creates each register whose key is absent. Returns for each whether this call created it.
+    pub async fn create_registers(&self, registers: &[(GroupId, Register)]) -> Result<Vec<bool>, WitnessError> {
+        self.create_identities(registers.iter().map(|(_, register)| register.store_id)).await?;
+        let operations = registers.iter().map(|(group_id, register)| {
+            (Key::Register(*group_id), Operation::Create { value: encode_value(register) })
+        });
+        let outcomes = self.execute_with_retries(operations.collect()).await?;
+        Ok(outcomes.iter().map(|outcome| matches!(outcome, Outcome::Written(_))).collect())
+    }
+
+    async fn execute_calls(&self, calls: &[(GroupId, RegisterRequest)]) -> Result<Vec<RegisterReply>, StoreError> {
+        let outcomes = self.store.execute(calls.iter().map(convert_call).collect()).await?;
+        let mut replies = self.convert_outcomes(calls, outcomes.clone()).await?;
+        for (((group_id, request), outcome), reply) in calls.iter().zip(outcomes).zip(&mut replies) {
+            // An invalid value counts as a missing register, so creating the register replaces it.
+            if let (RegisterRequest::Create { register }, Outcome::Found(stored), RegisterReply::Missing) =
+                (request, outcome, &*reply)
+            {
+                let expected_version = RegisterVersion(stored.version.0);
+                let call =
+                    [(*group_id, RegisterRequest::CompareAndSwap { expected_version, register: register.clone() })];
+                let outcomes = self.store.execute(call.iter().map(convert_call).collect()).await?;
+                *reply = self.convert_outcomes(&call, outcomes).await?.pop().unwrap_or(RegisterReply::Unknown);
+            }
+        }
+        Ok(replies)
+    }
+
+    async fn convert_outcomes(
+        &self,
+        calls: &[(GroupId, RegisterRequest)],
+        outcomes: Vec<Outcome>,
+    ) -> Result<Vec<RegisterReply>, StoreError> {
+        let mut replies: Vec<_> =
+            calls.iter().zip(outcomes).map(|((group_id, _), outcome)| convert_outcome(*group_id, outcome)).collect();
+        let mut valid_identities = BTreeMap::new();
+        for ((_, request), reply) in calls.iter().zip(&mut replies) {
+            let store_id = match (request, &*reply) {
+                (_, RegisterReply::Value(value)) => value.register.store_id,
+                (
+                    RegisterRequest::CompareAndSwap { register, .. } | RegisterRequest::Create { register },
+                    RegisterReply::Written(_),
+                ) => register.store_id,
+                _ => continue,
+            };
+            if let Entry::Vacant(entry) = valid_identities.entry(store_id) {
+                entry.insert(self.check_identity(store_id).await?);
+            }
+            if !valid_identities[&store_id] {
+                *reply = RegisterReply::Missing;
+            }
+        }
+        Ok(replies)
+    }
+
+    /// Returns whether a value of `store_id` that was just read or written can be trusted.
+    ///
+    /// On some stores a compare-and-swap creates an absent key, so a stale leader could create a
+    /// register in an emptied store. Nodes never write the identity key. If it exists after an
+    /// operation, the store had not been emptied before that operation.
+    pub(crate) async fn check_identity(&self, store_id: StoreId) -> Result<bool, StoreError> {
+        if self.store.refuses_cas_on_absent_key().await {
+            return Ok(true);
+        }
+        Ok(self.read_value(get_identity_key(store_id)).await?.is_some())
+    }
+
+    pub(crate) async fn create_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), StoreError> {
+        let operations = store_ids
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .map(|store_id| (get_identity_key(store_id), Operation::Create { value: encode_value(&store_id) }));
+        self.execute_with_retries(operations.collect()).await.map(drop)
+    }
+
+    pub(crate) async fn read_value(&self, key: Key) -> Result<Option<StoredValue>, StoreError> {
+        match self.execute_with_retries(vec![(key, Operation::Read)]).await?.pop() {
+            Some(Outcome::Found(stored)) => Ok(Some(stored)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Executes any number of operations. No outcome is `Unknown` or `Conflict`. A write that finds
+    /// its own bytes, which an earlier attempt wrote, has the outcome `Written`.
+    pub(crate) async fn execute_with_retries(
+        &self,
+        operations: Vec<(Key, Operation)>,
+    ) -> Result<Vec<Outcome>, StoreError> {
+        let requests: Vec<_> =
+            operations.chunks(BULK_REQUEST_OPERATIONS).map(|chunk| self.retry_request(chunk)).collect();
+        stream::iter(requests).buffered(BULK_REQUESTS_IN_FLIGHT).try_concat().await
+    }
+
+    async fn retry_request(&self, operations: &[(Key, Operation)]) -> Result<Vec<Outcome>, StoreError> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let mut outcomes = vec![Outcome::Unknown(create_timeout_error(ATTEMPT_TIMEOUT)); operations.len()];
+        loop {
+            let is_unsettled = |index: &usize| matches!(outcomes[*index], Outcome::Unknown(_) | Outcome::Conflict);
+            let indexes: Vec<_> = (0..operations.len()).filter(is_unsettled).collect();
+            let request = indexes.iter().map(|index| match outcomes[*index] {
+                Outcome::Conflict => (operations[*index].0.clone(), Operation::Read),
+                _ => operations[*index].clone(),
+            });
+            let attempt =
+                timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.store.execute(request.collect()));
+            let result = attempt.await.unwrap_or_else(|_| Err(create_timeout_error(ATTEMPT_TIMEOUT)));
+            let results = result.unwrap_or_else(|error| vec![Outcome::Unknown(error); indexes.len()]);
+            for (index, outcome) in indexes.into_iter().zip(results) {
+                outcomes[index] = interpret_outcome(&operations[index].1, outcome);
+            }
+            match outcomes.iter().find(|outcome| matches!(outcome, Outcome::Unknown(_) | Outcome::Conflict)) {
+                None => return Ok(outcomes),
+                Some(Outcome::Unknown(error @ StoreError::Refused(_))) => return Err(error.clone()),
+                Some(Outcome::Unknown(error)) if Instant::now() + 2 * RETRY_INTERVAL >= deadline => {
+                    return Err(error.clone());
+                }
+                Some(Outcome::Unknown(_)) => sleep(RETRY_INTERVAL).await,
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+/// Interprets the outcome of a retry of `operation`, or of the read that followed its conflict.
+fn interpret_outcome(operation: &Operation, outcome: Outcome) -> Outcome {
+    let is_own_value = |stored: &Bytes| matches!(operation, Operation::Create { value } | Operation::CompareAndSwap { value, .. } if value == stored);
+    let create_transient_error =
+        || Outcome::Unknown(StoreError::Unavailable("a write conflicted with a concurrent request".into()));
+    match (operation, outcome) {
+        (_, Outcome::Found(stored)) if is_own_value(&stored.value) => Outcome::Written(stored.version),
+        (Operation::Create { .. }, Outcome::Absent) => create_transient_error(),
+        (Operation::CompareAndSwap { expected_version, .. }, Outcome::Found(stored))
+            if stored.version == *expected_version =>
+        {
+            create_transient_error()
+        }
+        (_, outcome) => outcome,
+    }
+}
+
+fn create_timeout_error(duration: Duration) -> StoreError {
+    StoreError::Unavailable(format!("no reply within {duration:?}"))
+}
+
+fn get_identity_key(store_id: StoreId) -> Key {
+    Key::Named(format!("identity/{:016x}", store_id.0))
+}
+
+fn convert_call((group_id, request): &(GroupId, RegisterRequest)) -> (Key, Operation) {
+    let operation = match request {
+        RegisterRequest::Read => Operation::Read,
+        RegisterRequest::Create { register } => Operation::Create { value: encode_value(register) },
+        RegisterRequest::CompareAndSwap { expected_version, register } => Operation::CompareAndSwap {
+            expected_version: ValueVersion(expected_version.0.clone()),
+            value: encode_value(register),
+        },
+    };
+    (Key::Register(*group_id), operation)
+}
+
+fn convert_outcome(group_id: GroupId, outcome: Outcome) -> RegisterReply {
+    // Replicas cache versions, and a slice would keep the buffer of the whole reply alive.
+    let copy_version = |version: ValueVersion| RegisterVersion(Bytes::copy_from_slice(&version.0));
+    match outcome {
+        Outcome::Found(stored) => match decode_value(&Key::Register(group_id), &stored.value) {
+            Ok(register) => RegisterReply::Value(VersionedRegister { register, version: copy_version(stored.version) }),
+            Err(error) => {
+                tracing::error!(%error, "a register is treated as missing");
+                RegisterReply::Missing
+            }
+        },
+        Outcome::Absent => RegisterReply::Missing,
+        Outcome::Written(version) => RegisterReply::Written(copy_version(version)),
+        Outcome::Conflict => RegisterReply::Conflict,
+        Outcome::Unknown(error) => {
+            tracing::warn!(%error, %group_id, "a register call failed");
+            RegisterReply::Unknown
+        }
+    }
+}
