@@ -1,0 +1,93 @@
+//! The settings of a node's storage.
+
+use std::time::Duration;
+
+/// Sizes and rates. The defaults suit production; tests and simulations scale them down.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StorageConfig {
+    /// The memory of the whole node. Storage uses at most about 60% of it.
+    pub memory_budget_bytes: u64,
+    /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
+    pub checkpoint_bytes: u64,
+    /// The size of the first WAL file. Each later one is twice as large, up to `max_wal_file_bytes`.
+    pub min_wal_file_bytes: u64,
+    pub max_wal_file_bytes: u64,
+    /// The size up to which a group's segments are merged.
+    pub segment_bytes: u64,
+    /// The unit of checksums and reads within a segment.
+    pub block_bytes: u64,
+    /// The number of small segments of similar size that are merged into one.
+    pub segment_merge_count: usize,
+    /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
+    pub min_free_disk_bytes: u64,
+    /// Limits merges and the compaction of trimmed records.
+    pub compaction_bytes_per_second: u64,
+    /// Limits the bulk catch-up that a node sends, and separately that which it receives.
+    pub transfer_bytes_per_second: u64,
+    /// The size of one message of bulk catch-up.
+    pub transfer_chunk_bytes: u64,
+    /// Limits the scrub, which verifies all stored data in a loop. 0 turns it off.
+    pub scrub_bytes_per_second: u64,
+    /// The pause before each pass of the scrub.
+    pub scrub_interval: Duration,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            memory_budget_bytes: 1_000_000_000,
+            checkpoint_bytes: 64 << 20,
+            min_wal_file_bytes: 256 << 10,
+            max_wal_file_bytes: 16 << 20,
+            segment_bytes: 16 << 20,
+            block_bytes: 8 << 10,
+            segment_merge_count: 32,
+            min_free_disk_bytes: 256 << 20,
+            compaction_bytes_per_second: 64 << 20,
+            transfer_bytes_per_second: 400 << 20,
+            transfer_chunk_bytes: 2 << 20,
+            scrub_bytes_per_second: 8 << 20,
+            scrub_interval: Duration::from_secs(600),
+        }
+    }
+}
+
+impl StorageConfig {
+    /// Returns tiny sizes, with which a few kilobytes of writes cause checkpoints, merges and WAL recycling.
+    pub fn new_for_simulation() -> Self {
+        Self {
+            memory_budget_bytes: 16 << 20,
+            checkpoint_bytes: 8 << 10,
+            min_wal_file_bytes: 4 << 10,
+            max_wal_file_bytes: 8 << 10,
+            segment_bytes: 8 << 10,
+            block_bytes: 256,
+            segment_merge_count: 3,
+            min_free_disk_bytes: 16 << 10,
+            transfer_chunk_bytes: 1 << 10,
+            scrub_interval: Duration::from_secs(2),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), crate::OpenError> {
+        let ranges = [
+            ("memory_budget_bytes", self.memory_budget_bytes, 1 << 20, u64::MAX),
+            ("checkpoint_bytes", self.checkpoint_bytes, 1 << 10, 1 << 30),
+            ("min_wal_file_bytes", self.min_wal_file_bytes, 4 << 10, 1 << 30),
+            ("max_wal_file_bytes", self.max_wal_file_bytes, self.min_wal_file_bytes, 1 << 30),
+            ("segment_bytes", self.segment_bytes, 1 << 10, 256 << 20),
+            ("block_bytes", self.block_bytes, 64, 1 << 20),
+            ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
+            ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
+            ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),
+            ("transfer_chunk_bytes", self.transfer_chunk_bytes, 64, 4 << 20),
+        ];
+        match ranges.into_iter().find(|(_, value, minimum, maximum)| value < minimum || value > maximum) {
+            Some((name, value, minimum, maximum)) => {
+                Err(crate::OpenError::InvalidSetting { name, value, minimum, maximum })
+            }
+            None => Ok(()),
+        }
+    }
+}

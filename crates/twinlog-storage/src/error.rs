@@ -1,0 +1,56 @@
+//! The errors of opening and of using storage.
+
+use std::{io, path::PathBuf};
+
+use twinlog_consensus::{GroupId, LogIndex, NodeId};
+
+use crate::DecodeError;
+
+/// Why a data directory cannot be opened or its node file cannot be saved.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("storage setting {name} is {value}, but must be between {minimum} and {maximum}")]
+    InvalidSetting { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("data directory {} is locked by another process", .0.display())]
+    Locked(PathBuf),
+    #[error("cannot use {}: {error}", path.display())]
+    Path { path: PathBuf, error: io::Error },
+    #[error("the data directory has no file named node, so it is not a twinlog data directory")]
+    NotFormatted,
+    #[error("the data directory contains {file_name} but no file named node; only an empty directory is formatted")]
+    NotEmpty { file_name: String },
+    #[error("file {file_name} has format version {version}, but this program supports version {supported_version}")]
+    UnsupportedVersion { file_name: String, version: u32, supported_version: u32 },
+    #[error("the data directory belongs to node {stored_node_id}, not to node {node_id}")]
+    WrongNode { stored_node_id: NodeId, node_id: NodeId },
+    #[error("the data directory belongs to cluster {stored_cluster_id:016x}, not to cluster {cluster_id:016x}")]
+    WrongCluster { stored_cluster_id: u64, cluster_id: u64 },
+    #[error("file {file_name} is damaged ({error}); start the node on an empty data directory to rebuild it")]
+    Damaged { file_name: String, error: DecodeError },
+    #[error("I/O on the data directory failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Why a call on [`crate::Storage`] failed. A failed call changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// Also the result of a pending read whose replica was removed.
+    #[error("group {0} has no replica on this node")]
+    UnknownGroup(GroupId),
+    #[error("group {0} already has a replica on this node")]
+    ReplicaExists(GroupId),
+    #[error("group {group_id}: index {index} is outside the allowed range {minimum}..={maximum}")]
+    IndexOutOfRange { group_id: GroupId, index: LogIndex, minimum: LogIndex, maximum: LogIndex },
+    #[error("group {group_id}: offset {offset} is outside the retained range {start_offset}..={end_offset}")]
+    OffsetOutOfRange { group_id: GroupId, offset: u64, start_offset: u64, end_offset: u64 },
+    #[error("group {group_id}: entry {index} is invalid: {error}")]
+    InvalidEntry { group_id: GroupId, index: LogIndex, error: DecodeError },
+    #[error("group {group_id}: the keys and values exceed the limit of {max_bytes} bytes")]
+    ValuesTooLarge { group_id: GroupId, max_bytes: usize },
+    #[error("the limit of {0} pending disk reads is reached")]
+    TooManyReads(usize),
+    #[error("group {group_id}: stored data is damaged and not repaired yet: {detail}")]
+    Damaged { group_id: GroupId, detail: String },
+    #[error("group {0} has no staged snapshot")]
+    NoStagedSnapshot(GroupId),
+}

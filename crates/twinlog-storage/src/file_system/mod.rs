@@ -1,0 +1,58 @@
+//! File access behind a trait, so that faults can be injected and disks simulated.
+
+mod faulty;
+mod real;
+mod simulated;
+
+use std::{io, sync::Arc};
+
+pub use faulty::{DiskFaults, FaultyFileSystem};
+pub use real::RealFileSystem;
+pub use simulated::{DiskImage, SimulatedFileSystem};
+
+/// The alignment of the position, length and address of a write to a file that is open for direct I/O.
+pub const PAGE_BYTES: usize = 4096;
+
+/// How a file is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    Read,
+    /// Writes bypass the page cache where the file system allows it, so they must be aligned to [`PAGE_BYTES`].
+    Write,
+    /// Like `Write`, but creates or empties the file.
+    Create,
+}
+
+/// One flat data directory, and the restart marker outside it.
+pub trait FileSystem: Send + Sync {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>>;
+    /// Returns the name and the size of each file.
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Atomically replaces `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Returns the restart marker (R10), which is empty after a reboot.
+    fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
+    /// Overwrites the restart marker, which always has the same length.
+    fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait File: Send {
+    /// Fills `buffer`, or fails. Needs [`OpenMode::Read`].
+    fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()>;
+    /// Makes the contents and the size durable. After a failure, unflushed writes may be lost for good.
+    fn sync_data(&self) -> io::Result<()>;
+    fn get_size(&self) -> io::Result<u64>;
+}
+
+/// The handle that jobs share.
+pub type SharedFileSystem = Arc<dyn FileSystem>;
+
+pub(crate) fn is_disk_full_error(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,144 @@
+//! The operating system's file system.
+
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use super::{File, FileSystem, OpenMode};
+use crate::OpenError;
+
+/// A data directory that this process holds an exclusive lock on.
+#[derive(Debug)]
+pub struct RealFileSystem {
+    path: PathBuf,
+    /// Holds the lock, which ends with the process.
+    directory: fs::File,
+    restart_marker: Option<fs::File>,
+}
+
+impl RealFileSystem {
+    /// Locks `data_directory` and opens `restart_marker_path`, creating whatever is missing.
+    /// The marker must be in memory-backed storage, such as `/dev/shm` or `/run`.
+    pub fn open(data_directory: &Path, restart_marker_path: &Path) -> Result<Self, OpenError> {
+        create_directory_durably(data_directory).map_err(describe_path_error(data_directory))?;
+        let mut file_system = Self::open_offline(data_directory)?;
+        let open_marker = || {
+            fs::create_dir_all(restart_marker_path.parent().unwrap_or(Path::new("")))?;
+            fs::File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(restart_marker_path)
+        };
+        file_system.restart_marker = Some(open_marker().map_err(describe_path_error(restart_marker_path))?);
+        Ok(file_system)
+    }
+
+    /// Locks an existing `data_directory` for an [`crate::OfflineReader`], which needs no marker.
+    pub fn open_offline(data_directory: &Path) -> Result<Self, OpenError> {
+        let directory = fs::File::open(data_directory).map_err(describe_path_error(data_directory))?;
+        directory.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => OpenError::Locked(data_directory.to_owned()),
+            fs::TryLockError::Error(error) => describe_path_error(data_directory)(error),
+        })?;
+        Ok(Self { path: data_directory.to_owned(), directory, restart_marker: None })
+    }
+
+    fn get_restart_marker(&self) -> io::Result<&fs::File> {
+        self.restart_marker.as_ref().ok_or_else(|| io::Error::other("the directory is open without a restart marker"))
+    }
+}
+
+fn describe_path_error(path: &Path) -> impl Fn(io::Error) -> OpenError {
+    move |error| OpenError::Path { path: path.to_owned(), error }
+}
+
+fn create_directory_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+impl FileSystem for RealFileSystem {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let is_new = mode == OpenMode::Create;
+        let file = fs::File::options()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(is_new)
+            .truncate(is_new)
+            .open(self.path.join(name))
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?;
+        #[cfg(target_os = "linux")]
+        if mode != OpenMode::Read {
+            // A file system without direct I/O refuses the flag. Buffered writes are equally correct.
+            let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        }
+        Ok(Box::new(file))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            // Skips directories, such as the `lost+found` of a mount point.
+            if !metadata.is_dir() {
+                files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn read_restart_marker(&self) -> io::Result<Vec<u8>> {
+        let file = self.get_restart_marker()?;
+        let mut marker = vec![0; super::PAGE_BYTES];
+        let length = FileExt::read_at(file, &mut marker, 0)?;
+        marker.truncate(length);
+        Ok(marker)
+    }
+
+    fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
+        self.get_restart_marker()?.write_all_at(marker, 0)
+    }
+}
+
+impl File for fs::File {
+    fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, position)
+    }
+
+    fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()> {
+        self.write_all_at(bytes, position)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        fs::File::sync_data(self)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+}

@@ -1,0 +1,198 @@
+//! The arguments, results and events of [`crate::Storage`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
+
+use crate::{NodeFile, StorageError};
+
+/// Numbers the writes of a node, over all groups. Writes become durable in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriteSequence(pub u64);
+
+/// Identifies a read that waits for the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// The result of a read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup<T> {
+    Ready(T),
+    /// Exactly one later [`Event`] with this ticket carries the result.
+    Pending(Ticket),
+}
+
+/// A committed record. Its bytes share larger buffers, so copy whatever is kept for long.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub offset: u64,
+    pub key: Bytes,
+    pub value: Bytes,
+    pub is_tombstone: bool,
+}
+
+/// The latest record of a key that has not been deleted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LatestRecord {
+    pub offset: u64,
+    /// Empty for [`KeyDetail::Version`].
+    pub value: Bytes,
+}
+
+/// What a key lookup returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyDetail {
+    Version,
+    /// Fails if the found keys and values add up to more than `max_bytes`.
+    Value {
+        max_bytes: usize,
+    },
+}
+
+/// Bounds a read of records. The first record is returned even if it exceeds `max_bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadLimits {
+    pub max_records: usize,
+    /// Counts keys and values.
+    pub max_bytes: usize,
+}
+
+/// What retention may drop. A limit that is `None` drops nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RetentionLimits {
+    /// Records with an earlier timestamp may be dropped.
+    pub min_timestamp_ms: Option<u64>,
+    /// At least this much of a group's newest history is kept.
+    pub max_bytes: Option<u64>,
+}
+
+/// Something that the owner of storage must act on.
+#[derive(Debug)]
+pub enum Event {
+    /// Every write up to this sequence is durable, and the restart marker says so.
+    Durable(WriteSequence),
+    /// Exact as of the applied index at the time of [`crate::Storage::poll_event`].
+    KeysRead {
+        ticket: Ticket,
+        result: Result<Vec<Option<LatestRecord>>, StorageError>,
+    },
+    /// Whether the producer has expired, exact in the same way.
+    ProducerExpiryRead {
+        ticket: Ticket,
+        result: Result<bool, StorageError>,
+    },
+    RecordsRead {
+        ticket: Ticket,
+        result: Result<Vec<Record>, StorageError>,
+    },
+    EntriesRead {
+        ticket: Ticket,
+        result: Result<Vec<Entry>, StorageError>,
+    },
+    /// Deliver `message` to [`crate::Storage::handle_transfer_message`] on `peer`. It may be lost.
+    SendTransferMessage {
+        peer: NodeId,
+        message: Bytes,
+    },
+    /// A whole snapshot from `peer` is on disk. Install or discard it.
+    SnapshotStaged {
+        group_id: GroupId,
+        peer: NodeId,
+        summary: LogSummary,
+        context: Bytes,
+    },
+    /// The transfer that [`crate::Storage::start_transfer`] began has ended.
+    TransferEnded {
+        group_id: GroupId,
+        peer: NodeId,
+        outcome: TransferOutcome,
+    },
+    /// A segment is damaged. Call [`crate::Storage::start_repair`]. Repeats until it is repaired.
+    RepairNeeded {
+        group_id: GroupId,
+    },
+    /// A WAL write or flush failed. No write becomes durable any more, so the process must stop.
+    Failed {
+        cause: String,
+    },
+}
+
+/// How a transfer ended, on its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferOutcome {
+    /// The peer durably holds the log up to this index. Entries continue from there.
+    Completed(LogIndex),
+    /// The peer has no replica, discarded the snapshot or fell silent, or a read failed.
+    Failed,
+}
+
+/// Identifies the process that opens a data directory.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenOptions {
+    pub node_id: NodeId,
+    pub boot_id: BootId,
+    /// Random bytes. They give the storage ID and the secret of the key hash when the directory is formatted.
+    pub random_seed: [u8; 32],
+}
+
+/// How far the disk can be trusted after a restart (R10), in increasing order of severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskStatus {
+    /// The restart marker proves that no durable write is missing, or the directory is new.
+    #[default]
+    Intact,
+    /// There is no restart marker, as after a reboot.
+    Unverified,
+    /// The disk is behind the marker, or durable writes were lost to corruption.
+    Old,
+}
+
+/// What [`crate::Storage::open`] found.
+pub struct Recovery {
+    pub storage_id: StorageId,
+    /// The status of the node as a whole. Unless it is `Intact`, the creation of a replica may have been lost.
+    pub disk_status: DiskStatus,
+    pub node_file: NodeFile,
+    /// In ascending order of group ID.
+    pub replicas: Vec<RecoveredReplica>,
+}
+
+/// The durable state of one replica.
+#[derive(Clone, Debug)]
+pub struct RecoveredReplica {
+    pub group_id: GroupId,
+    /// Empty if corruption destroyed every hard state of the replica, which is then `Old`.
+    pub hard_state: Bytes,
+    pub summary: LogSummary,
+    /// A lower bound of the commit index before the restart.
+    pub applied_index: LogIndex,
+    /// Every restart reports this status again until the replica's next hard state is durable.
+    pub disk_status: DiskStatus,
+}
+
+/// The state that admission control needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pressure {
+    /// The bytes of the writes that are not durable yet.
+    pub unflushed_bytes: u64,
+    /// The memtable has reached its share of the budget: append nothing until checkpoints catch up.
+    pub is_memory_full: bool,
+    /// Refuse client writes other than trims.
+    pub is_disk_full: bool,
+}
+
+/// The kind of a metric.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetricKind {
+    Counter,
+    Gauge,
+}
+
+/// One current value for monitoring.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metric {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub kind: MetricKind,
+    pub value: u64,
+}
