@@ -26,10 +26,15 @@ pub fn parse_address(address: &str) -> Result<(&str, u16), NetError> {
     let ipv6_host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
     let is_valid = match ipv6_host {
         Some(host) => host.parse::<std::net::Ipv6Addr>().is_ok(),
-        None => !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte)),
+        None => is_valid_host(host),
     };
     if !is_valid {
         return Err(create_error(format!("host {host:?} is neither a DNS name nor an IP address")));
     }
     Ok((ipv6_host.unwrap_or(host), port))
+}
+
+/// Returns whether `host` has the characters of a DNS name or an IPv4 address.
+pub(crate) fn is_valid_host(host: &str) -> bool {
+    !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
 }

@@ -10,10 +10,12 @@ use tonic::{
 
 use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse_address};
 
-/// The HTTP/2 flow control window of a stream, which bounds the received bytes that it has not processed.
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// The same for all streams of a connection.
-const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
+/// The HTTP/2 flow control windows bound the bytes that were received but not processed.
+const CLIENT_STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Larger than the window of a stream, so that one unread subscription does not stop the others.
+const CLIENT_CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// For a connection and for each of its streams.
+const SERVER_WINDOW_BYTES: u32 = 1 << 20;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
@@ -25,26 +27,46 @@ impl Network {
     /// Returns a channel to `address` (`HOST:PORT`) that connects at its first call, and again after an error.
     /// It sends no keepalive, so replace a channel whose calls time out. Needs a Tokio runtime.
     pub fn create_channel(&self, address: &str, identity: ServerIdentity) -> Result<Channel, NetError> {
-        parse_address(address)?;
-        let endpoint = Endpoint::from_shared(format!("http://{address}"))
-            .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
-            .connect_timeout(CONNECT_TIMEOUT)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_HTTP2_FRAME_BYTES);
+        Ok(self.connect_lazily(create_endpoint(address)?, address, identity))
+    }
+
+    /// Like [`Self::create_channel`]. While a call is open, a connection that is silent for `interval` sends a
+    /// ping, and fails its calls if no answer arrives within `timeout`.
+    pub fn create_channel_with_keepalive(
+        &self,
+        address: &str,
+        identity: ServerIdentity,
+        interval: Duration,
+        timeout: Duration,
+    ) -> Result<Channel, NetError> {
+        let endpoint = create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
+        Ok(self.connect_lazily(endpoint, address, identity))
+    }
+
+    fn connect_lazily(&self, endpoint: Endpoint, address: &str, identity: ServerIdentity) -> Channel {
         let (network, address) = (self.clone(), address.to_owned());
-        Ok(endpoint.connect_with_connector_lazy(tower::service_fn(move |_uri| {
+        endpoint.connect_with_connector_lazy(tower::service_fn(move |_uri| {
             let (network, address) = (network.clone(), address.clone());
             async move { network.connect(&address, identity).await.map(TokioIo::new) }
-        })))
+        }))
     }
+}
+
+fn create_endpoint(address: &str) -> Result<Endpoint, NetError> {
+    parse_address(address)?;
+    Ok(Endpoint::from_shared(format!("http://{address}"))
+        .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
+        .connect_timeout(CONNECT_TIMEOUT)
+        .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES))
 }
 
 /// Returns a server builder with twinlog's HTTP/2 limits. Pass a [`crate::Listener`] to `serve_with_incoming`.
 pub fn create_grpc_server() -> Server {
     Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(SERVER_WINDOW_BYTES)
+        .initial_connection_window_size(SERVER_WINDOW_BYTES)
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         .http2_max_header_list_size(MAX_HEADER_BYTES)

@@ -3,6 +3,7 @@
 //! A [`Network`] holds the TLS credentials and the [`FaultInjector`] of a process, and creates its listeners,
 //! connections and gRPC channels. The layers of a [`Connection`] are TCP, injected faults, and TLS.
 
+mod certificates;
 mod config;
 mod connection;
 mod error;
@@ -15,6 +16,7 @@ mod process;
 mod role;
 mod tls;
 
+pub use certificates::CertificateAuthority;
 pub use config::{load_toml_file, parse_address};
 pub use connection::{Connection, ConnectionInfo};
 pub use error::NetError;

@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+/// The parent domain of the names that state roles.
+pub(crate) const ROLE_DOMAIN: &str = "twinlog.internal";
+
 /// The role of a certificate. The certificate states it as a DNS subject alternative name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Role {
@@ -54,7 +57,7 @@ impl Role {
 
     /// Returns the subject alternative name that gives a certificate this role.
     pub fn get_dns_name(self) -> String {
-        format!("{self}.twinlog.internal")
+        format!("{self}.{ROLE_DOMAIN}")
     }
 
     /// Returns whether this role may make the requests of `permission`.

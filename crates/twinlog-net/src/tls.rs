@@ -108,7 +108,7 @@ impl TlsContext {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(create_tls_error)?;
-        server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+        server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
         Ok(Some(Self { connector: create_connector(client_config), acceptor, role }))
     }
@@ -130,11 +130,11 @@ fn create_connector(mut config: ClientConfig) -> TlsConnector {
     TlsConnector::from(Arc::new(config))
 }
 
-fn create_tls_error(error: impl ToString) -> NetError {
+pub(crate) fn create_tls_error(error: impl ToString) -> NetError {
     NetError::InvalidTls(error.to_string())
 }
 
-fn create_file_error(path: &Path, reason: impl ToString) -> NetError {
+pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError {
     NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
 }
 

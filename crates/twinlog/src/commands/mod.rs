@@ -2,6 +2,7 @@
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
 mod locate;
+mod tls;
 
 /// A subcommand with its arguments.
 #[derive(clap::Subcommand)]
@@ -12,6 +13,7 @@ pub enum Command {
     // Servers.
 
     // Operator commands.
+    Tls(tls::Arguments),
 
     // Test tools.
 }
@@ -25,6 +27,7 @@ impl Command {
             // Servers.
 
             // Operator commands.
+            Self::Tls(arguments) => tls::run(arguments),
 
             // Test tools.
         }

@@ -1,0 +1,136 @@
+//! A certificate authority in a directory, which issues certificates with a role.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use time::{Duration, OffsetDateTime};
+
+use crate::{
+    NetError, Role, TlsOptions,
+    config::{is_valid_host, read_text_file},
+    role::ROLE_DOMAIN,
+    tls::{create_file_error, create_tls_error},
+};
+
+const AUTHORITY_NAME: &str = "ca";
+const MAX_VALIDITY_DAYS: u32 = 36_500;
+/// A certificate is valid from this long before its creation, for hosts whose clock is behind.
+const CLOCK_SKEW_ALLOWANCE: Duration = Duration::hours(1);
+
+/// The files `ca.pem` and `ca-key.pem` of a directory. No method overwrites a file.
+#[derive(Clone, Debug)]
+pub struct CertificateAuthority {
+    directory: PathBuf,
+}
+
+impl CertificateAuthority {
+    /// Creates a key and a self-signed certificate in `directory`.
+    pub fn create(directory: &Path, validity_days: u32) -> Result<Self, NetError> {
+        let mut parameters =
+            create_parameters(&format!("twinlog CA {:08x}", rand::random::<u32>()), [], validity_days)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate().map_err(create_tls_error)?;
+        let certificate = parameters.self_signed(&key).map_err(create_tls_error)?;
+        fs::create_dir_all(directory).map_err(|cause| NetError::WriteFile { path: directory.into(), cause })?;
+        let authority = Self::from_directory(directory);
+        authority.write_credentials(AUTHORITY_NAME, &certificate.pem(), &key)?;
+        Ok(authority)
+    }
+
+    /// Refers to an existing authority, without reading it.
+    pub fn from_directory(directory: &Path) -> Self {
+        Self { directory: directory.into() }
+    }
+
+    /// Returns the paths of the authority's certificate and key.
+    pub fn get_own_paths(&self) -> (PathBuf, PathBuf) {
+        self.get_paths(AUTHORITY_NAME)
+    }
+
+    /// Writes `NAME.pem` and `NAME-key.pem`, and returns the options that use them. `hosts` are further subject
+    /// alternative names, for clients that verify the host that they dial.
+    pub fn issue_certificate(
+        &self,
+        name: &str,
+        role: Role,
+        hosts: &[String],
+        validity_days: u32,
+    ) -> Result<TlsOptions, NetError> {
+        if !is_valid_host(name) {
+            return Err(create_tls_error(format!("name {name:?} must consist of letters, digits, '.', '-' and '_'")));
+        }
+        let is_allowed = |host: &&String| {
+            (is_valid_host(host) || host.parse::<std::net::IpAddr>().is_ok())
+                && !host.to_ascii_lowercase().contains(ROLE_DOMAIN)
+        };
+        if let Some(host) = hosts.iter().find(|host| !is_allowed(host)) {
+            return Err(create_tls_error(format!(
+                "host {host:?} must be an IP address or a DNS name outside {ROLE_DOMAIN}"
+            )));
+        }
+        let (ca_path, ca_key_path) = self.get_own_paths();
+        let ca_key = KeyPair::from_pem(&read_text_file(&ca_key_path)?)
+            .map_err(|_| create_file_error(&ca_key_path, "it holds no unencrypted PKCS #8 private key"))?;
+        let issuer = Issuer::from_ca_cert_pem(&read_text_file(&ca_path)?, ca_key)
+            .map_err(|error| create_file_error(&ca_path, error))?;
+
+        let alternative_names = std::iter::once(role.get_dns_name()).chain(hosts.iter().cloned());
+        let mut parameters = create_parameters(name, alternative_names, validity_days)?;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if matches!(role, Role::Node | Role::Witness) {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate().map_err(create_tls_error)?;
+        self.write_credentials(name, &parameters.signed_by(&key, &issuer).map_err(create_tls_error)?.pem(), &key)?;
+        let (cert_path, key_path) = self.get_paths(name);
+        Ok(TlsOptions { ca: Some(ca_path), cert: Some(cert_path), key: Some(key_path) })
+    }
+
+    fn get_paths(&self, name: &str) -> (PathBuf, PathBuf) {
+        (self.directory.join(format!("{name}.pem")), self.directory.join(format!("{name}-key.pem")))
+    }
+
+    fn write_credentials(&self, name: &str, certificate_pem: &str, key: &KeyPair) -> Result<(), NetError> {
+        let (certificate_path, key_path) = self.get_paths(name);
+        if certificate_path.exists() {
+            return Err(NetError::WriteFile { path: certificate_path, cause: io::ErrorKind::AlreadyExists.into() });
+        }
+        write_new_file(key_path, &key.serialize_pem(), 0o600)?;
+        write_new_file(certificate_path, certificate_pem, 0o644)
+    }
+}
+
+fn create_parameters(
+    common_name: &str,
+    alternative_names: impl IntoIterator<Item = String>,
+    validity_days: u32,
+) -> Result<CertificateParams, NetError> {
+    if !(1..=MAX_VALIDITY_DAYS).contains(&validity_days) {
+        return Err(create_tls_error(format!(
+            "the validity is {validity_days} days, expected 1 to {MAX_VALIDITY_DAYS}"
+        )));
+    }
+    let mut parameters = CertificateParams::new(Vec::from_iter(alternative_names)).map_err(create_tls_error)?;
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.not_before = OffsetDateTime::now_utc() - CLOCK_SKEW_ALLOWANCE;
+    parameters.not_after = OffsetDateTime::now_utc() + Duration::days(validity_days.into());
+    Ok(parameters)
+}
+
+fn write_new_file(path: PathBuf, text: &str, mode: u32) -> Result<(), NetError> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .map_err(|cause| NetError::WriteFile { path, cause })
+}

@@ -1,0 +1,105 @@
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
+use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
+
+use crate::{connect_to_listener, create_listener};
+
+struct TestAuthority {
+    authority: CertificateAuthority,
+    directory: TempDir,
+}
+
+impl TestAuthority {
+    fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        Self { authority: CertificateAuthority::create(directory.path(), 1).unwrap(), directory }
+    }
+
+    fn issue_options(&self, role: Role) -> TlsOptions {
+        let name = format!("{role}-{}", rand::random::<u64>());
+        self.authority.issue_certificate(&name, role, &["127.0.0.1".into()], 1).unwrap()
+    }
+
+    fn create_network(&self, role: Role) -> Network {
+        Network::new(&self.issue_options(role)).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn certificate_gives_the_role() {
+    let authority = TestAuthority::new();
+    let (mut listener, _) = create_listener(&authority.create_network(Role::Node)).await;
+    for role in Role::ALL {
+        let (_dialer, acceptor) = connect_to_listener(&authority.create_network(role), &mut listener).await;
+        assert_eq!(acceptor.get_info().role, Some(role));
+    }
+}
+
+#[tokio::test]
+async fn client_without_trusted_certificate_is_disconnected() {
+    let authority = TestAuthority::new();
+    let (_listener, address) = create_listener(&authority.create_network(Role::Node)).await;
+    let ca = Some(authority.authority.get_own_paths().0);
+    let other_authority = TestAuthority::new();
+    let cases = [
+        TlsOptions { ca: ca.clone(), ..TlsOptions::default() },
+        TlsOptions { ca, ..other_authority.issue_options(Role::Operator) },
+    ];
+    for options in cases {
+        // In TLS 1.3 the client learns of the refusal at its first read.
+        let mut connection = Network::new(&options).unwrap().connect(&address, ServerIdentity::Node).await.unwrap();
+        let message = connection.read_u8().await.unwrap_err().to_string();
+        assert!(message.contains("fatal alert"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn server_must_have_the_expected_identity() {
+    let authority = TestAuthority::new();
+    let client = authority.create_network(Role::Client);
+    let (_witness_listener, witness_address) = create_listener(&authority.create_network(Role::Witness)).await;
+    assert!(client.connect(&witness_address, ServerIdentity::Witness).await.is_ok());
+    assert!(client.connect(&witness_address, ServerIdentity::Host).await.is_ok());
+    assert!(client.connect(&witness_address, ServerIdentity::Node).await.is_err());
+
+    let (_client_listener, client_address) = create_listener(&client).await;
+    assert!(client.connect(&client_address, ServerIdentity::Host).await.is_err());
+    assert!(client.check_own_role(Role::Node).unwrap_err().to_string().contains("its role is client"));
+}
+
+#[test]
+fn invalid_options_are_refused_without_printing_the_key() {
+    let authority = TestAuthority::new();
+    let options = authority.issue_options(Role::Node);
+    let key_line = fs::read_to_string(options.key.as_ref().unwrap()).unwrap().lines().nth(1).unwrap().to_owned();
+    let cases = [
+        (TlsOptions { ca: None, ..options.clone() }, "need --tls-ca"),
+        (TlsOptions { key: None, ..options.clone() }, "set together"),
+        (TlsOptions { cert: options.key.clone(), ..options.clone() }, "no valid PEM certificate"),
+        (TlsOptions { key: options.cert.clone(), ..options.clone() }, "no unencrypted PEM private key"),
+        (TlsOptions { cert: authority.issue_options(Role::Node).cert, ..options.clone() }, "not a usable key"),
+    ];
+    for (options, expected) in cases {
+        let message = Network::new(&options).unwrap_err().to_string();
+        assert!(message.contains(expected) && !message.contains(&key_line), "{message}");
+    }
+}
+
+#[test]
+fn authority_protects_its_files_and_role_names() {
+    let TestAuthority { authority, directory } = TestAuthority::new();
+    let key_path = authority.get_own_paths().1;
+    let expected_key = fs::read(&key_path).unwrap();
+    assert_eq!(fs::metadata(&key_path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(CertificateAuthority::create(directory.path(), 1).is_err());
+    for name in ["ca", "ca-key", "a/b", ""] {
+        assert!(authority.issue_certificate(name, Role::Client, &[], 1).is_err(), "{name}");
+    }
+    for host in ["Operator.Twinlog.Internal", "*.twinlog.internal", "a b"] {
+        assert!(authority.issue_certificate("app", Role::Client, &[host.into()], 1).is_err(), "{host}");
+    }
+    assert!(authority.issue_certificate("app", Role::Client, &[], 0).is_err());
+    assert_eq!(fs::read(&key_path).unwrap(), expected_key);
+}
