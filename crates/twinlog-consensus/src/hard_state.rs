@@ -11,11 +11,25 @@ pub struct HardState {
     pub term: Term,
     pub ballot: Ballot,
     pub verification: Verification,
-    /// The pair with which the group was created, which holds while the log is empty. `None` for a learner.
+    /// The pair that holds until the log has an entry of `generation`. `None` for a learner.
     pub initial_pair: Option<Pair>,
     /// The newest register that the replica has seen (R13).
     pub newest_register: Option<(StoreId, RegisterRank)>,
     pub stop_reason: Option<StopReason>,
+}
+
+impl HardState {
+    pub(crate) fn new(generation: Generation, verification: Verification) -> Self {
+        Self {
+            generation,
+            term: Term(0),
+            ballot: Ballot::Unused,
+            verification,
+            initial_pair: None,
+            newest_register: None,
+            stop_reason: None,
+        }
+    }
 }
 
 /// The replica's vote in its current term.

@@ -71,6 +71,22 @@ impl LogSummary {
         self.runs.iter().rev().find(|run| run.first_index <= index).map(|run| run.epoch)
     }
 
+    /// Returns the position of the entry at `index`, if its epoch is known.
+    pub fn get_position(&self, index: LogIndex) -> Option<LogPosition> {
+        Some(LogPosition { epoch: self.get_epoch(index)?, index })
+    }
+
+    /// Returns whether the log ends before the committed `position`, or has another entry at its index.
+    pub(crate) fn contradicts_committed(&self, position: LogPosition) -> bool {
+        position.index > self.last_index || self.get_epoch(position.index).is_some_and(|epoch| epoch != position.epoch)
+    }
+
+    /// Returns false if the log is known to have no solo epoch above `epoch`, in its compacted part either.
+    pub(crate) fn may_have_solo_epoch_after(&self, epoch: Epoch) -> bool {
+        let has_dropped_later_run = self.runs.first().is_some_and(|run| run.first_index.0 > 1 && run.epoch > epoch);
+        has_dropped_later_run || self.runs.iter().rev().take_while(|run| run.epoch > epoch).any(|run| run.start.is_solo)
+    }
+
     /// Returns whether the log is known to hold the entry at `position`, and therefore every entry before it.
     pub fn contains(&self, position: LogPosition) -> bool {
         self.get_epoch(position.index) == Some(position.epoch)
@@ -132,8 +148,15 @@ impl Entry {
         LogPosition { epoch: self.epoch, index: self.index }
     }
 
+    /// Checks that `entries` can directly follow `previous`, and returns the position at which they end.
+    pub(crate) fn check_sequence(previous: LogPosition, entries: &[Self]) -> Result<LogPosition, LogSummaryError> {
+        entries
+            .iter()
+            .try_fold(previous, |previous, entry| entry.check_follows(previous).map(|()| entry.get_position()))
+    }
+
     /// Checks that the entry can directly follow `previous`: exactly the first entry of an epoch is an `EpochStart`.
-    pub(crate) fn check_follows(&self, previous: LogPosition) -> Result<(), LogSummaryError> {
+    fn check_follows(&self, previous: LogPosition) -> Result<(), LogSummaryError> {
         if previous.index.0.checked_add(1) != Some(self.index.0) {
             return Err(LogSummaryError::IndexNotConsecutive { index: self.index, last_index: previous.index });
         }

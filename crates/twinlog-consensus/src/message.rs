@@ -33,6 +33,9 @@ pub enum MessageBody {
     Verified,
     /// The sender does not lead, and may have missed messages. A leader answers with `Synchronize`.
     NotLeading,
+    /// The sender is stopped, or must read its register first. Its peer fences it, or campaigns at the witness.
+    /// A node that has no replica of the group may answer with this too, in the generation of the request.
+    Unavailable,
     /// Asks whether the recipient would vote for a candidate whose log ends at `last_position` (R6).
     PreVote {
         last_position: LogPosition,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Epoch, Generation, Pair, ReplicaId, StoreId, Term};
+use crate::{BootId, Epoch, Generation, Pair, ProcessId, ReplicaId, StoreId, Term};
 
 /// The state that the witness stores for one group. It never holds a log index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +29,16 @@ impl Register {
         }
     }
 
+    /// R5's epoch and set test: whether a `candidate` whose log ends in `last_epoch` holds every entry that was
+    /// committed behind a fence.
+    pub fn admits_candidate(&self, candidate: ReplicaId, last_epoch: Epoch) -> bool {
+        let is_in_replication_set = match self.replication_set {
+            ReplicationSet::Both(pair) => pair.contains(candidate),
+            ReplicationSet::Alone(replica_id) => replica_id == candidate,
+        };
+        last_epoch > self.last_epoch || (last_epoch == self.last_epoch && is_in_replication_set)
+    }
+
     /// Returns a key that every write to a register increases or keeps.
     pub fn get_rank(&self) -> RegisterRank {
         RegisterRank { generation: self.generation, term: self.term, last_epoch: self.last_epoch }
@@ -36,7 +46,7 @@ impl Register {
 }
 
 /// The fields by which the successive values of one register are ordered (R12, R13).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RegisterRank {
     pub generation: Generation,
     pub term: Term,
@@ -48,6 +58,12 @@ pub struct RegisterRank {
 pub struct Vote {
     pub replica_id: ReplicaId,
     pub boot_id: BootId,
+}
+
+impl From<ProcessId> for Vote {
+    fn from(ProcessId { replica_id, boot_id }: ProcessId) -> Self {
+        Self { replica_id, boot_id }
+    }
 }
 
 /// The full replicas that hold every entry committed in `last_epoch`.

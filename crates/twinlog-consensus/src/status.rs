@@ -133,6 +133,8 @@ pub enum RequestError {
     FollowerNotReady { replica_id: ReplicaId },
     #[error("{replica_id} is a member of the pair, so it cannot be a learner")]
     AlreadyMember { replica_id: ReplicaId },
+    #[error("the peer cannot be replaced until its fence has succeeded")]
+    FenceInProgress,
     #[error("the entries do not continue the follower's log from next_index {next_index}")]
     EntriesNotSendable { next_index: LogIndex },
     #[error("the replica cannot be recovered, because {0}")]

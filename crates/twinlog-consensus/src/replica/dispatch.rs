@@ -1,0 +1,146 @@
+//! Routes messages and link events to the rules that handle them.
+
+use super::{PeerHealth, Replica};
+use crate::{Context, LogIndex, Message, MessageBody, NodeId, ProcessId, ReplicaId, StopReason};
+
+impl Replica {
+    /// Handles a message. `sender` is the process at the other end of the link.
+    pub fn handle_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
+        let is_current = message.term == self.hard_state.term && message.generation == self.hard_state.generation;
+        let is_routine = is_current && self.is_settled();
+        match message.body {
+            MessageBody::Acknowledge(acknowledgement) if is_routine => {
+                self.handle_acknowledgement(context, sender, acknowledgement);
+            }
+            MessageBody::Append(append) if is_routine && self.is_routine_append(sender.replica_id, &append) => {
+                self.handle_append(context, append);
+            }
+            _ => self.process_input(context, |replica, context| replica.screen_message(context, sender, message)),
+        }
+    }
+
+    /// Deals with messages of other generations (R12), and with those that the replica must not handle yet (R10.1).
+    fn screen_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
+        let sender_id = sender.replica_id;
+        if message.generation > self.hard_state.generation && !self.is_suspended() {
+            self.stop(context, StopReason::Superseded { generation: message.generation });
+        }
+        if message.body == MessageBody::Unavailable {
+            if message.generation == self.hard_state.generation {
+                self.handle_unavailable(context, sender_id);
+            }
+        } else if self.is_suspended() || self.must_read_register() || message.generation < self.hard_state.generation {
+            self.witness.deferred_sender = Some(sender_id).filter(|_| self.must_read_register());
+            self.send_message(context, sender_id, MessageBody::Unavailable);
+        } else {
+            self.route_message(context, sender, message);
+        }
+    }
+
+    fn route_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
+        let sender_id = sender.replica_id;
+        let is_from_leader = matches!(
+            message.body,
+            MessageBody::Append(_) | MessageBody::Synchronize { .. } | MessageBody::VerificationTarget { .. }
+        );
+        let was_leader = self.is_leader();
+        let is_term_new = message.term > self.hard_state.term;
+        // A replica that has been replaced must not depose a leader with its terms.
+        if is_from_leader || self.is_related(sender_id) {
+            self.adopt_term(context, message.term);
+        }
+        let is_term_current = message.term == self.hard_state.term;
+        if is_from_leader {
+            if !is_term_current || self.is_leader() {
+                return self.send_message(context, sender_id, MessageBody::NotLeading);
+            }
+            self.follow_leader(sender_id, is_term_new);
+        }
+        match message.body {
+            MessageBody::Append(append) => self.handle_append(context, append),
+            MessageBody::Synchronize { session } => self.handle_synchronize(context, sender_id, session),
+            MessageBody::VerificationTarget { nonce, position } => self.set_verification_target(nonce, position),
+            MessageBody::NotLeading => self.handle_not_leading(context, sender_id, is_term_current),
+            MessageBody::PreVote { last_position } => {
+                self.handle_pre_vote(context, sender_id, last_position, is_term_current);
+            }
+            MessageBody::PreVoteReply { decision } => self.handle_pre_vote_reply(context, sender_id, decision),
+            MessageBody::RequestVote { last_position } => {
+                self.handle_vote_request(context, sender, last_position, is_term_current);
+            }
+            _ if !is_term_current => {}
+            MessageBody::Acknowledge(acknowledgement) => self.handle_acknowledgement(context, sender, acknowledgement),
+            MessageBody::SynchronizeReply(reply) => self.handle_synchronize_reply(context, sender, &reply),
+            MessageBody::Verified => self.handle_verified(context, sender),
+            MessageBody::VoteReply { candidate_boot_id, decision } => {
+                self.handle_vote_reply(context, sender_id, candidate_boot_id, decision);
+            }
+            MessageBody::TransferLeadership => self.handle_transfer_request(sender_id),
+            MessageBody::Unavailable => {}
+        }
+        // A peer that lost an election can depose a leader with its term alone, and then nobody leads.
+        if was_leader && !self.is_leader() && self.following.leader.is_none() && !self.has_voted() {
+            self.start_campaign(context, PeerHealth::Healthy);
+        }
+    }
+
+    fn is_related(&self, replica_id: ReplicaId) -> bool {
+        [self.get_peer(), self.get_learner(), self.following.leader].contains(&Some(replica_id))
+    }
+
+    fn handle_not_leading(&mut self, context: &mut Context, sender: ReplicaId, is_term_current: bool) {
+        if is_term_current {
+            self.following.forget_leader(sender);
+        }
+        self.synchronize_follower(context, sender);
+        if self.get_peer() == Some(sender) {
+            self.request_peer_vote(context);
+        }
+    }
+
+    fn handle_unavailable(&mut self, context: &mut Context, sender: ReplicaId) {
+        self.following.forget_leader(sender);
+        self.forget_follower_progress(sender.node_id);
+        if self.get_peer() == Some(sender) {
+            self.start_fence(context);
+            self.enable_witness_vote();
+        }
+    }
+
+    /// Reports a new link to `remote`, or that `remote` is healthy again after a failure. Earlier messages may be
+    /// lost, so the replica resynchronizes. It also ends the effect of [`PeerHealth::Failed`] on a campaign.
+    /// Call it for the node of the peer, of the learner and of the leader. Any other node is ignored.
+    pub fn handle_link_established(&mut self, context: &mut Context, remote: ReplicaId) {
+        self.process_input(context, |replica, context| {
+            replica.forget_follower_progress(remote.node_id);
+            if replica.get_peer().is_some_and(|peer| peer.node_id == remote.node_id && peer != remote) {
+                // The peer's disk has been replaced.
+                replica.update_indexes(context, replica.commit_index, LogIndex(0));
+            }
+            if replica.is_related(remote) {
+                replica.resynchronize(context, remote);
+            }
+        });
+    }
+
+    fn resynchronize(&mut self, context: &mut Context, remote: ReplicaId) {
+        if self.is_suspended() {
+            self.send_message(context, remote, MessageBody::Unavailable);
+        } else if self.is_leader() {
+            self.synchronize_follower(context, remote);
+        } else if !self.must_read_register() {
+            // A leader resynchronizes by itself, and says so if it no longer leads.
+            if self.following.leader != Some(remote) {
+                self.send_message(context, remote, MessageBody::NotLeading);
+            }
+            if self.get_peer() == Some(remote) {
+                self.resume_campaign_with_peer(context);
+            }
+        }
+    }
+
+    /// Reports that the link to `node_id` is down. A leader stops sending to it. Starts no fence and no election.
+    pub fn handle_link_lost(&mut self, context: &mut Context, node_id: NodeId) {
+        self.process_input(context, |replica, _| replica.forget_follower_progress(node_id));
+    }
+}

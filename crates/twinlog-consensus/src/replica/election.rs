@@ -1,0 +1,278 @@
+//! The candidate's side of an election: the witness vote (R5), the pre-vote and duels (R6).
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::{
+    Ballot, BootId, Context, MessageBody, Register, ReplicaId, ReplicationSet, Term, Verification, Vote, VoteDecision,
+};
+
+/// A rival needs a vote, a flush and a fence before the register shows that it has won.
+const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
+const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
+/// The back-off of a contested campaign doubles this many times at most.
+const MAX_CONTEST_DOUBLINGS: u32 = 4;
+
+/// The failure detector's opinion of the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PeerHealth {
+    Healthy,
+    /// Silent, disconnected, not flushing, running on another storage ID, or without a replica of the group.
+    Failed,
+}
+
+/// An attempt to become leader. It spans terms, and ends when some replica leads or this one votes for its peer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Campaign {
+    pub phase: Phase,
+    pub witness_use: WitnessUse,
+    peer_health: PeerHealth,
+    contest_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Phase {
+    /// The replica waits for a sign that it could win.
+    PreVote,
+    /// The peer has the better claim. The pre-vote is repeated at the deadline.
+    Contested,
+    /// The peer would grant its vote.
+    PreVoteGranted,
+    /// The replica has voted for itself in its current term.
+    Vote,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum WitnessUse {
+    /// The peer is expected to decide the election.
+    Unneeded,
+    Enabled,
+    /// The register rules the replica out, and only news from the peer can change that.
+    Refused,
+}
+
+impl Campaign {
+    pub fn new(phase: Phase) -> Self {
+        Self { phase, witness_use: WitnessUse::Unneeded, peer_health: PeerHealth::Healthy, contest_count: 0 }
+    }
+
+    pub fn return_to_pre_vote(&mut self) {
+        if self.phase == Phase::Vote {
+            self.phase = Phase::PreVote;
+        }
+    }
+
+    /// Returns whether the campaign must go on although the leader sends messages, as one with a stalled disk does.
+    pub fn is_replacing_failed_leader(&self) -> bool {
+        self.peer_health == PeerHealth::Failed && self.phase != Phase::Vote && self.witness_use != WitnessUse::Refused
+    }
+}
+
+impl Replica {
+    /// Tries to become leader, with retries, until some replica leads (R5, R6). Idempotent, and ignored by a leader
+    /// and by a replica that must not campaign, so call it whenever `get_leader` is `None` or the leader has failed.
+    ///
+    /// With `Healthy` the witness is used only if the peer does not grant its vote. With `Failed` it is used at once,
+    /// and messages from the current leader do not end the campaign. A replica that the witness elects fences its
+    /// peer by itself. One that the register rules out makes no further call.
+    pub fn campaign(&mut self, context: &mut Context, peer_health: PeerHealth) {
+        self.process_input(context, |replica, context| replica.start_campaign(context, peer_health));
+    }
+
+    pub(super) fn start_campaign(&mut self, context: &mut Context, peer_health: PeerHealth) {
+        if !self.may_campaign() {
+            self.following.leader.take_if(|_| peer_health == PeerHealth::Failed);
+            return;
+        }
+        let is_new = self.campaign.is_none();
+        self.campaign.get_or_insert(Campaign::new(Phase::PreVote)).peer_health = peer_health;
+        if peer_health == PeerHealth::Failed || self.get_peer().is_none() {
+            self.enable_witness_vote();
+        }
+        if is_new {
+            self.request_peer_vote(context);
+        }
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        !self.is_leader()
+            && !self.is_suspended()
+            && self.is_member()
+            && self.hard_state.verification != Verification::Old
+    }
+
+    /// Lets a campaign go on at the witness, starting with a read.
+    pub(super) fn enable_witness_vote(&mut self) {
+        if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.witness_use == WitnessUse::Unneeded) {
+            campaign.witness_use = WitnessUse::Enabled;
+            self.witness.is_observation_current = false;
+        }
+    }
+
+    /// Turns a campaign back to the peer, which is reachable again.
+    pub(super) fn resume_campaign_with_peer(&mut self, context: &mut Context) {
+        let Some(campaign) = &mut self.campaign else { return };
+        campaign.peer_health = PeerHealth::Healthy;
+        if campaign.phase != Phase::Vote {
+            campaign.witness_use = WitnessUse::Unneeded;
+        }
+        self.request_peer_vote(context);
+    }
+
+    /// Sends or repeats the request of the campaign's phase.
+    pub(super) fn request_peer_vote(&mut self, context: &mut Context) {
+        let (Some(campaign), Some(peer)) = (&self.campaign, self.get_peer()) else { return };
+        let last_position = self.log.get_last_position();
+        let body = match campaign.phase {
+            Phase::Vote => MessageBody::RequestVote { last_position },
+            _ => MessageBody::PreVote { last_position },
+        };
+        if !self.must_read_register() {
+            self.send_message(context, peer, body);
+        }
+    }
+
+    pub(super) fn handle_pre_vote_reply(&mut self, context: &mut Context, voter: ReplicaId, decision: VoteDecision) {
+        let is_peer = self.get_peer() == Some(voter);
+        let is_qualified = self.is_qualified_for_peer_vote();
+        let Some(campaign) = self.campaign.as_mut().filter(|campaign| is_peer && campaign.phase != Phase::Vote) else {
+            return;
+        };
+        if decision == VoteDecision::Granted && is_qualified {
+            campaign.phase = Phase::PreVoteGranted;
+        } else {
+            self.handle_refusal(context, decision);
+        }
+    }
+
+    pub(super) fn handle_vote_reply(
+        &mut self,
+        context: &mut Context,
+        voter: ReplicaId,
+        candidate_boot_id: BootId,
+        decision: VoteDecision,
+    ) {
+        let is_candidate = self.campaign.is_some() && self.hard_state.ballot == Ballot::Cast(self.get_own_vote());
+        if !is_candidate || candidate_boot_id != self.config.process_id.boot_id || self.get_peer() != Some(voter) {
+            return;
+        }
+        if decision == VoteDecision::Granted && self.is_qualified_for_peer_vote() {
+            // The cached register may predate the previous leader's writes.
+            self.witness.is_observation_current = false;
+            self.become_leader(context);
+        } else {
+            self.handle_refusal(context, decision);
+        }
+    }
+
+    fn handle_refusal(&mut self, context: &mut Context, decision: VoteDecision) {
+        match decision {
+            VoteDecision::Leading => {}
+            VoteDecision::Contested => self.yield_to_rival(context),
+            // A granted vote gets here if R10.3 forbids its use.
+            VoteDecision::Unable | VoteDecision::Granted => self.enable_witness_vote(),
+        }
+    }
+
+    fn yield_to_rival(&mut self, context: &mut Context) {
+        let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.phase != Phase::Contested) else {
+            return;
+        };
+        campaign.phase = Phase::Contested;
+        let delay = get_rival_delay(context).max(MIN_RIVAL_DELAY * (1 << campaign.contest_count));
+        campaign.contest_count = MAX_CONTEST_DOUBLINGS.min(campaign.contest_count + 1);
+        self.back_off(context, delay);
+    }
+
+    /// The rival has not won by the deadline, so the campaign asks both the peer and the witness.
+    pub(super) fn retry_contested_campaign(&mut self, context: &mut Context) {
+        if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.phase == Phase::Contested) {
+            campaign.phase = Phase::PreVote;
+            self.enable_witness_vote();
+            self.request_peer_vote(context);
+        }
+    }
+
+    /// Backs off once for each witness vote of another replica whose entries have not arrived yet (R6).
+    pub(super) fn back_off_for_rival(&mut self, context: &mut Context, register: &Register) {
+        let is_rival_vote = register.voted_for.is_some_and(|vote| vote.replica_id != self.get_replica_id());
+        let known_term = self.witness.rival_term.max(self.log.get_last_position().epoch.term);
+        if is_rival_vote && register.term > known_term && self.may_take_witness_vote(register) {
+            self.witness.rival_term = register.term;
+            self.back_off(context, get_rival_delay(context));
+        }
+    }
+
+    pub(super) fn advance_campaign(&mut self, context: &mut Context) {
+        if !self.may_campaign() {
+            self.campaign = None;
+        }
+        let Some(&Campaign { phase, witness_use, .. }) = self.campaign.as_ref() else { return };
+        let own_vote = Some(self.get_own_vote());
+        if let Some(register) = self.witness.get_current_register()
+            && (register.term, register.voted_for) == (self.hard_state.term, own_vote)
+            && self.hard_state.ballot == Ballot::Cast(self.get_own_vote())
+            && self.log.get_last_position().epoch.term < register.term
+        {
+            self.become_leader(context);
+            return self.start_fence(context);
+        }
+        let is_vote_in_flight = self
+            .witness
+            .get_pending_write()
+            .is_some_and(|written| written.voted_for == own_vote && written.last_epoch.term < written.term);
+        if phase == Phase::PreVoteGranted && !is_vote_in_flight {
+            self.start_election(context);
+        } else if witness_use == WitnessUse::Enabled && phase != Phase::Contested {
+            self.advance_witness_vote(context, phase);
+        }
+    }
+
+    /// R5, preceded by the read that serves as the witness's pre-vote (R6).
+    fn advance_witness_vote(&mut self, context: &mut Context, phase: Phase) {
+        let Some(register) = self.witness.get_current_register() else {
+            return self.read_register(context, false);
+        };
+        if !self.may_take_witness_vote(register) {
+            if let Some(campaign) = &mut self.campaign {
+                campaign.witness_use = WitnessUse::Refused;
+            }
+        } else if self.witness.is_call_in_flight() || self.deadline.is_some() {
+            // The reply or the deadline continues the campaign.
+        } else if phase != Phase::Vote {
+            self.start_election(context);
+        } else if register.term == self.hard_state.term && register.voted_for.is_some() {
+            self.yield_to_rival(context);
+        } else if self.disk.is_hard_state_durable() {
+            let voted = Register { term: self.hard_state.term, voted_for: Some(self.get_own_vote()), ..*register };
+            self.write_register(context, voted, false);
+        }
+    }
+
+    /// R5's epoch and set test, and R10.2.
+    fn may_take_witness_vote(&self, register: &Register) -> bool {
+        let replica_id = self.get_replica_id();
+        let is_trusted = self.hard_state.verification == Verification::Verified
+            || register.replication_set == ReplicationSet::Alone(replica_id);
+        is_trusted && register.admits_candidate(replica_id, self.log.get_last_position().epoch)
+    }
+
+    /// Votes for itself in the next term. That write follows every log write, so once it is durable and the
+    /// requests leave, the whole log is durable too (R10).
+    fn start_election(&mut self, context: &mut Context) {
+        let term = Term(self.hard_state.term.0.saturating_add(1));
+        self.enter_term(context, term, Ballot::Cast(self.get_own_vote()));
+        if let Some(campaign) = &mut self.campaign {
+            campaign.phase = Phase::Vote;
+        }
+        self.request_peer_vote(context);
+    }
+
+    fn get_own_vote(&self) -> Vote {
+        self.config.process_id.into()
+    }
+}
+
+fn get_rival_delay(context: &Context) -> Duration {
+    context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).max(MIN_RIVAL_DELAY)
+}

@@ -1,0 +1,139 @@
+//! Receiving a leader's log, as a follower or as a learner.
+
+use super::Replica;
+use crate::{
+    Acknowledgement, Append, Context, Entry, LogIndex, LogPosition, MessageBody, Output, ReplicaId, StopReason,
+    SynchronizeReply, Verification,
+};
+
+/// Bounds the size of a `SynchronizeReply`. Beyond it the leader resends entries from the commit index.
+const MAX_REPORTED_RUN_COUNT: usize = 16;
+
+/// What a follower has learned in its current term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Following {
+    pub leader: Option<ReplicaId>,
+    /// The log is known to equal the leader's up to this index.
+    pub matched_index: LogIndex,
+    pub verification_target: Option<LogPosition>,
+    leader_commit_index: LogIndex,
+    read_round: u64,
+    last_acknowledgement: Acknowledgement,
+    /// Suppresses further requests while the rest of a rejected pipeline arrives.
+    has_requested_synchronization: bool,
+}
+
+impl Following {
+    pub fn forget_leader(&mut self, replica_id: ReplicaId) {
+        self.leader.take_if(|leader| *leader == replica_id);
+    }
+}
+
+impl Replica {
+    /// Records a message from the leader of the current term.
+    pub(super) fn follow_leader(&mut self, leader: ReplicaId, is_term_new: bool) {
+        self.following.leader = Some(leader);
+        self.campaign.take_if(|campaign| is_term_new || !campaign.is_replacing_failed_leader());
+    }
+
+    /// Returns whether `append` comes from the known leader, continues the log and starts no epoch.
+    pub(super) fn is_routine_append(&self, sender: ReplicaId, append: &Append) -> bool {
+        self.following.leader == Some(sender)
+            && append.previous == self.log.get_last_position()
+            && append.entries.last().is_none_or(|entry| entry.epoch == append.previous.epoch)
+    }
+
+    pub(super) fn handle_synchronize(&mut self, context: &mut Context, leader: ReplicaId, session: u64) {
+        self.following.read_round = 0;
+        self.following.last_acknowledgement = Acknowledgement::default();
+        self.following.has_requested_synchronization = false;
+        let uncommitted_run_ends = self.log.iterate_run_ends().take_while(|end| end.index > self.commit_index);
+        let reply = SynchronizeReply {
+            session,
+            commit_position: self.log.get_position(self.commit_index).unwrap_or_default(),
+            uncommitted_run_ends: uncommitted_run_ends.take(MAX_REPORTED_RUN_COUNT).collect(),
+            verification_nonce: (self.hard_state.verification != Verification::Verified).then_some(self.nonce),
+            new_store_id: self.get_new_store_id(),
+        };
+        self.send_message(context, leader, MessageBody::SynchronizeReply(Box::new(reply)));
+    }
+
+    pub(super) fn handle_append(&mut self, context: &mut Context, append: Append) {
+        let Append { previous, commit_index, read_round, mut entries } = append;
+        let Ok(last) = Entry::check_sequence(previous, &entries) else { return };
+        if last.epoch.term > self.hard_state.term || self.disk.is_installing_snapshot() {
+            return;
+        }
+        if !self.is_entry_present(previous) {
+            return self.reject_entry(context, previous);
+        }
+        let present_count = entries.iter().take_while(|entry| self.is_entry_present(entry.get_position())).count();
+        let first_new = entries.get(present_count).map(Entry::get_position);
+        if let Some(first_new) = first_new {
+            let predecessor = entries[..present_count].last().map_or(previous, Entry::get_position);
+            if first_new.index <= self.commit_index || !self.log.contains(predecessor) {
+                return self.reject_entry(context, first_new);
+            }
+            if first_new.index <= self.log.get_last_index() {
+                self.write_truncation(context, predecessor.index);
+            }
+            entries.drain(..present_count);
+            self.write_entries(context, entries);
+        }
+
+        let following = &mut self.following;
+        following.matched_index = following.matched_index.max(last.index);
+        following.leader_commit_index = following.leader_commit_index.max(commit_index);
+        following.read_round = following.read_round.max(read_round);
+        self.advance_follower_commit(context);
+        // After a write, the read round rides on the acknowledgement of the flush.
+        if first_new.is_none() {
+            self.send_acknowledgement(context);
+        }
+    }
+
+    /// Returns whether the log holds the leader's entry at `position`. Compacted entries are committed, so it does.
+    pub(super) fn is_entry_present(&self, position: LogPosition) -> bool {
+        self.log.contains(position) || position.index < self.log.get_compacted_index()
+    }
+
+    /// Handles a leader's entry that does not fit the log. A committed entry is never replaced (R10).
+    fn reject_entry(&mut self, context: &mut Context, position: LogPosition) {
+        if position.index <= self.commit_index {
+            self.stop(context, StopReason::CommittedEntryConflict { index: position.index });
+            context.outputs.push(Output::StatusChanged);
+        } else if !self.following.has_requested_synchronization {
+            self.request_synchronization(context);
+        }
+    }
+
+    pub(super) fn request_synchronization(&mut self, context: &mut Context) {
+        if let Some(leader) = self.following.leader {
+            self.following.has_requested_synchronization = true;
+            self.send_message(context, leader, MessageBody::NotLeading);
+        }
+    }
+
+    fn get_durable_matched_index(&self) -> LogIndex {
+        self.following.matched_index.min(self.disk.durable_index)
+    }
+
+    pub(super) fn advance_follower_commit(&mut self, context: &mut Context) {
+        let commit_index = self.following.leader_commit_index.min(self.get_durable_matched_index());
+        if commit_index > self.commit_index {
+            self.update_indexes(context, commit_index, commit_index);
+        }
+    }
+
+    /// Reports the durable prefix (R7) and the read round (R8), if the leader has not been told them yet.
+    pub(super) fn send_acknowledgement(&mut self, context: &mut Context) {
+        let Some(leader) = self.following.leader else { return };
+        let acknowledgement =
+            Acknowledgement { durable_index: self.get_durable_matched_index(), read_round: self.following.read_round };
+        if acknowledgement != self.following.last_acknowledgement && self.disk.is_hard_state_durable() {
+            self.following.last_acknowledgement = acknowledgement;
+            let message = self.build_message(MessageBody::Acknowledge(acknowledgement));
+            context.outputs.push(Output::Send { recipient: leader, message });
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! A leader's replication to its peer and its learner, and the commit rules (R2, R3).
+
+use bytes::Bytes;
+use smallvec::smallvec;
+
+use super::{Replica, reads::ReadRounds, transfer::TransferPhase};
+use crate::{
+    Acknowledgement, Append, BootId, CommitMode, Context, Entries, Entry, EntryPayload, Epoch, FollowerProgress,
+    LogIndex, LogPosition, Message, MessageBody, NodeId, Output, ProcessId, ReplicaId, RequestError, StopReason,
+    StoreId, SynchronizeReply,
+};
+
+/// The state of a leader, which lasts for one term.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Leadership {
+    pub mode: CommitMode,
+    pub term_start_index: LogIndex,
+    pub epoch_start_index: LogIndex,
+    /// The last entry of this term that names a new pair, or 0. It is not sent until it is durable (R11).
+    pub pair_change_index: LogIndex,
+    /// The register names both replicas, and no fence of an earlier epoch can still land (R7).
+    pub is_register_paired: bool,
+    /// Absent after a forced recovery.
+    pub peer: Option<Follower>,
+    pub learner: Option<Follower>,
+    pub reads: ReadRounds,
+    pub transfer: Option<TransferPhase>,
+    /// The fresh paired epoch whose commit allows one attempt to create the register (R13).
+    pub rebuild_epoch: Option<Epoch>,
+    last_session: u64,
+}
+
+/// A replica that receives the leader's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Follower {
+    pub replica_id: ReplicaId,
+    /// The `Synchronize` message whose reply is awaited.
+    pending_session: Option<u64>,
+    pub progress: Option<Progress>,
+}
+
+/// What one process of a follower has reported since its last `SynchronizeReply`, and what it was sent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Progress {
+    boot_id: BootId,
+    pub durable_index: LogIndex,
+    pub next_index: LogIndex,
+    sent_commit_index: LogIndex,
+    sent_read_round: u64,
+    pub is_verified: bool,
+    pub new_store_id: Option<StoreId>,
+}
+
+impl Follower {
+    pub fn new(replica_id: ReplicaId) -> Self {
+        Self { replica_id, pending_session: None, progress: None }
+    }
+}
+
+impl Leadership {
+    pub fn new(term_start_index: LogIndex, peer: Option<ReplicaId>) -> Self {
+        Self {
+            mode: CommitMode::Paired,
+            term_start_index,
+            epoch_start_index: term_start_index,
+            pair_change_index: LogIndex(0),
+            is_register_paired: false,
+            peer: peer.map(Follower::new),
+            learner: None,
+            reads: ReadRounds::default(),
+            transfer: None,
+            rebuild_epoch: None,
+            last_session: 0,
+        }
+    }
+
+    /// Returns whether no register call or transfer waits for a flush or an acknowledgement.
+    pub fn is_settled(&self) -> bool {
+        (self.is_register_paired || self.mode == CommitMode::Solo) && self.transfer.is_none()
+    }
+
+    pub fn iterate_followers(&self) -> impl Iterator<Item = &Follower> {
+        self.peer.iter().chain(&self.learner)
+    }
+
+    fn iterate_followers_mut(&mut self) -> impl Iterator<Item = &mut Follower> {
+        self.peer.iter_mut().chain(&mut self.learner)
+    }
+
+    fn find_follower_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Follower> {
+        self.iterate_followers_mut().find(|follower| follower.replica_id == replica_id)
+    }
+
+    /// Returns the progress of `process`. Another process of the same replica has none (R10).
+    pub fn find_progress_mut(&mut self, process: ProcessId) -> Option<&mut Progress> {
+        let progress = self.find_follower_mut(process.replica_id)?.progress.as_mut();
+        progress.filter(|progress| progress.boot_id == process.boot_id)
+    }
+
+    pub fn is_peer(&self, replica_id: ReplicaId) -> bool {
+        self.peer.as_ref().is_some_and(|peer| peer.replica_id == replica_id)
+    }
+
+    pub fn get_peer_progress(&self) -> Option<&Progress> {
+        self.peer.as_ref()?.progress.as_ref()
+    }
+}
+
+impl Replica {
+    /// Appends a command to a leader's log in any commit mode, and returns its index. Sends nothing.
+    pub fn append_command(&mut self, context: &mut Context, command: Bytes) -> Result<LogIndex, RequestError> {
+        if self.get_leadership()?.transfer.is_some() {
+            return Err(RequestError::TransferInProgress);
+        }
+        let LogPosition { epoch, index: last_index } = self.log.get_last_position();
+        let index = last_index.get_next();
+        self.write_entries(context, smallvec![Entry { index, epoch, payload: EntryPayload::Command(command) }]);
+        Ok(index)
+    }
+
+    /// Returns the progress of the peer or the learner, or `None` unless this replica leads and has synchronized
+    /// with `follower` on the current link. Poll it after any call on a leader.
+    pub fn get_follower_progress(&self, follower: ReplicaId) -> Option<FollowerProgress> {
+        let leadership = self.leadership.as_ref()?;
+        let progress = leadership.iterate_followers().find(|other| other.replica_id == follower)?.progress.as_ref()?;
+        let is_pair_change_durable = self.disk.durable_index >= leadership.pair_change_index;
+        Some(FollowerProgress {
+            durable_index: progress.durable_index,
+            next_index: progress.next_index,
+            sendable_index: if is_pair_change_durable { self.log.get_last_index() } else { self.disk.durable_index },
+            is_verified: progress.is_verified,
+            is_read_round_due: leadership.mode == CommitMode::Paired
+                && leadership.is_peer(follower)
+                && leadership.reads.is_round_due(progress.sent_read_round),
+            is_commit_index_due: self.commit_index.min(progress.next_index.get_previous()) > progress.sent_commit_index,
+        })
+    }
+
+    /// Builds the next `Append` for `follower`, which the caller must send. `entries` start at `next_index` and end
+    /// at or before `sendable_index`. They may be empty, to carry only the commit index and the read round.
+    pub fn build_append(&mut self, follower: ReplicaId, entries: Entries) -> Result<Message, RequestError> {
+        self.get_leadership()?;
+        let not_ready = RequestError::FollowerNotReady { replica_id: follower };
+        let FollowerProgress { next_index, sendable_index, .. } =
+            self.get_follower_progress(follower).ok_or(not_ready)?;
+        let not_sendable = RequestError::EntriesNotSendable { next_index };
+        let previous = self.log.get_position(next_index.get_previous()).ok_or(not_sendable)?;
+        let last = Entry::check_sequence(previous, &entries).map_err(|_| not_sendable)?;
+        if !entries.is_empty() && (last.index > sendable_index || !self.log.contains(last)) {
+            return Err(not_sendable);
+        }
+
+        let leadership = self.leadership.as_mut().ok_or(RequestError::NotLeader)?;
+        let read_round = leadership.reads.start_requested_round();
+        let progress = leadership.find_follower_mut(follower).and_then(|follower| follower.progress.as_mut());
+        let progress = progress.ok_or(not_ready)?;
+        progress.next_index = last.index.get_next();
+        progress.sent_commit_index = self.commit_index.min(last.index);
+        progress.sent_read_round = read_round;
+        let append = Append { previous, commit_index: self.commit_index, read_round, entries };
+        Ok(self.build_message(MessageBody::Append(append)))
+    }
+
+    pub(super) fn get_leadership(&self) -> Result<&Leadership, RequestError> {
+        self.leadership.as_deref().ok_or(RequestError::NotLeader)
+    }
+
+    pub(super) fn step_down(&mut self, context: &mut Context) {
+        if self.leadership.take().is_some() {
+            self.peer_index = self.get_two_copy_index();
+            self.deadline = None;
+            context.outputs.push(Output::SteppedDown);
+        }
+    }
+
+    /// Discards what a leader knows about the follower `replica_id`, and asks it where its log ends.
+    pub(super) fn synchronize_follower(&mut self, context: &mut Context, replica_id: ReplicaId) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let session = leadership.last_session + 1;
+        let Some(follower) = leadership.find_follower_mut(replica_id) else { return };
+        *follower = Follower { replica_id, pending_session: Some(session), progress: None };
+        leadership.last_session = session;
+        self.send_message(context, replica_id, MessageBody::Synchronize { session });
+    }
+
+    pub(super) fn forget_follower_progress(&mut self, node_id: NodeId) {
+        let Some(leadership) = &mut self.leadership else { return };
+        for follower in leadership.iterate_followers_mut().filter(|follower| follower.replica_id.node_id == node_id) {
+            *follower = Follower::new(follower.replica_id);
+        }
+    }
+
+    pub(super) fn handle_synchronize_reply(
+        &mut self,
+        context: &mut Context,
+        sender: ProcessId,
+        reply: &SynchronizeReply,
+    ) {
+        let common_index = self.find_common_index(reply);
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(follower) = leadership.find_follower_mut(sender.replica_id) else { return };
+        if follower.pending_session.take_if(|session| *session == reply.session).is_none() {
+            return;
+        }
+        let Some(common_index) = common_index else {
+            return self.stop(context, StopReason::CommittedEntryConflict { index: reply.commit_position.index });
+        };
+        follower.progress = Some(Progress {
+            boot_id: sender.boot_id,
+            durable_index: common_index,
+            next_index: common_index.get_next(),
+            sent_commit_index: reply.commit_position.index,
+            sent_read_round: 0,
+            is_verified: reply.verification_nonce.is_none(),
+            new_store_id: reply.new_store_id,
+        });
+        if let Some(nonce) = reply.verification_nonce {
+            self.send_verification_target(context, sender.replica_id, nonce);
+        }
+        self.advance_leader_commit(context);
+        context.outputs.push(Output::StatusChanged);
+    }
+
+    /// Returns an index up to which the follower's log equals this one, or `None` if this log lacks an entry that
+    /// the follower knows to be committed.
+    fn find_common_index(&self, reply: &SynchronizeReply) -> Option<LogIndex> {
+        if self.log.contradicts_committed(reply.commit_position) {
+            return None;
+        }
+        let shared_run_end = reply.uncommitted_run_ends.iter().find_map(|follower_end| {
+            let own_end = self.log.iterate_run_ends().find(|own_end| own_end.epoch == follower_end.epoch)?;
+            Some(own_end.index.min(follower_end.index))
+        });
+        Some(shared_run_end.unwrap_or_default().max(reply.commit_position.index))
+    }
+
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        sender: ProcessId,
+        acknowledgement: Acknowledgement,
+    ) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(progress) = leadership.find_progress_mut(sender) else { return };
+        if acknowledgement.durable_index > self.log.get_last_index() {
+            return;
+        }
+        progress.durable_index = progress.durable_index.max(acknowledgement.durable_index);
+        progress.next_index = progress.next_index.max(progress.durable_index.get_next());
+        let is_round_new =
+            leadership.is_peer(sender.replica_id) && leadership.reads.confirm_round(acknowledgement.read_round);
+        self.advance_leader_commit(context);
+        if is_round_new {
+            context.outputs.push(Output::ReadsConfirmed);
+        }
+    }
+
+    /// Commits what is durable on the replication set, if that includes the first entry of the current epoch.
+    pub(super) fn advance_leader_commit(&mut self, context: &mut Context) {
+        let Some(leadership) = &self.leadership else { return };
+        let acknowledged_index = leadership.get_peer_progress().map(|progress| progress.durable_index);
+        let replicated_index = match leadership.mode {
+            CommitMode::Paired => self.disk.durable_index.min(acknowledged_index.unwrap_or_default()),
+            CommitMode::Solo => self.disk.durable_index,
+            CommitMode::Fencing | CommitMode::Moving => LogIndex(0),
+        };
+        let is_committable = replicated_index >= leadership.epoch_start_index;
+        let is_first_commit_of_term = is_committable && self.commit_index < leadership.term_start_index;
+        let commit_index = if is_committable { replicated_index } else { self.commit_index };
+        self.update_indexes(context, commit_index, acknowledged_index.unwrap_or(self.peer_index));
+        if is_first_commit_of_term {
+            context.outputs.push(Output::ReadsConfirmed);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The state of one replica. Each submodule adds the methods of one family of rules.
+
+mod dispatch;
+mod durability;
+mod election;
+mod follower;
+mod forced_recovery;
+mod inspection;
+mod leader;
+mod reads;
+mod register_calls;
+mod replacement;
+mod restart;
+mod snapshot;
+mod store_loss;
+mod subterm;
+mod transfer;
+mod validation;
+mod voting;
+
+use self::{
+    durability::DiskState, election::Campaign, follower::Following, leader::Leadership, register_calls::WitnessState,
+};
+use crate::{
+    Ballot, Context, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output, Pair, ProcessId,
+    Register, ReplicaId, StopReason, StoreId, Term, Verification,
+};
+pub use election::PeerHealth;
+pub use restart::RecoveredState;
+
+/// The identity of a replica's process and of the store that it uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReplicaConfig {
+    pub process_id: ProcessId,
+    /// The store identity in the node's durable copy of the cluster metadata.
+    pub store_id: StoreId,
+}
+
+/// One replica of one group.
+///
+/// Every input is a method that takes a [`Context`] and appends [`Output`]s to it. The replica is safe under any
+/// loss, delay, duplication and reordering of messages. It makes progress if each link delivers in order, and if
+/// [`Replica::handle_link_established`] follows every loss.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    config: ReplicaConfig,
+    /// Distinguishes this value from earlier ones with the same replica ID (R10.4).
+    nonce: u64,
+    hard_state: HardState,
+    log: LogSummary,
+    commit_index: LogIndex,
+    /// The index up to which the peer is known to hold this log. It can exceed `commit_index`.
+    peer_index: LogIndex,
+    disk: DiskState,
+    witness: WitnessState,
+    /// The end of the current back-off, which delays register calls and contested elections (R6).
+    deadline: Option<MonotonicTime>,
+    leadership: Option<Box<Leadership>>,
+    following: Following,
+    campaign: Option<Campaign>,
+    /// The minimum generation of a forced recovery in progress (R12).
+    recovery_generation: Option<Generation>,
+}
+
+impl Replica {
+    /// Creates a member of a new group, whose register is [`Register::new_initial`]. Outputs its first hard state.
+    pub fn new_member(context: &mut Context, config: ReplicaConfig, pair: Pair) -> Self {
+        let register = Register::new_initial(config.store_id, pair);
+        let hard_state = HardState {
+            initial_pair: Some(pair),
+            newest_register: Some((config.store_id, register.get_rank())),
+            ..HardState::new(register.generation, Verification::Verified)
+        };
+        let mut replica = Self::new(config, config.process_id.boot_id.0, hard_state, LogSummary::default());
+        replica.save_hard_state(context);
+        replica
+    }
+
+    fn new(config: ReplicaConfig, nonce: u64, hard_state: HardState, log: LogSummary) -> Self {
+        Self {
+            config,
+            nonce,
+            hard_state,
+            commit_index: log.get_compacted_index(),
+            peer_index: LogIndex(0),
+            disk: DiskState::new(log.get_last_index()),
+            log,
+            witness: WitnessState::new(nonce),
+            deadline: None,
+            leadership: None,
+            following: Following::default(),
+            campaign: None,
+            recovery_generation: None,
+        }
+    }
+
+    /// Runs `handler`, then every action that the new state enables, and reports a change of status.
+    fn process_input<T>(&mut self, context: &mut Context, handler: impl FnOnce(&mut Self, &mut Context) -> T) -> T {
+        let previous_status = self.get_status();
+        let result = handler(self, context);
+        self.run_enabled_actions(context);
+        if self.get_status() != previous_status {
+            context.outputs.push(Output::StatusChanged);
+        }
+        result
+    }
+
+    /// Takes the next steps of whatever the replica is doing. Each depends only on the current state, so the order
+    /// in which flushes, messages and register replies arrived does not matter.
+    fn run_enabled_actions(&mut self, context: &mut Context) {
+        self.advance_forced_recovery(context);
+        if self.is_suspended() {
+            return;
+        }
+        if self.must_read_register() {
+            self.read_register(context, false);
+            return;
+        }
+        self.advance_verification(context);
+        self.advance_campaign(context);
+        self.advance_subterm(context);
+        self.advance_transfer(context);
+    }
+
+    /// Returns whether flushes and replication messages can only move indexes, so that they may skip `process_input`.
+    fn is_settled(&self) -> bool {
+        match &self.leadership {
+            Some(leadership) => leadership.is_settled(),
+            None => {
+                self.campaign.is_none()
+                    && self.following.leader.is_some()
+                    && self.hard_state.verification == Verification::Verified
+            }
+        }
+    }
+
+    /// Returns whether the replica is stopped or in a forced recovery.
+    fn is_suspended(&self) -> bool {
+        self.hard_state.stop_reason.is_some() || self.recovery_generation.is_some()
+    }
+
+    /// Moves to `term` as a follower if it is higher than the current one. A campaign returns to its pre-vote.
+    fn adopt_term(&mut self, context: &mut Context, term: Term) {
+        if term > self.hard_state.term {
+            self.enter_term(context, term, Ballot::Unused);
+        }
+    }
+
+    fn enter_term(&mut self, context: &mut Context, term: Term, ballot: Ballot) {
+        self.step_down(context);
+        self.following = Following::default();
+        if let Some(campaign) = &mut self.campaign {
+            campaign.return_to_pre_vote();
+        }
+        self.hard_state.term = term;
+        self.hard_state.ballot = ballot;
+        self.save_hard_state(context);
+    }
+
+    /// Gives up every role, and tells the other replica not to wait for this one.
+    fn suspend(&mut self, context: &mut Context) {
+        if let Some(recipient) = self.following.leader.or(self.get_peer()) {
+            self.send_message(context, recipient, MessageBody::Unavailable);
+        }
+        self.step_down(context);
+        self.following = Following::default();
+        self.campaign = None;
+        self.recovery_generation = None;
+        self.deadline = None;
+    }
+
+    fn stop(&mut self, context: &mut Context, reason: StopReason) {
+        self.suspend(context);
+        self.hard_state.stop_reason = Some(reason);
+        self.save_hard_state(context);
+    }
+
+    /// Raises the commit index to `commit_index` if that is higher, sets `peer_index`, and reports any change.
+    fn update_indexes(&mut self, context: &mut Context, commit_index: LogIndex, peer_index: LogIndex) {
+        let previous_indexes = (self.commit_index, self.get_two_copy_index());
+        self.commit_index = self.commit_index.max(commit_index);
+        self.peer_index = peer_index;
+        let two_copy_index = self.get_two_copy_index();
+        if (self.commit_index, two_copy_index) != previous_indexes {
+            context.outputs.push(Output::Committed { commit_index: self.commit_index, two_copy_index });
+        }
+    }
+
+    fn get_replica_id(&self) -> ReplicaId {
+        self.config.process_id.replica_id
+    }
+}

@@ -1,0 +1,64 @@
+//! The proofs of leadership that reads need (R8).
+
+use super::Replica;
+use crate::{CommitMode, ReadStatus, ReadTicket, RequestError};
+
+/// A leader's rounds of read confirmation. `confirmed <= started <= requested <= started + 1`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct ReadRounds {
+    /// The round that the newest read waits for.
+    requested: u64,
+    /// The highest round that any message carries.
+    started: u64,
+    /// The highest round that the peer has echoed.
+    confirmed: u64,
+}
+
+impl ReadRounds {
+    /// Returns whether a read waits for a round that is later than `sent_round`.
+    pub fn is_round_due(&self, sent_round: u64) -> bool {
+        self.requested > sent_round.max(self.confirmed)
+    }
+
+    /// Returns the round for a message that is being built. Later reads need a later round.
+    pub fn start_requested_round(&mut self) -> u64 {
+        self.started = self.requested;
+        self.started
+    }
+
+    /// Records the peer's echo of `round`, and returns whether it is new.
+    pub fn confirm_round(&mut self, round: u64) -> bool {
+        let is_new = self.confirmed < round && round <= self.started;
+        if is_new {
+            self.confirmed = round;
+        }
+        is_new
+    }
+}
+
+impl Replica {
+    /// Registers a read that has just arrived (R8). Check the ticket at once and after each
+    /// [`crate::Output::ReadsConfirmed`]. All reads before the next `build_append` share one round.
+    pub fn start_read(&mut self) -> Result<ReadTicket, RequestError> {
+        let reads = &mut self.leadership.as_mut().ok_or(RequestError::NotLeader)?.reads;
+        reads.requested = reads.started + 1;
+        Ok(ReadTicket { term: self.hard_state.term, round: reads.requested })
+    }
+
+    /// Returns whether the read of `ticket` may be served.
+    pub fn get_read_status(&self, ticket: ReadTicket) -> ReadStatus {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| ticket.term == self.hard_state.term) else {
+            return ReadStatus::Void;
+        };
+        let has_proof = match leadership.mode {
+            CommitMode::Paired => leadership.reads.confirmed >= ticket.round,
+            CommitMode::Solo => true,
+            CommitMode::Fencing | CommitMode::Moving => false,
+        };
+        if has_proof && self.commit_index >= leadership.term_start_index {
+            ReadStatus::Confirmed
+        } else {
+            ReadStatus::Pending
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Register calls with their late and unknown replies (R4), and the back-off (R6).
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::{
+    Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId, StopReason,
+    Term, VersionedRegister,
+};
+
+/// The shortest back-off after a failed call. It doubles with each further failure.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The back-off after reading an unusable register, which only an operator can repair.
+const INVALID_REGISTER_DELAY: Duration = Duration::from_secs(2);
+
+/// What the replica knows about its register.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct WitnessState {
+    /// The last value that the store returned or accepted.
+    observed: Option<VersionedRegister>,
+    /// Why `observed` must not be acted on (R13).
+    pub error: Option<RegisterError>,
+    /// False if the register must be read before the next decision.
+    pub is_observation_current: bool,
+    /// This process has read a valid register (R10.1).
+    pub has_read_register: bool,
+    /// The last replica whose message was refused because the register had not been read.
+    pub deferred_sender: Option<ReplicaId>,
+    /// The highest term of another replica's witness vote for which this one has backed off (R6).
+    pub rival_term: Term,
+    call: Option<PendingCall>,
+    last_sequence: u64,
+    failure_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct PendingCall {
+    tag: RegisterCallTag,
+    /// The value being written, or `None` for a read.
+    written: Option<Register>,
+    is_background: bool,
+    /// The call went to a store that the replica no longer uses.
+    is_void: bool,
+}
+
+impl WitnessState {
+    pub fn new(last_sequence: u64) -> Self {
+        Self { last_sequence, ..Self::default() }
+    }
+
+    /// Returns the last valid value, which may be out of date.
+    pub fn get_last_register(&self) -> Option<&Register> {
+        self.get_unchecked_register().filter(|_| self.error.is_none())
+    }
+
+    /// Returns the value on which the next compare-and-swap may be based.
+    pub fn get_current_register(&self) -> Option<&Register> {
+        self.get_last_register().filter(|_| self.is_observation_current)
+    }
+
+    /// Returns the last value even if it is invalid. Only R12 and R13 may overwrite such a value.
+    pub fn get_unchecked_register(&self) -> Option<&Register> {
+        self.observed.as_ref().map(|observed| &observed.register)
+    }
+
+    /// Returns the value that the call in flight writes.
+    pub fn get_pending_write(&self) -> Option<&Register> {
+        self.call.as_ref()?.written.as_ref()
+    }
+
+    pub fn is_call_in_flight(&self) -> bool {
+        self.call.is_some()
+    }
+
+    /// Forgets everything that was learned from the previous store.
+    pub fn forget_store(&mut self) {
+        self.observed = None;
+        self.error = None;
+        self.is_observation_current = false;
+        if let Some(call) = &mut self.call {
+            call.is_void = true;
+        }
+    }
+}
+
+impl Replica {
+    /// Handles the reply to an [`Output::CallRegister`].
+    pub fn handle_register_reply(&mut self, context: &mut Context, tag: RegisterCallTag, reply: RegisterReply) {
+        self.process_input(context, |replica, context| match replica.witness.call.take_if(|call| call.tag == tag) {
+            Some(call) if call.is_void => {}
+            Some(call) => replica.complete_register_call(context, call, reply),
+            None => replica.adopt_term_of_unexpected_reply(context, &reply),
+        });
+    }
+
+    /// Acts on the deadline if it has passed.
+    pub fn handle_deadline(&mut self, context: &mut Context) {
+        if self.deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            self.process_input(context, |replica, context| {
+                // The back-off was a wait for the register to change, unless a leader's valid cache is all it has.
+                replica.witness.is_observation_current &= replica.is_leader() && replica.witness.error.is_none();
+                replica.retry_contested_campaign(context);
+            });
+        }
+    }
+
+    /// Records the outcome of a call. It authorizes nothing by itself: the fence and the election compare the
+    /// recorded value with the epoch and the boot ID that are current when they run, so a late success is inert.
+    fn complete_register_call(&mut self, context: &mut Context, call: PendingCall, reply: RegisterReply) {
+        match (reply, call.written) {
+            (RegisterReply::Value(value), _) => self.observe_register(context, Some(value)),
+            (RegisterReply::Written(version), Some(register)) => {
+                self.observe_register(context, Some(VersionedRegister { register, version }));
+            }
+            (RegisterReply::Missing, _) => self.observe_register(context, None),
+            (RegisterReply::Conflict, Some(_)) => self.witness.is_observation_current = false,
+            (RegisterReply::Unknown | RegisterReply::Conflict | RegisterReply::Written(_), _) => {
+                self.witness.is_observation_current = false;
+                self.cancel_move(context);
+                let delay = MIN_RETRY_DELAY.max(context.witness_round_trip);
+                self.back_off(context, delay.saturating_mul(1 << self.witness.failure_count).min(MAX_RETRY_DELAY));
+                self.witness.failure_count = (self.witness.failure_count + 1).min(6);
+            }
+        }
+    }
+
+    fn observe_register(&mut self, context: &mut Context, value: Option<VersionedRegister>) {
+        let register = value.as_ref().map(|value| value.register.clone());
+        self.witness.error = register.as_ref().map_or(Some(RegisterError::Missing), |value| self.check_register(value));
+        self.witness.observed = value;
+        self.witness.is_observation_current = true;
+        self.witness.failure_count = 0;
+        if self.is_suspended() {
+            return;
+        }
+        match register.filter(|_| self.witness.error.is_none()) {
+            None => {
+                self.cancel_move(context);
+                self.back_off(context, INVALID_REGISTER_DELAY);
+            }
+            Some(register) if register.generation > self.hard_state.generation => {
+                self.stop(context, StopReason::Superseded { generation: register.generation });
+            }
+            Some(register) => {
+                self.adopt_term(context, register.term);
+                self.record_newest_register(context, &register);
+                self.apply_restart_rules(context, &register);
+                self.back_off_for_rival(context, &register);
+            }
+        }
+    }
+
+    fn adopt_term_of_unexpected_reply(&mut self, context: &mut Context, reply: &RegisterReply) {
+        if let RegisterReply::Value(VersionedRegister { register, .. }) = reply
+            && (register.store_id, register.generation) == (self.config.store_id, self.hard_state.generation)
+            && !self.is_suspended()
+        {
+            self.adopt_term(context, register.term);
+        }
+    }
+
+    /// Sets the deadline to between one and two times `delay` from now.
+    pub(super) fn back_off(&mut self, context: &mut Context, delay: Duration) {
+        let jitter = delay / 1024 * (context.random % 1024) as u32;
+        let deadline = context.now + delay.saturating_add(jitter);
+        self.deadline = Some(deadline);
+        context.outputs.push(Output::SetDeadline(deadline));
+    }
+
+    /// Reads the register, unless a call is in flight or the replica is backing off.
+    pub(super) fn read_register(&mut self, context: &mut Context, is_background: bool) {
+        self.call_register(context, None, is_background);
+    }
+
+    /// Replaces the observed value by `register`, unless a call is in flight or the replica is backing off.
+    pub(super) fn write_register(&mut self, context: &mut Context, register: Register, is_background: bool) {
+        self.call_register(context, Some(register), is_background);
+    }
+
+    fn call_register(&mut self, context: &mut Context, written: Option<Register>, is_background: bool) {
+        if let Some(call) = &mut self.witness.call {
+            if call.is_background && !is_background {
+                call.is_background = false;
+                context.outputs.push(Output::ExpediteRegisterCall);
+            }
+            return;
+        }
+        if self.deadline.is_some() {
+            return;
+        }
+        let request = match (written.clone(), &self.witness.observed) {
+            (None, _) => RegisterRequest::Read,
+            (Some(register), None) => RegisterRequest::Create { register },
+            (Some(register), Some(observed)) => {
+                RegisterRequest::CompareAndSwap { expected_version: observed.version.clone(), register }
+            }
+        };
+        let sequence = self.witness.last_sequence.wrapping_add(1);
+        let tag = RegisterCallTag { boot_id: self.config.process_id.boot_id, epoch: self.get_epoch(), sequence };
+        self.witness.last_sequence = sequence;
+        self.witness.call = Some(PendingCall { tag, written, is_background, is_void: false });
+        context.outputs.push(Output::CallRegister { tag, request, is_background });
+    }
+}

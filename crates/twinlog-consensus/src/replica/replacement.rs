@@ -1,0 +1,81 @@
+//! Learners, and the replacement of the peer (R11).
+
+use super::{Replica, leader::Follower};
+use crate::{
+    CommitMode, Context, Generation, HardState, LogSummary, ReplicaConfig, ReplicaId, RequestError, Verification,
+};
+
+impl Replica {
+    /// Creates an empty replica of an existing group, on a `Synchronize` message of `generation` (pass that message
+    /// to it next). `nonce` must be random. Outputs its first hard state. It is old until a leader verifies it, so
+    /// this is safe also if the log or the current pair already names its replica ID.
+    pub fn new_learner(context: &mut Context, config: ReplicaConfig, generation: Generation, nonce: u64) -> Self {
+        let mut replica =
+            Self::new(config, nonce, HardState::new(generation, Verification::Old), LogSummary::default());
+        replica.save_hard_state(context);
+        replica.run_enabled_actions(context);
+        replica
+    }
+
+    /// Sets or removes the leader's one learner (R11). Idempotent. The setting ends with the leadership.
+    pub fn set_learner(&mut self, context: &mut Context, learner: Option<ReplicaId>) -> Result<(), RequestError> {
+        self.get_leadership()?;
+        if learner == self.get_learner() {
+            return Ok(());
+        }
+        if let Some(replica_id) = learner.filter(|learner| self.get_pair().is_some_and(|pair| pair.contains(*learner)))
+        {
+            return Err(RequestError::AlreadyMember { replica_id });
+        }
+        self.process_input(context, |replica, context| {
+            replica.cancel_move(context);
+            if let Some(leadership) = &mut replica.leadership {
+                leadership.learner = learner.map(Follower::new);
+            }
+            if let Some(learner) = learner {
+                replica.synchronize_follower(context, learner);
+            }
+        });
+        Ok(())
+    }
+
+    pub(super) fn start_replacement(&mut self, context: &mut Context, learner: ReplicaId) -> Result<(), RequestError> {
+        if self.get_learner() != Some(learner) || !self.is_learner_ready() {
+            return Err(RequestError::FollowerNotReady { replica_id: learner });
+        }
+        match self.get_leadership()?.mode {
+            CommitMode::Solo => self.promote_learner(context),
+            CommitMode::Paired => self.start_subterm(context, CommitMode::Moving),
+            CommitMode::Moving => {}
+            CommitMode::Fencing => return Err(RequestError::FenceInProgress),
+        }
+        Ok(())
+    }
+
+    /// Ends the `Moving` mode after its fence has succeeded.
+    pub(super) fn complete_move(&mut self, context: &mut Context) {
+        if self.is_learner_ready() { self.promote_learner(context) } else { self.cancel_move(context) }
+    }
+
+    /// Returns from the `Moving` mode to the old peer, which has kept receiving the log.
+    pub(super) fn cancel_move(&mut self, context: &mut Context) {
+        if self.get_commit_mode() == Some(CommitMode::Moving) {
+            self.start_subterm(context, CommitMode::Paired);
+        }
+    }
+
+    fn is_learner_ready(&self) -> bool {
+        let progress = self.get_learner().and_then(|learner| self.get_follower_progress(learner));
+        progress.is_some_and(|progress| progress.is_verified)
+    }
+
+    /// Starts a paired subterm with the learner. The old peer must be fenced in the current subterm.
+    fn promote_learner(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.peer = leadership.learner.take();
+        leadership.pair_change_index = self.log.get_last_index().get_next();
+        let peer_index = leadership.get_peer_progress().map(|progress| progress.durable_index).unwrap_or_default();
+        self.update_indexes(context, self.commit_index, peer_index);
+        self.start_subterm(context, CommitMode::Paired);
+    }
+}

@@ -1,0 +1,116 @@
+//! Restarts, and disks that may have come back old (R10).
+
+use super::Replica;
+use crate::{
+    Ballot, Context, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output, ProcessId, Register,
+    ReplicaConfig, ReplicaId, ReplicationSet, Verification,
+};
+
+/// What storage recovered for one replica. All of it must be durable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecoveredState {
+    pub hard_state: HardState,
+    pub log: LogSummary,
+    /// Any index that is known to be committed, such as the applied index.
+    pub commit_index: LogIndex,
+    /// `Verified` if the restart marker matched the disk. `Old` if the marker was ahead of the disk, the operator
+    /// said so, or entries were lost to corruption. Otherwise `Unverified`.
+    pub disk_verification: Verification,
+}
+
+impl Replica {
+    /// Restores a replica after a process start (R10).
+    ///
+    /// If `disk_verification` is not `Verified`, the replica outputs a hard state that says so. The restart marker
+    /// must not vouch for the disk until that write is durable for every replica of the node.
+    pub fn recover(context: &mut Context, config: ReplicaConfig, state: RecoveredState) -> Self {
+        let mut replica = Self::new(config, config.process_id.boot_id.0, state.hard_state, state.log);
+        replica.commit_index = state.commit_index.clamp(replica.commit_index, replica.log.get_last_index());
+        replica.peer_index = match replica.log.get_runs().last() {
+            Some(run) if !run.start.is_solo && replica.commit_index >= run.first_index => replica.commit_index,
+            Some(run) => run.start.two_copy_index,
+            None => LogIndex(0),
+        };
+        if state.disk_verification > replica.hard_state.verification {
+            replica.hard_state.verification = state.disk_verification;
+            replica.save_hard_state(context);
+        }
+        replica.run_enabled_actions(context);
+        replica
+    }
+
+    /// R10.1: an unverified replica reads the register before it does anything else.
+    pub(super) fn must_read_register(&self) -> bool {
+        self.hard_state.verification != Verification::Verified && !self.witness.has_read_register
+    }
+
+    /// R10.1, for a valid register whose term the replica has adopted.
+    pub(super) fn apply_restart_rules(&mut self, context: &mut Context, register: &Register) {
+        let is_first_read = self.must_read_register();
+        self.witness.has_read_register = true;
+        let has_lost_solo_epoch = register.replication_set == ReplicationSet::Alone(self.get_replica_id())
+            && self.log.get_last_position().epoch < register.last_epoch;
+        if has_lost_solo_epoch && self.hard_state.verification == Verification::Unverified {
+            self.hard_state.verification = Verification::Old;
+            self.campaign = None;
+            self.save_hard_state(context);
+        }
+        if !is_first_read {
+            return;
+        }
+        self.hard_state.ballot = Ballot::Withheld;
+        self.save_hard_state(context);
+        let peer = self.get_peer();
+        let deferred_sender = self.witness.deferred_sender.take().filter(|sender| Some(*sender) != peer);
+        for recipient in peer.into_iter().chain(deferred_sender) {
+            self.send_message(context, recipient, MessageBody::NotLeading);
+        }
+        self.request_peer_vote(context);
+    }
+
+    /// R10.3: an unverified replica helps to elect only a winner that the register admits.
+    pub(super) fn may_support_winner(&self, winner: ReplicaId, last_epoch: Epoch) -> bool {
+        self.hard_state.verification == Verification::Verified
+            || self.witness.get_last_register().is_some_and(|register| register.admits_candidate(winner, last_epoch))
+    }
+
+    pub(super) fn is_qualified_for_peer_vote(&self) -> bool {
+        self.may_support_winner(self.get_replica_id(), self.log.get_last_position().epoch)
+    }
+
+    /// R10.4. The target is the last index, because a late acknowledgement of an earlier process may still commit
+    /// any entry up to it.
+    pub(super) fn send_verification_target(&mut self, context: &mut Context, follower: ReplicaId, nonce: u64) {
+        let position = self.log.get_last_position();
+        self.send_message(context, follower, MessageBody::VerificationTarget { nonce, position });
+    }
+
+    pub(super) fn set_verification_target(&mut self, nonce: u64, position: LogPosition) {
+        if nonce == self.nonce && self.hard_state.verification != Verification::Verified {
+            self.following.verification_target = Some(position);
+        }
+    }
+
+    pub(super) fn advance_verification(&mut self, context: &mut Context) {
+        let (Some(target), Some(leader)) = (self.following.verification_target, self.following.leader) else { return };
+        if self.disk.durable_index >= target.index && self.is_entry_present(target) {
+            self.following.verification_target = None;
+            self.mark_verified(context);
+            self.send_message(context, leader, MessageBody::Verified);
+        }
+    }
+
+    pub(super) fn mark_verified(&mut self, context: &mut Context) {
+        if self.hard_state.verification != Verification::Verified {
+            self.hard_state.verification = Verification::Verified;
+            self.save_hard_state(context);
+        }
+    }
+
+    pub(super) fn handle_verified(&mut self, context: &mut Context, sender: ProcessId) {
+        if let Some(progress) = self.leadership.as_mut().and_then(|leadership| leadership.find_progress_mut(sender)) {
+            progress.is_verified = true;
+            context.outputs.push(Output::StatusChanged);
+        }
+    }
+}

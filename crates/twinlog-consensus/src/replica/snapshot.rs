@@ -1,0 +1,44 @@
+//! Snapshots and compaction (R14).
+
+use super::Replica;
+use crate::{Context, LogIndex, LogSummary, ReplicaId};
+
+impl Replica {
+    /// Decides on a staged snapshot of committed entries from `sender` (R14). On `true` the replica has output
+    /// [`crate::DiskWrite::InstallSnapshot`], and its commit index is the snapshot's last index. On `false` discard the
+    /// snapshot. In both cases the leader then resynchronizes with this replica.
+    pub fn offer_snapshot(&mut self, context: &mut Context, sender: ReplicaId, snapshot: LogSummary) -> bool {
+        self.process_input(context, |replica, context| {
+            let is_accepted = replica.is_snapshot_needed(sender, &snapshot);
+            if is_accepted {
+                let last_index = snapshot.get_last_index();
+                replica.log = snapshot;
+                replica.write_snapshot(context);
+                replica.commit_index = last_index;
+                replica.peer_index = last_index;
+                replica.following.matched_index = last_index;
+            }
+            replica.request_synchronization(context);
+            is_accepted
+        })
+    }
+
+    /// A log that already holds the snapshot's last entry is kept, because it may hold acknowledged entries after it.
+    fn is_snapshot_needed(&self, sender: ReplicaId, snapshot: &LogSummary) -> bool {
+        let last = snapshot.get_last_position();
+        let commit_position = self.log.get_position(self.commit_index).unwrap_or_default();
+        self.following.leader == Some(sender)
+            && !self.disk.is_installing_snapshot()
+            && snapshot.validate().is_ok()
+            && snapshot.get_last_epoch_start().is_some_and(|start| start.generation <= self.hard_state.generation)
+            && last.epoch.term <= self.hard_state.term
+            && last.index > self.commit_index
+            && !self.log.contains(last)
+            && !snapshot.contradicts_committed(commit_position)
+    }
+
+    /// Reports that storage no longer holds the committed entries up to and including `compacted_index`.
+    pub fn compact_log(&mut self, compacted_index: LogIndex) {
+        self.log.compact(compacted_index.min(self.commit_index));
+    }
+}

@@ -1,0 +1,103 @@
+//! Detecting a lost or restored store, and rebuilding the register in a new one (R13).
+
+use super::{Replica, election::WitnessUse};
+use crate::{CommitMode, Context, Register, RegisterError, RegisterRank, ReplicationSet, StoreId};
+
+impl Replica {
+    /// Switches to the store identity of new, durable cluster metadata (R13). Once both replicas have switched and
+    /// committed a fresh paired subterm, the leader creates the register by itself and the group reports `Paired`.
+    pub fn set_store_id(&mut self, context: &mut Context, store_id: StoreId) {
+        if store_id == self.config.store_id {
+            return;
+        }
+        self.process_input(context, |replica, context| {
+            replica.config.store_id = store_id;
+            replica.witness.forget_store();
+            replica.deadline = None;
+            if let Some(leadership) = &mut replica.leadership {
+                leadership.is_register_paired = false;
+                leadership.rebuild_epoch = None;
+            }
+            if let Some(campaign) = replica.campaign.as_mut().filter(|it| it.witness_use == WitnessUse::Refused) {
+                campaign.witness_use = WitnessUse::Enabled;
+            }
+            replica.retry_contested_campaign(context);
+            replica.request_synchronization(context);
+        });
+    }
+
+    /// Returns why the replica must not act on `register`, if there is a reason.
+    pub(super) fn check_register(&self, register: &Register) -> Option<RegisterError> {
+        let generation = self.hard_state.generation;
+        let generation_start = RegisterRank { generation, ..RegisterRank::default() };
+        let newest = self.get_newest_rank().unwrap_or_default().max(generation_start);
+        if register.store_id != self.config.store_id {
+            Some(RegisterError::StoreMismatch { expected: self.config.store_id, actual: register.store_id })
+        } else if register.get_rank() < newest {
+            Some(RegisterError::RolledBack { newest, actual: register.get_rank() })
+        } else if register.generation > generation
+            && register.replication_set == ReplicationSet::Alone(self.get_replica_id())
+        {
+            Some(RegisterError::RecoveryInterrupted { generation: register.generation })
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn record_newest_register(&mut self, context: &mut Context, register: &Register) {
+        if self.get_newest_rank() != Some(register.get_rank()) {
+            self.hard_state.newest_register = Some((register.store_id, register.get_rank()));
+            self.save_hard_state(context);
+        }
+    }
+
+    /// Returns the rank of the newest register that the replica has seen in its current store.
+    fn get_newest_rank(&self) -> Option<RegisterRank> {
+        let (store_id, rank) = self.hard_state.newest_register?;
+        (store_id == self.config.store_id).then_some(rank)
+    }
+
+    /// Returns the current store's identity if the replica has never seen its register there.
+    pub(super) fn get_new_store_id(&self) -> Option<StoreId> {
+        self.get_newest_rank().is_none().then_some(self.config.store_id)
+    }
+
+    /// Creates the register in a new store, after both replicas have switched to that store and have then committed
+    /// a fresh paired subterm. That commit shows that the peer was not solo, and it can no longer become solo
+    /// behind the old store's register. Each attempt needs a subterm of its own.
+    pub(super) fn advance_register_rebuild(&mut self, context: &mut Context) {
+        let is_register_absent = self.witness.is_observation_current
+            && matches!(self.witness.error, Some(RegisterError::Missing | RegisterError::StoreMismatch { .. }));
+        let (Some(leadership), Some(store_id), Some(pair)) =
+            (&self.leadership, self.get_new_store_id(), self.get_pair())
+        else {
+            return;
+        };
+        let has_peer_switched = leadership.get_peer_progress().is_some_and(|peer| peer.new_store_id == Some(store_id));
+        if !is_register_absent || !has_peer_switched || self.witness.is_call_in_flight() {
+            return;
+        }
+        let epoch = self.get_epoch();
+        let rebuild_epoch = if leadership.rebuild_epoch != Some(epoch) {
+            self.start_subterm(context, CommitMode::Paired);
+            Some(self.get_epoch())
+        } else if self.is_epoch_committed() {
+            let register = Register {
+                store_id,
+                generation: self.hard_state.generation,
+                term: epoch.term,
+                voted_for: None,
+                last_epoch: epoch,
+                replication_set: ReplicationSet::Both(pair),
+            };
+            self.deadline = None;
+            self.write_register(context, register, true);
+            None
+        } else {
+            return;
+        };
+        if let Some(leadership) = &mut self.leadership {
+            leadership.rebuild_epoch = rebuild_epoch;
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Subterms (R1), the fence (R3) and the rejoin (R7).
+
+use smallvec::smallvec;
+
+use super::{Replica, leader::Leadership};
+use crate::{
+    CommitMode, Context, Entry, EntryPayload, Epoch, EpochStart, LogIndex, Output, Pair, Register, ReplicaId,
+    ReplicationSet, RequestError, Subterm,
+};
+
+impl Replica {
+    /// Makes a leader start a solo subterm and fence its peer (R3). Idempotent, and ignored by other roles. Call it
+    /// when the peer has failed, and when the peer of a paired subterm turns out not to be nearly caught up (R1).
+    pub fn fence_peer(&mut self, context: &mut Context) {
+        self.process_input(context, Self::start_fence);
+    }
+
+    /// Starts a paired subterm with `follower`, which the caller has found nearly caught up. Idempotent.
+    ///
+    /// For the peer this is R7. It works in `Fencing` mode too, and cancels a move. For the learner this is R11: in
+    /// `Solo` mode the learner replaces the peer at once. In `Paired` mode the leader goes through `Moving`, and
+    /// returns to its old peer if the witness fails. In `Fencing` mode it is refused.
+    pub fn pair_with(&mut self, context: &mut Context, follower: ReplicaId) -> Result<(), RequestError> {
+        let leadership = self.get_leadership()?;
+        let is_peer = leadership.is_peer(follower);
+        if is_peer && leadership.mode == CommitMode::Paired {
+            return Ok(());
+        }
+        self.process_input(context, |replica, context| {
+            if !is_peer {
+                return replica.start_replacement(context, follower);
+            }
+            replica.get_follower_progress(follower).ok_or(RequestError::FollowerNotReady { replica_id: follower })?;
+            replica.start_subterm(context, CommitMode::Paired);
+            Ok(())
+        })
+    }
+
+    /// Starts subterm 0 of a term that the replica has just won (R1).
+    pub(super) fn become_leader(&mut self, context: &mut Context) {
+        self.campaign = None;
+        self.mark_verified(context);
+        let peer = self.get_peer();
+        self.leadership = Some(Box::new(Leadership::new(self.log.get_last_index().get_next(), peer)));
+        context.outputs.push(Output::BecameLeader);
+        self.start_subterm(context, CommitMode::Paired);
+        if let Some(peer) = peer {
+            self.synchronize_follower(context, peer);
+        }
+    }
+
+    pub(super) fn start_fence(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        match leadership.mode {
+            CommitMode::Paired => self.start_subterm(context, CommitMode::Fencing),
+            CommitMode::Moving => leadership.mode = CommitMode::Fencing,
+            CommitMode::Fencing | CommitMode::Solo => {}
+        }
+    }
+
+    /// Appends the first entry of the next epoch, which names the leader's current peer (R1).
+    ///
+    /// The mode changes before that entry can be sent, so reads stop relying on an earlier fence in time (R8).
+    pub(super) fn start_subterm(&mut self, context: &mut Context, mode: CommitMode) {
+        let replica_id = self.get_replica_id();
+        let two_copy_index = self.get_two_copy_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        let term = self.hard_state.term;
+        let last = self.log.get_last_position();
+        let subterm = if last.epoch.term == term { Subterm(last.epoch.subterm.0 + 1) } else { Subterm(0) };
+        let index = last.index.get_next();
+        leadership.mode = mode;
+        leadership.epoch_start_index = index;
+        leadership.is_register_paired = false;
+        leadership.transfer = None;
+        let start = EpochStart {
+            pair: Pair::new(replica_id, leadership.peer.as_ref().map_or(replica_id, |peer| peer.replica_id)),
+            is_solo: mode != CommitMode::Paired,
+            generation: self.hard_state.generation,
+            store_id: self.config.store_id,
+            two_copy_index,
+        };
+        let entry = Entry { index, epoch: Epoch { term, subterm }, payload: EntryPayload::EpochStart(Box::new(start)) };
+        self.write_entries(context, smallvec![entry]);
+        self.deadline = None;
+        if mode == CommitMode::Paired {
+            // Rounds that the peer confirmed while the fence was pending count from now on.
+            context.outputs.push(Output::ReadsConfirmed);
+        }
+    }
+
+    /// Makes the register call that the leader's subterm needs next, if any.
+    pub(super) fn advance_subterm(&mut self, context: &mut Context) {
+        let Some(leadership) = &self.leadership else { return };
+        match leadership.mode {
+            CommitMode::Fencing | CommitMode::Moving => self.advance_fence(context, leadership.epoch_start_index),
+            CommitMode::Paired if !leadership.is_register_paired => {
+                self.advance_register_rebuild(context);
+                self.advance_rejoin(context);
+            }
+            CommitMode::Paired | CommitMode::Solo => {}
+        }
+    }
+
+    /// R3. The fence has succeeded once the store has returned or accepted this epoch's own value (R4).
+    fn advance_fence(&mut self, context: &mut Context, epoch_start_index: LogIndex) {
+        let alone = ReplicationSet::Alone(self.get_replica_id());
+        let Some(register) = self.witness.get_current_register() else {
+            return self.read_register(context, false);
+        };
+        if register.last_epoch == self.get_epoch() && register.replication_set == alone {
+            self.complete_fence(context);
+        } else if self.disk.durable_index >= epoch_start_index {
+            self.write_replication_set(context, alone, false);
+        }
+    }
+
+    fn complete_fence(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.mode == CommitMode::Moving {
+            return self.complete_move(context);
+        }
+        leadership.mode = CommitMode::Solo;
+        self.advance_leader_commit(context);
+        context.outputs.push(Output::ReadsConfirmed);
+    }
+
+    /// The last step of R7. Its first read also caches the version that a later fence needs.
+    fn advance_rejoin(&mut self, context: &mut Context) {
+        if !self.witness.is_observation_current {
+            return self.read_register(context, true);
+        }
+        let Some(register) = self.witness.get_current_register() else { return };
+        let Some(both) = self.get_pair().map(ReplicationSet::Both).filter(|_| self.is_epoch_committed()) else {
+            return;
+        };
+        // The fence of a later solo epoch may still be in flight, and only a write invalidates its expected version.
+        if register.replication_set != both || self.log.may_have_solo_epoch_after(register.last_epoch) {
+            self.write_replication_set(context, both, true);
+        } else if let Some(leadership) = &mut self.leadership {
+            leadership.is_register_paired = true;
+        }
+    }
+
+    pub(super) fn is_epoch_committed(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| self.commit_index >= leadership.epoch_start_index)
+    }
+
+    /// Writes the current epoch and `replication_set` under R3's condition.
+    fn write_replication_set(&mut self, context: &mut Context, replication_set: ReplicationSet, is_background: bool) {
+        let Some(register) = self.witness.get_current_register() else { return };
+        let epoch = self.get_epoch();
+        if register.term <= epoch.term && register.last_epoch < epoch {
+            let voted_for = register.voted_for.filter(|_| register.term == epoch.term);
+            let updated = Register { term: epoch.term, voted_for, last_epoch: epoch, replication_set, ..*register };
+            self.write_register(context, updated, is_background);
+        }
+    }
+}

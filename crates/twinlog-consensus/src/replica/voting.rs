@@ -1,0 +1,94 @@
+//! The voter's side of an election (R6, R10).
+
+use super::{PeerHealth, Replica, election::Phase};
+use crate::{Ballot, Context, LogPosition, MessageBody, ProcessId, ReplicaId, Verification, VoteDecision};
+
+impl Replica {
+    /// Answers a pre-vote. Terms play no part: the candidate adopts the reply's term, and then picks a higher one.
+    pub(super) fn handle_pre_vote(
+        &mut self,
+        context: &mut Context,
+        candidate: ReplicaId,
+        last_position: LogPosition,
+        is_term_current: bool,
+    ) {
+        if is_term_current {
+            self.following.forget_leader(candidate);
+        }
+        let mut decision = self.judge_candidate(candidate, last_position);
+        let is_tied = decision == VoteDecision::Granted && last_position == self.log.get_last_position();
+        let has_priority = |phase| phase == Phase::Vote || self.get_replica_id() < candidate;
+        let is_rival = self.campaign.as_ref().is_some_and(|campaign| has_priority(campaign.phase));
+        if is_tied && is_rival && self.is_qualified_for_peer_vote() {
+            decision = VoteDecision::Contested;
+        }
+        self.send_message(context, candidate, MessageBody::PreVoteReply { decision });
+        match decision {
+            VoteDecision::Leading => self.synchronize_follower(context, candidate),
+            VoteDecision::Contested => self.assert_better_claim(context),
+            VoteDecision::Granted | VoteDecision::Unable => {}
+        }
+    }
+
+    pub(super) fn handle_vote_request(
+        &mut self,
+        context: &mut Context,
+        candidate: ProcessId,
+        last_position: LogPosition,
+        is_term_current: bool,
+    ) {
+        let ballot = Ballot::Cast(candidate.into());
+        let is_ballot_available = is_term_current && [Ballot::Unused, ballot].contains(&self.hard_state.ballot);
+        let decision = match self.judge_candidate(candidate.replica_id, last_position) {
+            VoteDecision::Granted if is_ballot_available => {
+                self.campaign = None;
+                self.hard_state.ballot = ballot;
+                self.save_hard_state(context);
+                VoteDecision::Granted
+            }
+            VoteDecision::Granted => VoteDecision::Contested,
+            VoteDecision::Contested => {
+                self.assert_better_claim(context);
+                VoteDecision::Contested
+            }
+            decision => decision,
+        };
+        // A reply in a later term could be taken for the answer to a later request of the same process.
+        let reply = if is_term_current {
+            MessageBody::VoteReply { candidate_boot_id: candidate.boot_id, decision }
+        } else {
+            MessageBody::NotLeading
+        };
+        if is_term_current || !self.is_leader() {
+            self.send_message(context, candidate.replica_id, reply);
+        }
+    }
+
+    /// Applies Raft's comparison of logs, and the restrictions of R10 and R11.
+    fn judge_candidate(&self, candidate: ReplicaId, last_position: LogPosition) -> VoteDecision {
+        if self.get_peer() != Some(candidate) || self.hard_state.verification == Verification::Old {
+            VoteDecision::Unable
+        } else if self.is_leader() {
+            VoteDecision::Leading
+        } else if last_position < self.log.get_last_position() {
+            if self.is_qualified_for_peer_vote() { VoteDecision::Contested } else { VoteDecision::Unable }
+        } else if self.may_support_winner(candidate, last_position.epoch) {
+            VoteDecision::Granted
+        } else {
+            VoteDecision::Unable
+        }
+    }
+
+    /// Campaigns in place of a candidate that this replica has refused.
+    fn assert_better_claim(&mut self, context: &mut Context) {
+        match &self.campaign {
+            None => self.start_campaign(context, PeerHealth::Healthy),
+            Some(campaign) if campaign.phase != Phase::Vote => self.request_peer_vote(context),
+            Some(_) => {}
+        }
+    }
+
+    pub(super) fn has_voted(&self) -> bool {
+        matches!(self.hard_state.ballot, Ballot::Cast(_))
+    }
+}
