@@ -1,0 +1,185 @@
+//! Calls to the `Admin` service of many nodes.
+
+use std::{collections::HashMap, error::Error, sync::Mutex, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+use tonic::{Response, Status, transport::Channel};
+use twinlog_net::{Network, ServerIdentity};
+use twinlog_proto::v1::{
+    ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor, NodeInfo,
+    NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
+};
+
+use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
+
+/// Bounds a call that only reports. It lets a status complete within 2 s although nodes are silent.
+const DEFAULT_REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Bounds a call that includes a flush.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of endpoints that are asked for the metadata quadruples at this interval.
+const ENDPOINT_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the memory that copies of the metadata take while it is distributed.
+const MAX_CONCURRENT_UPDATES: usize = 256;
+/// The status of 100,000 replicas and the metadata of 1,000,000 groups are below this size.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+
+/// A client of the `Admin` service of any number of nodes. It keeps one connection per node.
+pub struct AdminClient {
+    network: Network,
+    report_timeout: Duration,
+    channels: Mutex<HashMap<String, Channel>>,
+}
+
+impl AdminClient {
+    /// Creates a client without connecting to any node.
+    pub fn new(network: Network) -> Self {
+        Self { network, report_timeout: DEFAULT_REPORT_TIMEOUT, channels: Mutex::default() }
+    }
+
+    /// Sets how long a node may take to report before it counts as unreachable.
+    pub fn with_report_timeout(self, report_timeout: Duration) -> Self {
+        Self { report_timeout, ..self }
+    }
+
+    /// Returns the state of the cluster to which any of `endpoints` belongs.
+    pub async fn get_cluster_status(&self, endpoints: &[String]) -> Result<ClusterStatus, ClusterError> {
+        let (metadata, reports) = self.inspect_cluster(endpoints).await?;
+        Ok(summarize_reports(&metadata, &reports))
+    }
+
+    /// Returns the newest metadata that any node has, and the report of every node in it.
+    pub async fn inspect_cluster(&self, endpoints: &[String]) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
+        let mut metadata = self.fetch_metadata(endpoints).await?;
+        let mut reports = self.collect_reports(&metadata).await;
+        if let Some(info) = find_newest_node(&reports).filter(|info| info.metadata_version > metadata.version) {
+            metadata = self.fetch_metadata(std::slice::from_ref(&info.client_address)).await?;
+            for node in &metadata.nodes {
+                if !reports.contains_key(&node.node_id) {
+                    reports.insert(node.node_id, self.get_report(&metadata, node).await);
+                }
+            }
+            reports.retain(|node_id, _| metadata.find_node(*node_id).is_some());
+        }
+        Ok((metadata, reports))
+    }
+
+    /// Returns the cached metadata of the first of `endpoints` that answers.
+    pub async fn fetch_metadata(&self, endpoints: &[String]) -> Result<ClusterMetadata, ClusterError> {
+        let mut attempts: FuturesUnordered<_> = (endpoints.iter().zip(1_usize..))
+            .map(|(address, rank)| async move {
+                sleep(ENDPOINT_HEDGE_INTERVAL * (rank.ilog2() / 2)).await;
+                self.call_node(address, self.report_timeout, |channel| async move {
+                    let mut stub = LogClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+                    stub.get_metadata(GetMetadataRequest {}).await
+                })
+                .await
+            })
+            .collect();
+        let mut reason = "no endpoint was given".to_owned();
+        while let Some(result) = attempts.next().await {
+            match result {
+                Ok(metadata) => return Ok(metadata),
+                Err(error) => reason = error.to_string(),
+            }
+        }
+        Err(ClusterError::NoEndpoint { endpoint_count: endpoints.len(), reason })
+    }
+
+    /// Asks every node of `metadata` for its status, in parallel.
+    pub async fn collect_reports(&self, metadata: &ClusterMetadata) -> NodeReports {
+        let reports = metadata.nodes.iter().map(async |node| (node.node_id, self.get_report(metadata, node).await));
+        join_all(reports).await.into_iter().collect()
+    }
+
+    async fn get_report(&self, metadata: &ClusterMetadata, node: &NodeDescriptor) -> Result<NodeStatus, String> {
+        let status = self.get_node_status(&node.client_address).await.map_err(|error| error.to_string())?;
+        match &status.info {
+            Some(info) if (info.cluster_id, info.node_id) != (metadata.cluster_id, node.node_id) => Err(format!(
+                "{} answers as node {} of cluster {:016x}",
+                node.client_address, info.node_id, info.cluster_id
+            )),
+            _ => Ok(status),
+        }
+    }
+
+    /// Returns the identity of the node at `address`, also before the cluster is initialized.
+    pub async fn get_node_info(&self, address: &str) -> Result<NodeInfo, ClusterError> {
+        let call = |channel| async move { create_stub(channel).get_node_info(GetNodeInfoRequest {}).await };
+        self.call_node(address, self.report_timeout, call).await
+    }
+
+    /// Returns the status of every replica of the node at `address`.
+    pub async fn get_node_status(&self, address: &str) -> Result<NodeStatus, ClusterError> {
+        let call = |channel| async move { create_stub(channel).get_node_status(GetNodeStatusRequest::default()).await };
+        self.call_node(address, self.report_timeout, call).await
+    }
+
+    /// Sends `metadata` to each of its nodes for which `is_selected` holds, and returns the failures.
+    /// A node that misses it reads it from the store later.
+    pub async fn distribute_metadata(
+        &self,
+        metadata: &ClusterMetadata,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> Vec<ClusterError> {
+        let updates: Vec<_> = (metadata.nodes.iter().filter(|node| is_selected(node.node_id)))
+            .map(|node| {
+                self.change_node(&node.client_address, |mut stub| async move {
+                    stub.update_metadata(metadata.clone()).await
+                })
+            })
+            .collect();
+        let results: Vec<_> = futures::stream::iter(updates).buffer_unordered(MAX_CONCURRENT_UPDATES).collect().await;
+        results.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Makes a call that changes the durable state of the node at `address`.
+    pub(crate) async fn change_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        address: &str,
+        call: impl FnOnce(AdminStub<Channel>) -> F,
+    ) -> Result<T, ClusterError> {
+        self.call_node(address, CHANGE_TIMEOUT, |channel| call(create_stub(channel))).await
+    }
+
+    async fn call_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        address: &str,
+        call_timeout: Duration,
+        call: impl FnOnce(Channel) -> F,
+    ) -> Result<T, ClusterError> {
+        let create_error = |reason| ClusterError::Node { address: address.to_owned(), reason };
+        // The channel returns to the map only after a success, so a silent connection is replaced.
+        let cached_channel = self.lock_channels().remove(address);
+        let channel = cached_channel
+            .map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)
+            .map_err(|error| create_error(error.to_string()))?;
+        let response = timeout(call_timeout, call(channel.clone()))
+            .await
+            .map_err(|_| create_error(format!("no answer within {call_timeout:?}")))?
+            .map_err(|status| create_error(describe_status(&status)))?;
+        self.lock_channels().insert(address.to_owned(), channel);
+        Ok(response.into_inner())
+    }
+
+    fn lock_channels(&self) -> std::sync::MutexGuard<'_, HashMap<String, Channel>> {
+        self.channels.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+}
+
+/// Returns the identity of the node that reported the highest metadata version.
+pub(crate) fn find_newest_node(reports: &NodeReports) -> Option<NodeInfo> {
+    let infos = reports.values().filter_map(|report| report.as_ref().ok()?.info.as_ref());
+    infos.max_by_key(|info| info.metadata_version).cloned()
+}
+
+fn create_stub(channel: Channel) -> AdminStub<Channel> {
+    AdminStub::new(channel).max_decoding_message_size(MAX_REPLY_BYTES)
+}
+
+/// Returns the root cause of a transport error, or else the message of the node.
+fn describe_status(status: &Status) -> String {
+    std::iter::successors(status.source(), |&error| error.source())
+        .last()
+        .map_or_else(|| status.message().to_owned(), ToString::to_string)
+}

@@ -1,0 +1,106 @@
+//! Edits the metadata in the store with a compare-and-swap, and tells the nodes.
+
+use std::collections::BTreeSet;
+
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo, NodeStatus};
+use twinlog_witness::{StoredMetadata, Witness};
+
+use crate::{
+    AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports,
+    admin_client::find_newest_node, placement::list_node_ids, plan_moves,
+};
+
+const MAX_EDIT_ATTEMPTS: usize = 20;
+
+/// Changes a running cluster. Any number of editors may run at once, and any of them may crash:
+/// each edit is one compare-and-swap, and the metadata holds all state.
+pub struct ClusterEditor {
+    pub admin: AdminClient,
+    pub witness: Witness,
+}
+
+impl ClusterEditor {
+    /// Returns the stored metadata and the reports of its nodes, unless the store has lost data.
+    pub async fn load_cluster(&self) -> Result<(StoredMetadata, NodeReports), ClusterError> {
+        let stored = self.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?;
+        let reports = self.admin.collect_reports(&stored.metadata).await;
+        if let Some(info) = find_newest_node(&reports).filter(|info| info.metadata_version > stored.metadata.version) {
+            // Another editor may have written since the first read, so only a second read is proof.
+            let store_version = self.witness.get_metadata_summary().await?.ok_or(ClusterError::StoreEmpty)?.version;
+            if store_version < info.metadata_version {
+                let NodeInfo { node_id, metadata_version: node_version, .. } = info;
+                return Err(ClusterError::StoreBehind { store_version, node_id, node_version });
+            }
+        }
+        Ok((stored, reports))
+    }
+
+    /// Applies `changes` as one edit, and returns the new metadata.
+    pub async fn apply_changes(&self, changes: &[MetadataChange]) -> Result<ClusterMetadata, ClusterError> {
+        let edit = |metadata: &mut ClusterMetadata, _: &NodeReports| {
+            changes.iter().try_for_each(|change| change.apply_to(metadata))
+        };
+        Ok(self.edit_metadata(edit).await?.0)
+    }
+
+    /// Returns the moves that `changes` and `goal` would cause, without making any.
+    pub async fn preview_moves(&self, changes: &[MetadataChange], goal: &MoveGoal) -> Result<MovePlan, ClusterError> {
+        let (stored, mut reports) = self.load_cluster().await?;
+        let mut metadata = stored.metadata;
+        for change in changes {
+            change.apply_to(&mut metadata)?;
+            if let MetadataChange::AddNode(info) = change {
+                reports.entry(info.node_id).or_insert_with(|| Ok(NodeStatus::default()));
+            }
+        }
+        plan_moves(&metadata, &reports, goal, MoveLimits::UNLIMITED)
+    }
+
+    /// Ends the completed moves and starts the next ones. Call it until the plan has no work left.
+    pub async fn advance_moves(&self, goal: &MoveGoal, limits: MoveLimits) -> Result<MovePlan, ClusterError> {
+        let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
+            let plan = plan_moves(metadata, reports, goal, limits)?;
+            metadata.groups.clone_from(&plan.groups);
+            Ok(plan)
+        };
+        Ok(self.edit_metadata(edit).await?.1)
+    }
+
+    async fn edit_metadata<T>(
+        &self,
+        edit: impl Fn(&mut ClusterMetadata, &NodeReports) -> Result<T, ClusterError>,
+    ) -> Result<(ClusterMetadata, T), ClusterError> {
+        for _ in 0..MAX_EDIT_ATTEMPTS {
+            let (stored, reports) = self.load_cluster().await?;
+            let mut metadata = stored.metadata.clone();
+            let result = edit(&mut metadata, &reports)?;
+            if metadata != stored.metadata {
+                metadata.version += 1;
+                if self.witness.replace_metadata(&stored, metadata.clone()).await?.is_none() {
+                    continue;
+                }
+                self.notify_nodes(&stored.metadata, &metadata, &reports).await;
+            }
+            return Ok((metadata, result));
+        }
+        Err(ClusterError::EditConflict { attempt_count: MAX_EDIT_ATTEMPTS })
+    }
+
+    /// Sends `metadata` to the nodes that must act on it. The others find it in the store later.
+    async fn notify_nodes(&self, previous: &ClusterMetadata, metadata: &ClusterMetadata, reports: &NodeReports) {
+        let affects_all_nodes = previous.nodes != metadata.nodes || previous.retention != metadata.retention;
+        let changed_groups = previous.groups.iter().zip(&metadata.groups).filter(|(old, new)| old != new);
+        let affected_node_ids: BTreeSet<u32> =
+            changed_groups.flat_map(|(old, new)| list_node_ids(old).chain(list_node_ids(new))).collect();
+        // A node that is new or has a new address has no report. Any other silent node would only delay the edit.
+        let is_selected = |node_id| {
+            let is_silent = reports.get(&node_id).is_some_and(Result::is_err)
+                && previous.find_node(node_id).map(|node| &node.client_address)
+                    == metadata.find_node(node_id).map(|node| &node.client_address);
+            !is_silent && (affects_all_nodes || affected_node_ids.contains(&node_id))
+        };
+        for error in self.admin.distribute_metadata(metadata, is_selected).await {
+            tracing::warn!(%error, version = metadata.version, "a node will read the new metadata from the store");
+        }
+    }
+}

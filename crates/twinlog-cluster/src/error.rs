@@ -1,0 +1,53 @@
+//! The errors of operator procedures.
+
+/// Why a procedure was refused or did not complete. A procedure can be run again after any of them.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error(transparent)]
+    Witness(#[from] twinlog_witness::WitnessError),
+    #[error("the node at {address} failed: {reason}")]
+    Node { address: String, reason: String },
+    #[error("none of the {endpoint_count} endpoints returned the cluster metadata; last error: {reason}")]
+    NoEndpoint { endpoint_count: usize, reason: String },
+    #[error("the nodes are in the racks {rack_names:?}, expected exactly two racks")]
+    RackCount { rack_names: Vec<String> },
+    #[error("group_count {group_count} is outside the range 1 to {}", crate::MAX_GROUP_COUNT)]
+    GroupCount { group_count: u32 },
+    #[error("the nodes at {first_address} and {second_address} both have node_id {node_id}")]
+    DuplicateNode { node_id: u32, first_address: String, second_address: String },
+    #[error("the cluster has no node with node_id {node_id}")]
+    UnknownNode { node_id: u32 },
+    #[error(
+        "the witness store already holds cluster {cluster_id:016x}, with {node_count} nodes and {group_count} groups; \
+         to create another cluster, use another --witness-prefix"
+    )]
+    StoreInitialized { cluster_id: u64, node_count: usize, group_count: usize },
+    #[error(
+        "the witness store holds a register for group {group} that this initialization did not create; \
+         use an empty store or another --witness-prefix"
+    )]
+    ForeignRegister { group: u32 },
+    #[error(
+        "node {node_id} belongs to cluster {cluster_id:016x}, which the witness store does not hold; check the \
+         witness settings, and if the store's data is lost, run `twinlog cluster rebuild-store`"
+    )]
+    ForeignNode { node_id: u32, cluster_id: u64 },
+    #[error(
+        "the witness store holds no cluster metadata; check the witness settings, and if the store's data is lost, \
+         run `twinlog cluster rebuild-store`"
+    )]
+    StoreEmpty,
+    #[error(
+        "the witness store has metadata version {store_version}, but node {node_id} has version {node_version}; a \
+         store that was restored from a backup is lost, so run `twinlog cluster rebuild-store`"
+    )]
+    StoreBehind { store_version: u64, node_id: u32, node_version: u64 },
+    #[error("the metadata changed concurrently in each of {attempt_count} attempts to edit it")]
+    EditConflict { attempt_count: usize },
+    #[error("node {node_id} is in rack {rack:?}, expected one of {expected_racks:?}")]
+    WrongRack { node_id: u32, rack: String, expected_racks: Vec<String> },
+    #[error("node {node_id} is the last active node of rack {rack:?}; add another node to that rack first")]
+    LastNodeOfRack { node_id: u32, rack: String },
+    #[error("{group_count} groups still have a replica on node {node_id}; drain it first")]
+    NodeNotEmpty { node_id: u32, group_count: usize },
+}

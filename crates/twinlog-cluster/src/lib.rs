@@ -1,0 +1,26 @@
+//! Placement, status and operator procedures of a twinlog cluster. Nothing here is on the data path.
+//!
+//! The placement in the cluster metadata is the desired state. Procedures and the controller only
+//! edit it, with a compare-and-swap, and each group's leader moves its pair toward it.
+
+mod admin_client;
+mod controller;
+mod editor;
+mod error;
+mod init;
+mod membership;
+mod move_planner;
+mod placement;
+mod status;
+
+pub use admin_client::AdminClient;
+pub use controller::{ControllerConfig, run_controller};
+pub use editor::ClusterEditor;
+pub use error::ClusterError;
+pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
+pub use membership::MetadataChange;
+pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, plan_moves};
+pub use placement::create_placement;
+pub use status::{
+    ClusterStatus, GroupCounts, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup, summarize_reports,
+};

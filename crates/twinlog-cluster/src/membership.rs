@@ -1,0 +1,137 @@
+//! The edits that an operator makes to the nodes and the settings in the metadata.
+
+use std::collections::BTreeSet;
+
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
+
+use crate::{ClusterError, placement::list_node_ids};
+
+/// One edit of the metadata. Applying it twice has the same result as applying it once.
+#[derive(Clone, Debug)]
+pub enum MetadataChange {
+    /// Adds a node without replicas. For a known node it ends a drain and updates the addresses.
+    AddNode(NodeInfo),
+    /// Marks a node, so that its replicas move to other nodes of its rack.
+    DrainNode {
+        node_id: u32,
+    },
+    /// Deletes a node that has no replicas.
+    RemoveNode {
+        node_id: u32,
+    },
+    SetRetention(RetentionPolicy),
+}
+
+impl MetadataChange {
+    /// Checks the edit and applies it to `metadata`. It leaves the version unchanged.
+    pub fn apply_to(&self, metadata: &mut ClusterMetadata) -> Result<(), ClusterError> {
+        match self {
+            Self::AddNode(info) => add_node(metadata, info),
+            Self::DrainNode { node_id } => drain_node(metadata, *node_id),
+            Self::RemoveNode { node_id } => remove_node(metadata, *node_id),
+            Self::SetRetention(retention) => {
+                metadata.retention = Some(*retention);
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Returns the descriptor of an active node that no initial register names.
+pub(crate) fn describe_node(info: &NodeInfo) -> NodeDescriptor {
+    NodeDescriptor {
+        node_id: info.node_id,
+        rack: info.rack.clone(),
+        client_address: info.client_address.clone(),
+        peer_address: info.peer_address.clone(),
+        ..NodeDescriptor::default()
+    }
+}
+
+fn add_node(metadata: &mut ClusterMetadata, info: &NodeInfo) -> Result<(), ClusterError> {
+    let node_id = info.node_id;
+    if ![0, metadata.cluster_id].contains(&info.cluster_id) {
+        return Err(ClusterError::ForeignNode { node_id, cluster_id: info.cluster_id });
+    }
+    let allowed_racks: BTreeSet<&String> = match metadata.find_node(node_id) {
+        Some(known_node) => BTreeSet::from([&known_node.rack]),
+        None => metadata.nodes.iter().map(|node| &node.rack).collect(),
+    };
+    if !allowed_racks.contains(&info.rack) {
+        let expected_racks = allowed_racks.into_iter().cloned().collect();
+        return Err(ClusterError::WrongRack { node_id, rack: info.rack.clone(), expected_racks });
+    }
+    match metadata.nodes.binary_search_by_key(&node_id, |node| node.node_id) {
+        Ok(index) => {
+            let initial_storage_id = metadata.nodes[index].initial_storage_id;
+            metadata.nodes[index] = NodeDescriptor { initial_storage_id, ..describe_node(info) };
+        }
+        Err(index) => metadata.nodes.insert(index, describe_node(info)),
+    }
+    Ok(())
+}
+
+fn drain_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), ClusterError> {
+    check_other_active_node(metadata, node_id)?;
+    let nodes = metadata.nodes.iter_mut();
+    nodes.filter(|node| node.node_id == node_id).for_each(|node| node.set_state(NodeState::Draining));
+    Ok(())
+}
+
+fn remove_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), ClusterError> {
+    if metadata.find_node(node_id).is_none() {
+        return Ok(());
+    }
+    check_other_active_node(metadata, node_id)?;
+    let group_count = metadata.groups.iter().filter(|group| list_node_ids(group).any(|id| id == node_id)).count();
+    if group_count > 0 {
+        return Err(ClusterError::NodeNotEmpty { node_id, group_count });
+    }
+    metadata.nodes.retain(|node| node.node_id != node_id);
+    Ok(())
+}
+
+fn check_other_active_node(metadata: &ClusterMetadata, node_id: u32) -> Result<(), ClusterError> {
+    let rack = &metadata.find_node(node_id).ok_or(ClusterError::UnknownNode { node_id })?.rack;
+    let is_other_active =
+        |node: &NodeDescriptor| node.node_id != node_id && node.rack == *rack && node.state() == NodeState::Active;
+    if metadata.nodes.iter().any(is_other_active) {
+        Ok(())
+    } else {
+        Err(ClusterError::LastNodeOfRack { node_id, rack: rack.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::tests::create_metadata;
+
+    fn create_addition(node_id: u32, rack: &str) -> MetadataChange {
+        MetadataChange::AddNode(NodeInfo { node_id, rack: rack.to_owned(), ..NodeInfo::default() })
+    }
+
+    #[test]
+    fn node_cannot_join_a_third_rack_or_change_its_rack() {
+        let mut metadata = create_metadata(2, 4);
+        for change in [create_addition(9, "rack-c"), create_addition(0, "rack-b")] {
+            assert!(matches!(change.apply_to(&mut metadata), Err(ClusterError::WrongRack { .. })));
+        }
+    }
+
+    #[test]
+    fn rack_keeps_one_active_node() {
+        let mut metadata = create_metadata(2, 4);
+        MetadataChange::DrainNode { node_id: 0 }.apply_to(&mut metadata).unwrap();
+        let second_drain = MetadataChange::DrainNode { node_id: 1 };
+        assert!(matches!(second_drain.apply_to(&mut metadata), Err(ClusterError::LastNodeOfRack { node_id: 1, .. })));
+        create_addition(0, "rack-a").apply_to(&mut metadata).unwrap();
+        second_drain.apply_to(&mut metadata).unwrap();
+    }
+
+    #[test]
+    fn node_with_replicas_is_not_removed() {
+        let result = MetadataChange::RemoveNode { node_id: 0 }.apply_to(&mut create_metadata(2, 4));
+        assert!(matches!(result, Err(ClusterError::NodeNotEmpty { node_id: 0, group_count: 2 })));
+    }
+}

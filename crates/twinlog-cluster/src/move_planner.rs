@@ -1,0 +1,343 @@
+//! Decides which replicas move next. It performs no I/O and keeps no state outside the metadata.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeState, ReplicaStatus};
+
+use crate::{
+    ClusterError, NodeReports,
+    placement::{balance_leaders, split_into_racks},
+    status::{find_leader, index_replicas, is_placed},
+};
+
+/// Bounds the number of replicas that are copied at the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MoveLimits {
+    /// The most moves for which one node sends or receives the data.
+    pub max_moves_per_node: usize,
+    /// The most moves in the whole cluster.
+    pub max_moves: usize,
+}
+
+impl MoveLimits {
+    /// Lets one plan contain every move, for a dry run.
+    pub const UNLIMITED: Self = Self { max_moves_per_node: usize::MAX, max_moves: usize::MAX };
+}
+
+impl Default for MoveLimits {
+    fn default() -> Self {
+        Self { max_moves_per_node: 8, max_moves: 128 }
+    }
+}
+
+/// What a plan has to achieve, besides emptying the draining nodes.
+#[derive(Clone, Debug, Default)]
+pub struct MoveGoal {
+    /// The nodes whose replicas are rebuilt elsewhere, for groups that are solo without them.
+    pub dead_node_ids: BTreeSet<u32>,
+    /// Evens out the replica counts within each rack, and the preferred leaders.
+    pub rebalance: bool,
+}
+
+/// The replacement of one replica by a replica in the same rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Move {
+    pub group: u32,
+    pub from_node_id: u32,
+    pub to_node_id: u32,
+}
+
+/// The next placement, and the work that remains after it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct MovePlan {
+    #[serde(skip)]
+    pub groups: Vec<GroupPlacement>,
+    pub started_moves: Vec<Move>,
+    /// The moves that are in progress under this placement, `started_moves` included.
+    pub running_count: usize,
+    /// The moves that wait for a limit, a healthy group or a reachable destination.
+    pub waiting_count: usize,
+    /// The groups whose preferred leader changes without a move.
+    pub changed_leader_count: usize,
+}
+
+/// Returns the placement that follows that of `metadata`: completed moves end and new ones start.
+pub fn plan_moves(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    goal: &MoveGoal,
+    limits: MoveLimits,
+) -> Result<MovePlan, ClusterError> {
+    let racks = split_into_racks(&metadata.nodes)?;
+    let leaders = index_replicas(metadata, reports).iter().map(find_leader).collect();
+    let mut planner = Planner::new(metadata, leaders, limits);
+    let has_finished_moves = planner.finish_moves(metadata);
+    let draining_node_ids: BTreeSet<u32> =
+        metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
+    for rack in &racks {
+        let is_usable =
+            |node_id: &u32| !draining_node_ids.contains(node_id) && matches!(reports.get(node_id), Some(Ok(_)));
+        let destinations: Vec<u32> = rack.iter().copied().filter(is_usable).collect();
+        for node_id in rack {
+            if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {
+                planner.evacuate_node(*node_id, draining_node_ids.contains(node_id), rack, &destinations);
+            }
+        }
+        if goal.rebalance {
+            planner.rebalance_rack(rack, &destinations);
+        }
+    }
+    let mut plan = planner.plan;
+    // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
+    if (goal.rebalance || has_finished_moves) && plan.running_count + plan.waiting_count == 0 {
+        let previous_groups = plan.groups.clone();
+        balance_leaders(&mut plan.groups, &racks[0]);
+        plan.changed_leader_count = plan.groups.iter().zip(&previous_groups).filter(|(new, old)| new != old).count();
+    }
+    Ok(plan)
+}
+
+struct Planner<'a> {
+    plan: MovePlan,
+    limits: MoveLimits,
+    /// The current leader of each group.
+    leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
+    /// The groups that the placement assigns to each node.
+    groups_by_node: BTreeMap<u32, BTreeSet<usize>>,
+    /// The number of running moves for which each node sends or receives the data.
+    move_counts: BTreeMap<u32, usize>,
+    /// The number of groups that each ordered pair of nodes shares.
+    shared_counts: BTreeMap<(u32, u32), usize>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(metadata: &ClusterMetadata, leaders: Vec<Option<(u32, &'a ReplicaStatus)>>, limits: MoveLimits) -> Self {
+        let mut planner = Self {
+            plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
+            limits,
+            leaders,
+            groups_by_node: metadata.nodes.iter().map(|node| (node.node_id, BTreeSet::new())).collect(),
+            move_counts: BTreeMap::new(),
+            shared_counts: BTreeMap::new(),
+        };
+        (0..metadata.groups.len()).for_each(|group| planner.update_counts(group, true));
+        planner
+    }
+
+    /// Adds the group's current placement to the counts, or removes it from them.
+    fn update_counts(&mut self, group: usize, is_added: bool) {
+        let placement = self.plan.groups[group];
+        let update = |count: &mut usize| *count = if is_added { *count + 1 } else { *count - 1 };
+        let (primary, secondary) = (placement.primary_node_id, placement.secondary_node_id);
+        for (node_id, peer_id) in [(primary, secondary), (secondary, primary)] {
+            let groups = self.groups_by_node.entry(node_id).or_default();
+            if is_added {
+                groups.insert(group);
+            } else {
+                groups.remove(&group);
+            }
+            update(self.shared_counts.entry((node_id, peer_id)).or_default());
+            if placement.leaving_node_id.is_some() {
+                update(self.move_counts.entry(node_id).or_default());
+            }
+        }
+        if placement.leaving_node_id.is_some() {
+            update(&mut self.plan.running_count);
+        }
+    }
+
+    fn set_placement(&mut self, group: usize, placement: GroupPlacement) {
+        self.update_counts(group, false);
+        self.plan.groups[group] = placement;
+        self.update_counts(group, true);
+    }
+
+    /// Ends each move whose group is paired on its new nodes. Returns true if there was one.
+    fn finish_moves(&mut self, metadata: &ClusterMetadata) -> bool {
+        let initial_running_count = self.plan.running_count;
+        for (group, placement) in metadata.groups.iter().enumerate() {
+            let is_complete = self.leaders[group]
+                .is_some_and(|(_, leader)| leader.state() == GroupState::Paired && is_placed(metadata, leader));
+            if placement.leaving_node_id.is_some() && is_complete {
+                self.set_placement(group, GroupPlacement { leaving_node_id: None, ..*placement });
+            }
+        }
+        self.plan.running_count < initial_running_count
+    }
+
+    fn evacuate_node(&mut self, node_id: u32, is_draining: bool, rack: &[u32], destinations: &[u32]) {
+        for group in self.groups_by_node[&node_id].clone() {
+            let can_move = self.leaders[group].is_some_and(|(leader_node_id, leader)| match leader.state() {
+                // A paired group shows that the node is alive, unless the node is only its destination.
+                GroupState::Paired => is_draining || !leader.pair_node_ids.contains(&node_id),
+                // The only complete copy stays where it is.
+                _ => !rack.contains(&leader_node_id),
+            });
+            if !(can_move && self.start_move(group, node_id, rack, destinations)) {
+                self.plan.waiting_count += 1;
+            }
+        }
+    }
+
+    fn rebalance_rack(&mut self, rack: &[u32], node_ids: &[u32]) {
+        let total_count: usize = node_ids.iter().map(|node_id| self.get_replica_count(*node_id)).sum();
+        let mut sorted_node_ids = node_ids.to_vec();
+        sorted_node_ids.sort_by_key(|node_id| std::cmp::Reverse(self.get_replica_count(*node_id)));
+        // The fullest nodes keep the remainder of the division, which needs the fewest moves.
+        let target_counts: BTreeMap<u32, usize> = (sorted_node_ids.iter().enumerate())
+            .map(|(rank, &node_id)| {
+                (node_id, total_count / node_ids.len() + usize::from(rank < total_count % node_ids.len()))
+            })
+            .collect();
+        for node_id in sorted_node_ids {
+            for group in self.groups_by_node[&node_id].clone() {
+                if self.get_replica_count(node_id) <= target_counts[&node_id] {
+                    break;
+                }
+                let is_settled = self.plan.groups[group].leaving_node_id.is_none()
+                    && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired);
+                if is_settled {
+                    let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
+                    let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
+                    self.start_move(group, node_id, rack, &destinations);
+                }
+            }
+            self.plan.waiting_count += self.get_replica_count(node_id).saturating_sub(target_counts[&node_id]);
+        }
+    }
+
+    fn get_replica_count(&self, node_id: u32) -> usize {
+        self.groups_by_node[&node_id].len()
+    }
+
+    fn has_capacity(&self, node_id: u32) -> bool {
+        self.move_counts.get(&node_id).copied().unwrap_or(0) < self.limits.max_moves_per_node
+    }
+
+    /// Replaces `from_node_id` of `rack` in the group's placement. Returns false if the move must wait.
+    fn start_move(&mut self, group: usize, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> bool {
+        // The leader's pair, not the placement, says where the data is. So a move that replaces an
+        // unfinished one still changes only one side of the pair.
+        let Some((_, leader)) = self.leaders[group] else { return false };
+        let find_member = |is_in_rack| leader.pair_node_ids.iter().copied().find(|id| rack.contains(id) == is_in_rack);
+        let (Some(leaving_node_id), Some(staying_node_id)) = (find_member(true), find_member(false)) else {
+            return false;
+        };
+        let placement = self.plan.groups[group];
+        let is_running = placement.leaving_node_id.is_some();
+        let changes_running_move = is_running && placement.secondary_node_id == from_node_id;
+        if is_running && !changes_running_move && leader.state() == GroupState::Paired {
+            return false;
+        }
+        if !is_running && (self.plan.running_count >= self.limits.max_moves || !self.has_capacity(staying_node_id)) {
+            return false;
+        }
+        // Only the emptiest nodes qualify, so that a limit delays a move and never unbalances the rack.
+        // An existing peer is preferred, because it needs no new connection.
+        let min_replica_count = destinations.iter().map(|node_id| self.get_replica_count(*node_id)).min();
+        let destination = (destinations.iter().copied())
+            .filter(|node_id| {
+                Some(self.get_replica_count(*node_id)) == min_replica_count && self.has_capacity(*node_id)
+            })
+            .max_by_key(|node_id| self.shared_counts.get(&(staying_node_id, *node_id)).copied().unwrap_or(0));
+        let Some(to_node_id) = destination else { return false };
+        self.set_placement(
+            group,
+            GroupPlacement {
+                primary_node_id: staying_node_id,
+                secondary_node_id: to_node_id,
+                moved: true,
+                leaving_node_id: Some(leaving_node_id).filter(|node_id| *node_id != to_node_id),
+            },
+        );
+        self.plan.started_moves.push(Move { group: leader.group, from_node_id, to_node_id });
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::v1::{NodeDescriptor, ReplicaRole};
+
+    use super::*;
+    use crate::{
+        placement::tests::assert_balanced,
+        status::tests::{create_healthy_reports, create_metadata, get_node},
+    };
+
+    const LIMITS: MoveLimits = MoveLimits { max_moves_per_node: 2, max_moves: 5 };
+
+    /// Applies plans until none has work left, as if each move completed at once. Returns the moves.
+    fn run_plans(metadata: &mut ClusterMetadata, goal: &MoveGoal) -> Vec<Move> {
+        let mut moves = Vec::new();
+        for _ in 0..1000 {
+            let plan = plan_moves(metadata, &create_healthy_reports(metadata), goal, LIMITS).unwrap();
+            assert!(plan.running_count <= LIMITS.max_moves);
+            metadata.groups = plan.groups;
+            moves.extend(plan.started_moves);
+            if plan.running_count + plan.waiting_count == 0 {
+                return moves;
+            }
+        }
+        panic!("the plans do not converge");
+    }
+
+    #[test]
+    fn rebalance_fills_a_new_node_with_the_fewest_moves() {
+        let mut metadata = create_metadata(3, 120);
+        metadata.nodes.push(NodeDescriptor { node_id: 6, rack: "rack-a".to_owned(), ..NodeDescriptor::default() });
+        let moves = run_plans(&mut metadata, &MoveGoal { rebalance: true, ..MoveGoal::default() });
+        assert_eq!(moves.len(), 30);
+        assert_balanced(&metadata.nodes, &metadata.groups);
+    }
+
+    #[test]
+    fn drain_spreads_the_replicas_over_the_same_rack() {
+        let mut metadata = create_metadata(4, 120);
+        metadata.nodes[1].set_state(NodeState::Draining);
+        let moves = run_plans(&mut metadata, &MoveGoal::default());
+        assert_eq!(moves.len(), 30);
+        metadata.nodes.remove(1);
+        assert_balanced(&metadata.nodes, &metadata.groups);
+    }
+
+    #[test]
+    fn only_copy_does_not_move() {
+        let mut metadata = create_metadata(2, 1);
+        metadata.nodes[0].set_state(NodeState::Draining);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 0).replicas[0].set_state(GroupState::Solo);
+        let plan = plan_moves(&metadata, &reports, &MoveGoal::default(), LIMITS).unwrap();
+        assert_eq!((plan.started_moves.len(), plan.waiting_count), (0, 1));
+    }
+
+    #[test]
+    fn dead_node_is_replaced_only_in_groups_that_lost_it() {
+        let metadata = create_metadata(2, 1);
+        let goal = MoveGoal { dead_node_ids: BTreeSet::from([2]), rebalance: false };
+        let mut reports = create_healthy_reports(&metadata);
+        reports.insert(2, Err("timeout".to_owned()));
+        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().started_moves, []);
+        get_node(&mut reports, 0).replicas[0].set_state(GroupState::Solo);
+        let plan = plan_moves(&metadata, &reports, &goal, LIMITS).unwrap();
+        assert_eq!(plan.started_moves, [Move { group: 0, from_node_id: 2, to_node_id: 3 }]);
+    }
+
+    #[test]
+    fn death_of_the_staying_node_keeps_the_leaving_replica() {
+        let mut metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        metadata.groups[0] =
+            GroupPlacement { primary_node_id: 0, secondary_node_id: 3, moved: true, leaving_node_id: Some(2) };
+        reports.insert(0, Err("timeout".to_owned()));
+        let survivor = &mut get_node(&mut reports, 2).replicas[0];
+        survivor.set_role(ReplicaRole::Leader);
+        survivor.set_state(GroupState::Solo);
+        let goal = MoveGoal { dead_node_ids: BTreeSet::from([0]), rebalance: false };
+        let expected_placement =
+            GroupPlacement { primary_node_id: 2, secondary_node_id: 1, moved: true, leaving_node_id: Some(0) };
+        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);
+    }
+}

@@ -1,0 +1,344 @@
+//! Combines the reports of the nodes into the state of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
+
+use crate::placement::list_node_ids;
+
+/// The status of each node by node ID, or the reason why the node did not answer.
+pub type NodeReports = BTreeMap<u32, Result<NodeStatus, String>>;
+
+/// The replicas of one group on the nodes that answered, by node ID.
+pub(crate) type GroupReplicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
+
+/// The state of the cluster, as far as its reachable nodes know it.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Hexadecimal, because many JSON parsers round 64-bit integers.
+    pub cluster_id: String,
+    pub metadata_version: u64,
+    pub groups: GroupCounts,
+    /// The groups whose replicas are not yet on the nodes of their placement.
+    pub moving_group_count: usize,
+    /// The groups that a node other than their preferred leader leads.
+    pub displaced_leader_count: usize,
+    /// The committed bytes that exist on one replica only, over all groups.
+    pub exposed_bytes: u64,
+    pub nodes: Vec<NodeSummary>,
+    /// The groups that are solo or catching up, those with the most exposed bytes first.
+    pub single_copy_groups: Vec<SingleCopyGroup>,
+    pub unavailable_groups: Vec<UnavailableGroup>,
+}
+
+/// The number of groups in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct GroupCounts {
+    pub total: usize,
+    pub paired: usize,
+    pub solo: usize,
+    pub catching_up: usize,
+    pub unavailable: usize,
+}
+
+/// One node of a [`ClusterStatus`].
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeSummary {
+    pub node_id: u32,
+    pub rack: String,
+    pub address: String,
+    pub is_draining: bool,
+    pub is_reachable: bool,
+    /// Why the node did not answer.
+    pub error: Option<String>,
+    /// True if the node's latest request to the external store failed.
+    pub is_store_unreachable: bool,
+    pub replica_count: usize,
+    pub leader_count: usize,
+    /// True if every group keeps or regains a leader without this node. It holds for one node at a time.
+    pub is_safe_to_stop: bool,
+    /// The groups that would be unavailable while this node is stopped.
+    pub dependent_groups: Vec<u32>,
+}
+
+/// A group that commits on one replica.
+#[derive(Clone, Debug, Serialize)]
+pub struct SingleCopyGroup {
+    pub group: u32,
+    pub leader_node_id: u32,
+    pub is_catching_up: bool,
+    /// The Unix time at which the group lost its second copy.
+    pub since_unix_ms: u64,
+    pub exposed_bytes: u64,
+}
+
+/// A group without a leader that can commit.
+#[derive(Clone, Debug, Serialize)]
+pub struct UnavailableGroup {
+    pub group: u32,
+    pub reason: String,
+    /// What the operator can do.
+    pub action: String,
+}
+
+impl ClusterStatus {
+    /// Returns true if every group has two copies.
+    pub fn is_fully_paired(&self) -> bool {
+        self.groups.paired == self.groups.total
+    }
+}
+
+/// Returns the reported replicas of each group, indexed by group ID.
+pub(crate) fn index_replicas<'a>(metadata: &ClusterMetadata, reports: &'a NodeReports) -> Vec<GroupReplicas<'a>> {
+    let mut replicas_by_group = vec![GroupReplicas::new(); metadata.groups.len()];
+    for (&node_id, report) in reports {
+        for replica in report.iter().flat_map(|status| &status.replicas) {
+            if let Some(replicas) = replicas_by_group.get_mut(replica.group as usize) {
+                replicas.insert(node_id, replica);
+            }
+        }
+    }
+    replicas_by_group
+}
+
+/// Returns the node and the status of the group's current leader, if that leader can commit.
+pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a ReplicaStatus)> {
+    let (&node_id, &leader) = replicas
+        .iter()
+        .filter(|(_, replica)| replica.role() == ReplicaRole::Leader)
+        .max_by_key(|(_, replica)| (replica.generation, replica.term))?;
+    // A paired leader needs its peer, which refuses it after adopting a higher term.
+    let is_superseded = replicas.values().any(|replica| {
+        replica.generation > leader.generation
+            || (leader.state() == GroupState::Paired
+                && replica.generation == leader.generation
+                && replica.term > leader.term)
+    });
+    (leader.state() != GroupState::Unavailable && !is_superseded).then_some((node_id, leader))
+}
+
+/// Returns true if the pair in the log of `leader` is on the nodes of the group's placement.
+pub(crate) fn is_placed(metadata: &ClusterMetadata, leader: &ReplicaStatus) -> bool {
+    let placement = &metadata.groups[leader.group as usize];
+    [placement.primary_node_id, placement.secondary_node_id]
+        .iter()
+        .all(|node_id| leader.pair_node_ids.contains(node_id))
+}
+
+/// Computes the state of every group and node from `reports`.
+pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> ClusterStatus {
+    let mut nodes = summarize_nodes(metadata, reports);
+    let mut status = ClusterStatus {
+        cluster_id: format!("{:016x}", metadata.cluster_id),
+        metadata_version: metadata.version,
+        groups: GroupCounts { total: metadata.groups.len(), ..GroupCounts::default() },
+        moving_group_count: 0,
+        displaced_leader_count: 0,
+        exposed_bytes: 0,
+        nodes: Vec::new(),
+        single_copy_groups: Vec::new(),
+        unavailable_groups: Vec::new(),
+    };
+    for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
+        let required_node_ids = match find_leader(&replicas) {
+            Some((leader_node_id, leader)) => {
+                status.count_available_group(metadata, leader_node_id, leader);
+                nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
+                find_required_nodes(&nodes, &replicas, leader_node_id, leader)
+            }
+            None => {
+                status.groups.unavailable += 1;
+                status.unavailable_groups.push(explain_unavailable_group(metadata, &nodes, group, &replicas));
+                replicas.keys().copied().collect()
+            }
+        };
+        for node_id in required_node_ids {
+            nodes.entry(node_id).and_modify(|node| {
+                node.is_safe_to_stop = false;
+                node.dependent_groups.push(group);
+            });
+        }
+    }
+    status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
+    status.nodes = nodes.into_values().collect();
+    status
+}
+
+impl ClusterStatus {
+    fn count_available_group(&mut self, metadata: &ClusterMetadata, leader_node_id: u32, leader: &ReplicaStatus) {
+        self.moving_group_count += usize::from(!is_placed(metadata, leader));
+        self.displaced_leader_count +=
+            usize::from(metadata.groups[leader.group as usize].primary_node_id != leader_node_id);
+        if leader.state() == GroupState::Paired {
+            self.groups.paired += 1;
+            return;
+        }
+        let is_catching_up = leader.state() == GroupState::CatchingUp;
+        *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
+        self.exposed_bytes += leader.exposed_bytes;
+        self.single_copy_groups.push(SingleCopyGroup {
+            group: leader.group,
+            leader_node_id,
+            is_catching_up,
+            since_unix_ms: leader.single_copy_since_ms,
+            exposed_bytes: leader.exposed_bytes,
+        });
+    }
+}
+
+fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, NodeSummary> {
+    let summaries = metadata.nodes.iter().map(|node| {
+        let report = reports.get(&node.node_id);
+        let status = report.and_then(|report| report.as_ref().ok());
+        let summary = NodeSummary {
+            node_id: node.node_id,
+            rack: node.rack.clone(),
+            address: node.client_address.clone(),
+            is_draining: node.state() == NodeState::Draining,
+            is_reachable: status.is_some(),
+            error: report.and_then(|report| report.as_ref().err().cloned()),
+            is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
+            replica_count: status.map_or(0, |status| status.replicas.len()),
+            leader_count: 0,
+            is_safe_to_stop: true,
+            dependent_groups: Vec::new(),
+        };
+        (node.node_id, summary)
+    });
+    summaries.collect()
+}
+
+/// Returns the nodes without which an available group would stop committing.
+fn find_required_nodes(
+    nodes: &BTreeMap<u32, NodeSummary>,
+    replicas: &GroupReplicas,
+    leader_node_id: u32,
+    leader: &ReplicaStatus,
+) -> Vec<u32> {
+    if leader.state() != GroupState::Paired {
+        return vec![leader_node_id];
+    }
+    let can_commit_alone = |node_id: &u32| {
+        replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.old)
+            && nodes.get(node_id).is_some_and(|node| !node.is_store_unreachable)
+    };
+    let pair = &leader.pair_node_ids;
+    pair.iter()
+        .copied()
+        .filter(|node_id| !pair.iter().any(|other| other != node_id && can_commit_alone(other)))
+        .collect()
+}
+
+fn explain_unavailable_group(
+    metadata: &ClusterMetadata,
+    nodes: &BTreeMap<u32, NodeSummary>,
+    group: u32,
+    replicas: &GroupReplicas,
+) -> UnavailableGroup {
+    let placement = &metadata.groups[group as usize];
+    let node_ids: BTreeSet<u32> = list_node_ids(placement).chain(replicas.keys().copied()).collect();
+    let is_reachable = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_reachable);
+    let describe_node = |node_id: &u32| match replicas.get(node_id) {
+        None if is_reachable(node_id) => format!("node {node_id} has no replica"),
+        None => format!("node {node_id} does not answer"),
+        Some(replica) if replica.blocked_reason.is_empty() => {
+            format!("node {node_id} waits for an election or a fence")
+        }
+        Some(replica) => format!("node {node_id}: {}", replica.blocked_reason),
+    };
+    let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
+    let recovery_advice = format!("run `twinlog cluster recover --group {group} --keep-node NODE --dry-run`");
+    let action = if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
+        "restore the nodes' access to the witness store; if its data is lost, run `twinlog cluster rebuild-store`"
+            .to_owned()
+    } else if !unreachable_node_ids.is_empty() {
+        format!("start or reconnect the nodes {unreachable_node_ids:?}; if their storage is lost, {recovery_advice}")
+    } else if replicas.values().all(|replica| replica.blocked_reason.is_empty()) && replicas.len() > 1 {
+        "wait a few seconds for the election".to_owned()
+    } else {
+        format!("if this state lasts, no replica can prove that it is current: {recovery_advice}")
+    };
+    UnavailableGroup { group, reason: node_ids.iter().map(describe_node).collect::<Vec<_>>().join("; "), action }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::{create_placement, placement::tests::create_nodes};
+
+    pub(crate) fn create_metadata(rack_size: u32, group_count: u32) -> ClusterMetadata {
+        let nodes = create_nodes(rack_size, rack_size);
+        ClusterMetadata { groups: create_placement(&nodes, group_count).unwrap(), nodes, ..ClusterMetadata::default() }
+    }
+
+    /// Returns the reports of a cluster in which every group is paired on its placement.
+    pub(crate) fn create_healthy_reports(metadata: &ClusterMetadata) -> NodeReports {
+        let mut reports: NodeReports =
+            metadata.nodes.iter().map(|node| (node.node_id, Ok(NodeStatus::default()))).collect();
+        for (group, placement) in (0..).zip(&metadata.groups) {
+            let pair_node_ids = vec![placement.primary_node_id, placement.secondary_node_id];
+            for (&node_id, role) in pair_node_ids.iter().zip([ReplicaRole::Leader, ReplicaRole::Follower]) {
+                get_node(&mut reports, node_id).replicas.push(ReplicaStatus {
+                    group,
+                    role: role.into(),
+                    state: GroupState::Paired.into(),
+                    generation: 1,
+                    term: 1,
+                    pair_node_ids: pair_node_ids.clone(),
+                    ..ReplicaStatus::default()
+                });
+            }
+        }
+        reports
+    }
+
+    pub(crate) fn get_node(reports: &mut NodeReports, node_id: u32) -> &mut NodeStatus {
+        reports.get_mut(&node_id).unwrap().as_mut().unwrap()
+    }
+
+    fn get_safe_node_ids(status: &ClusterStatus) -> Vec<u32> {
+        status.nodes.iter().filter(|node| node.is_safe_to_stop).map(|node| node.node_id).collect()
+    }
+
+    #[test]
+    fn any_node_of_a_paired_cluster_is_safe_to_stop() {
+        let metadata = create_metadata(2, 8);
+        let status = summarize_reports(&metadata, &create_healthy_reports(&metadata));
+        assert_eq!(status.groups, GroupCounts { total: 8, paired: 8, ..GroupCounts::default() });
+        assert_eq!(get_safe_node_ids(&status), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn solo_leader_of_a_higher_term_supersedes_a_forgotten_leader() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        let replica = &mut get_node(&mut reports, 1).replicas[0];
+        (replica.term, replica.exposed_bytes, replica.single_copy_since_ms) = (2, 300, 17);
+        replica.set_role(ReplicaRole::Leader);
+        replica.set_state(GroupState::Solo);
+        let status = summarize_reports(&metadata, &reports);
+        assert_eq!(status.groups, GroupCounts { total: 1, solo: 1, ..GroupCounts::default() });
+        assert_eq!((status.exposed_bytes, status.single_copy_groups[0].since_unix_ms), (300, 17));
+        assert_eq!(get_safe_node_ids(&status), [0]);
+    }
+
+    #[test]
+    fn node_is_not_safe_to_stop_if_its_peer_cannot_reach_the_store() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 1).store_unreachable = true;
+        assert_eq!(get_safe_node_ids(&summarize_reports(&metadata, &reports)), [1]);
+    }
+
+    #[test]
+    fn unavailable_group_names_the_cause_and_the_action() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        reports.insert(0, Err("connection refused".to_owned()));
+        get_node(&mut reports, 1).replicas[0].blocked_reason = "fenced by node 0".to_owned();
+        let status = summarize_reports(&metadata, &reports);
+        assert_eq!(status.unavailable_groups[0].reason, "node 0 does not answer; node 1: fenced by node 0");
+        assert!(status.unavailable_groups[0].action.starts_with("start or reconnect the nodes [0]"));
+    }
+}
