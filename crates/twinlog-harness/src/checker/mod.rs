@@ -1,0 +1,262 @@
+//! Checks a history against the promises.
+//!
+//! The final log of a group gives the order of its operations, so each check takes linear time, and groups
+//! are checked in parallel. [`check_with_porcupine`] searches for an order independently.
+
+mod fault_rules;
+mod group;
+mod porcupine;
+mod real_time;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+pub use self::porcupine::check_with_porcupine;
+use crate::{
+    history::{History, Operation, Stream, StreamRole},
+    records::RecordId,
+};
+
+const MAX_LISTED_VIOLATIONS: usize = 100;
+const MAX_LISTED_VIOLATIONS_PER_GROUP: usize = 5;
+
+/// The rule that a violation breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// An acknowledged record is not at its offset.
+    LostWrite,
+    /// A record is in the log more than once.
+    DuplicatedWrite,
+    /// A write that was refused is in the log.
+    RefusedWriteApplied,
+    /// A record has wrong bytes, no client sent it to this group, or only part of an append is present.
+    DamagedRecord,
+    /// An operation took effect before another one that had ended before it started.
+    RealTimeOrder,
+    /// A read returned other records than the log has.
+    WrongRead,
+    /// An append was applied although its condition failed, or refused although it held.
+    WrongCondition,
+    /// A subscription skipped or repeated records, or did not reach the end of the log.
+    BrokenSubscription,
+    /// A write was acknowledged with fewer copies than `min_copies`.
+    TooFewCopies,
+    /// A write was acknowledged before it could be durable on as many replicas as the reply states.
+    NotDurable,
+    /// A replica that reached neither its peer nor the witness acknowledged a write.
+    IsolatedAcknowledgement,
+    /// The two replicas hold different records, or one cannot be read.
+    CopiesDiffer,
+    /// The group was not paired again after the faults.
+    NotRestored,
+    /// porcupine-rs found no linearization, or did not finish.
+    NotLinearizable,
+    /// A process exited although no fault ended it.
+    ProcessExited,
+    /// The history itself is inconsistent, or no operation succeeded.
+    InvalidHistory,
+}
+
+/// One broken promise, with its evidence.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub group: Option<u32>,
+    pub message: String,
+}
+
+/// The result of a check.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The first violations. Empty if every check passed.
+    pub violations: Vec<Violation>,
+    /// The number of violations, listed or not.
+    pub violation_count: u64,
+    /// Acknowledged records that were found again, exactly once, at their offsets.
+    pub verified_records: u64,
+    /// Gets, reads and deliveries that match the log.
+    pub verified_reads: u64,
+    /// Acknowledged records that retention dropped unread, or that are in an accepted unavailable group.
+    pub unverified_records: u64,
+    /// Single-copy writes that were lost with a disk that the schedule rolled back.
+    pub accepted_lost_records: u64,
+    /// Groups that stay unavailable because the schedule destroyed the storage that they need.
+    pub accepted_unavailable_groups: u64,
+    /// Groups for which porcupine-rs found a linearization.
+    pub porcupine_groups: u64,
+}
+
+/// An operation with its position in the history.
+#[derive(Clone, Copy)]
+struct OperationRef<'a> {
+    stream: &'a Stream,
+    index: usize,
+    operation: &'a Operation,
+}
+
+/// Finds the operations of a history by group and by record ID.
+struct HistoryIndex<'a> {
+    history: &'a History,
+    streams_by_id: HashMap<u32, &'a Stream>,
+    /// For each stream, the indexes of its operations in the order of their groups.
+    sorted_indexes: Vec<Vec<u32>>,
+}
+
+/// Checks every operation of `history`.
+pub fn check_history(history: &History) -> Verdict {
+    let index = HistoryIndex::build_index(history);
+    let mut verdict = (0..history.groups.len() as u32)
+        .into_par_iter()
+        .map(|group| group::check_group(&index, group))
+        .reduce(Verdict::default, Verdict::merge_with);
+    if index.streams_by_id.len() != history.streams.len() {
+        verdict.add_violation(ViolationKind::InvalidHistory, None, "two streams have the same ID".into());
+    }
+    let get_operations = || history.streams.par_iter().flat_map(|stream| &stream.operations);
+    if let Some(operation) = get_operations().find_any(|operation| operation.group as usize >= history.groups.len()) {
+        verdict.add_violation(ViolationKind::InvalidHistory, Some(operation.group), "the group has no log".into());
+    }
+    if !get_operations().any(|operation| operation.outcome.is_success()) {
+        verdict.add_violation(ViolationKind::InvalidHistory, None, "no operation succeeded".into());
+    }
+    for stream in history.streams.iter().filter(|stream| stream.role == StreamRole::Subscriber) {
+        check_subscription(history, stream, &mut verdict);
+    }
+    verdict
+}
+
+/// Checks that the deliveries cover the log without a gap or a repeat. `check_group` checks their contents.
+fn check_subscription(history: &History, stream: &Stream, verdict: &mut Verdict) {
+    let Some(group) = stream.operations.first().map(|operation| operation.group) else { return };
+    let Some(log) = history.groups.get(group as usize) else { return };
+    let mut expected_offset = log.initial_offset;
+    for range in stream.operations.iter().filter_map(Operation::get_range) {
+        if range.offsets.start != expected_offset {
+            let message = format!("a delivery starts at offset {}, not at {expected_offset}", range.offsets.start);
+            verdict.add_violation(ViolationKind::BrokenSubscription, Some(group), message);
+        }
+        expected_offset = range.offsets.end;
+    }
+    let acknowledged_offset = (history.streams.iter().flat_map(|stream| &stream.operations))
+        .filter(|operation| operation.group == group && operation.kind.is_write() && operation.outcome.is_success())
+        .map(|operation| operation.offset)
+        .max();
+    let may_be_stalled = log.unpaired.is_some() || fault_rules::is_rollback_undetectable(history, log);
+    if let Some(offset) = acknowledged_offset.filter(|offset| *offset >= expected_offset && !may_be_stalled) {
+        let message = format!("the subscription ends at offset {expected_offset}, before the record at {offset}");
+        verdict.add_violation(ViolationKind::BrokenSubscription, Some(group), message);
+    }
+}
+
+impl Verdict {
+    /// Counts a violation, and lists it unless the list is full.
+    pub fn add_violation(&mut self, kind: ViolationKind, group: Option<u32>, message: String) {
+        self.violation_count += 1;
+        if self.violations.len() < MAX_LISTED_VIOLATIONS {
+            self.violations.push(Violation { kind, group, message });
+        }
+    }
+
+    /// Returns the sum of two verdicts.
+    pub fn merge_with(mut self, other: Self) -> Self {
+        self.violations.extend(other.violations);
+        self.violations.truncate(MAX_LISTED_VIOLATIONS);
+        self.violation_count += other.violation_count;
+        self.verified_records += other.verified_records;
+        self.verified_reads += other.verified_reads;
+        self.unverified_records += other.unverified_records;
+        self.accepted_lost_records += other.accepted_lost_records;
+        self.accepted_unavailable_groups += other.accepted_unavailable_groups;
+        self.porcupine_groups += other.porcupine_groups;
+        self
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { verified_records, verified_reads, violation_count, .. } = self;
+        write!(formatter, "verified {verified_records} records and {verified_reads} reads: {violation_count} violations")?;
+        let optional_counts = [
+            (self.porcupine_groups, "groups also checked by porcupine-rs"),
+            (self.unverified_records, "records could not be read again"),
+            (self.accepted_lost_records, "single-copy records were lost with a rolled-back disk"),
+            (self.accepted_unavailable_groups, "groups are unavailable because their storage was destroyed"),
+        ];
+        for (count, description) in optional_counts.into_iter().filter(|(count, _)| *count > 0) {
+            write!(formatter, "\n{count} {description}")?;
+        }
+        for Violation { kind, group, message } in &self.violations {
+            let location = group.map(|group| format!(" in group {group}")).unwrap_or_default();
+            write!(formatter, "\n{kind:?}{location}: {message}")?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> HistoryIndex<'a> {
+    fn build_index(history: &'a History) -> Self {
+        let sort_by_group = |stream: &Stream| {
+            let mut pairs: Vec<_> = stream.operations.iter().map(|operation| operation.group).zip(0u32..).collect();
+            pairs.par_sort_unstable();
+            pairs.iter().map(|(_, index)| *index).collect()
+        };
+        Self {
+            history,
+            streams_by_id: history.streams.iter().map(|stream| (stream.id, stream)).collect(),
+            sorted_indexes: history.streams.par_iter().map(sort_by_group).collect(),
+        }
+    }
+
+    fn get_group_operations(&self, group: u32) -> impl Iterator<Item = OperationRef<'a>> {
+        self.history.streams.iter().zip(&self.sorted_indexes).flat_map(move |(stream, indexes)| {
+            let start = indexes.partition_point(|index| stream.operations[*index as usize].group < group);
+            indexes[start..]
+                .iter()
+                .map(move |index| *index as usize)
+                .map(move |index| OperationRef { stream, index, operation: &stream.operations[index] })
+                .take_while(move |reference| reference.operation.group == group)
+        })
+    }
+
+    /// Returns true if a stream of this history, and not another client of the cluster, wrote `id`.
+    fn is_own_record(&self, id: RecordId) -> bool {
+        self.streams_by_id.contains_key(&id.get_stream_id())
+    }
+
+    fn find_writer(&self, id: RecordId) -> Option<OperationRef<'a>> {
+        let stream = *self.streams_by_id.get(&id.get_stream_id())?;
+        let index = id.get_operation_index();
+        Some(OperationRef { stream, index, operation: stream.operations.get(index)? })
+    }
+}
+
+impl OperationRef<'_> {
+    fn get_record_id(&self, record_index: usize) -> RecordId {
+        RecordId::new(self.stream.id, self.index, record_index)
+    }
+
+    /// Returns the earliest start and the latest end on the clock of machine 0.
+    fn get_widened_interval(&self) -> std::ops::Range<u64> {
+        let error_us = self.stream.clock_error_us;
+        self.operation.start_us.saturating_sub(error_us)..self.operation.get_end_us().saturating_add(error_us)
+    }
+}
+
+impl fmt::Display for OperationRef<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Operation { kind, outcome, start_us, offset, node_id, term, .. } = self.operation;
+        let Stream { id, role, .. } = self.stream;
+        let (start_s, end_s) = (*start_us as f64 / 1e6, self.operation.get_end_us() as f64 / 1e6);
+        write!(formatter, "{kind:?} {id}/{} ({role:?}, {start_s:.6} s to {end_s:.6} s, {outcome:?}", self.index)?;
+        if outcome.is_success() {
+            write!(formatter, " at offset {offset} by node {node_id} in term {term}")?;
+        }
+        formatter.write_str(")")
+    }
+}

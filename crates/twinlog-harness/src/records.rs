@@ -1,0 +1,172 @@
+//! The keys and values that the load writes.
+//!
+//! A value starts with the ID of the record, and its other bytes are a function of the seed, that ID, the
+//! key and the length. So a reader verifies every byte without a stored copy.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+/// The smallest value: the record ID.
+pub const MIN_VALUE_BYTES: usize = 8;
+/// The length of every key.
+pub const KEY_BYTES: usize = 16;
+/// The key index of a record whose key the load did not generate.
+pub const FOREIGN_KEY: u32 = u32::MAX;
+const KEY_PREFIX: &[u8; 6] = b"acct-0";
+const ARENA_BYTES: usize = 64 << 10;
+
+/// Identifies one record of one operation: the stream, the index in the stream and the index in the append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecordId(u64);
+
+impl RecordId {
+    /// Stands for a value that is too short to hold an ID.
+    pub const FOREIGN: Self = Self(u64::MAX);
+
+    /// `operation_index` must be below 2^31, and `record_index` below 2.
+    pub fn new(stream_id: u32, operation_index: usize, record_index: usize) -> Self {
+        Self(u64::from(stream_id) << 32 | (operation_index as u64) << 1 | record_index as u64)
+    }
+
+    pub fn get_stream_id(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    pub fn get_operation_index(self) -> usize {
+        (self.0 as u32 >> 1) as usize
+    }
+
+    pub fn get_record_index(self) -> usize {
+        (self.0 & 1) as usize
+    }
+}
+
+/// What the checker keeps of a record that a node returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecordSummary {
+    pub id: RecordId,
+    /// The index of the key, or [`FOREIGN_KEY`].
+    pub key: u32,
+    /// True if the value has exactly the bytes that the load generates for this ID and key.
+    pub is_intact: bool,
+}
+
+/// Returns a digest of a sequence of records that depends on their order.
+pub fn compute_digest(records: impl IntoIterator<Item = RecordSummary>) -> u64 {
+    records.into_iter().fold(0, |digest, record| {
+        mix_bits(mix_bits(digest ^ record.id.0) ^ (u64::from(record.key) << 1 | u64::from(record.is_intact)))
+    })
+}
+
+/// The finalizer of SplitMix64, a bijection on 64-bit integers.
+pub fn mix_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// Returns the key with index `key`.
+pub fn format_key(mut key: u32) -> [u8; KEY_BYTES] {
+    let mut bytes = [0; KEY_BYTES];
+    bytes[..KEY_PREFIX.len()].copy_from_slice(KEY_PREFIX);
+    for digit in bytes[KEY_PREFIX.len()..].iter_mut().rev() {
+        *digit = b'0' + (key % 10) as u8;
+        key /= 10;
+    }
+    bytes
+}
+
+fn parse_key(bytes: &[u8]) -> Option<u32> {
+    let digits = bytes.strip_prefix(KEY_PREFIX).filter(|_| bytes.len() == KEY_BYTES)?;
+    digits.iter().try_fold(0u32, |key, digit| key.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?))
+}
+
+/// Returns the 8-byte words of a value after its ID.
+fn generate_words(seed: u64, id: RecordId, key: u32, value_bytes: usize) -> impl Iterator<Item = [u8; 8]> {
+    let base = mix_bits(mix_bits(seed ^ id.0) ^ (u64::from(key) << 32 | value_bytes as u64));
+    (0..).map(move |index: u64| mix_bits(base.wrapping_add(index)).to_le_bytes())
+}
+
+/// Identifies a record that a node returned, and verifies its bytes.
+pub fn summarize_record(seed: u64, key: &[u8], value: &[u8]) -> RecordSummary {
+    let key = parse_key(key).unwrap_or(FOREIGN_KEY);
+    let Some((id_bytes, payload)) = value.split_first_chunk() else {
+        return RecordSummary { id: RecordId::FOREIGN, key, is_intact: false };
+    };
+    let id = RecordId(u64::from_le_bytes(*id_bytes));
+    let mut words = generate_words(seed, id, key, value.len());
+    let (chunks, remainder) = payload.as_chunks::<8>();
+    let is_intact = chunks.iter().all(|chunk| Some(*chunk) == words.next())
+        && words.next().is_some_and(|word| word.starts_with(remainder));
+    RecordSummary { id, key, is_intact }
+}
+
+/// Generates keys and values in shared buffers, so that a record costs no allocation.
+pub struct RecordFactory {
+    seed: u64,
+    arena: BytesMut,
+}
+
+impl RecordFactory {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, arena: BytesMut::new() }
+    }
+
+    /// Returns the key with index `key`.
+    pub fn build_key(&mut self, key: u32) -> Bytes {
+        self.reserve_space(KEY_BYTES);
+        self.arena.put_slice(&format_key(key));
+        self.arena.split().freeze()
+    }
+
+    /// Returns the value of the record `id`. `value_bytes` must be at least [`MIN_VALUE_BYTES`].
+    pub fn build_value(&mut self, id: RecordId, key: u32, value_bytes: usize) -> Bytes {
+        let padded_bytes = value_bytes.next_multiple_of(8);
+        self.reserve_space(padded_bytes);
+        self.arena.put_u64_le(id.0);
+        self.arena.resize(padded_bytes, 0);
+        let (chunks, _) = self.arena[MIN_VALUE_BYTES..].as_chunks_mut::<8>();
+        for (chunk, word) in chunks.iter_mut().zip(generate_words(self.seed, id, key, value_bytes)) {
+            *chunk = word;
+        }
+        self.arena.truncate(value_bytes);
+        self.arena.split().freeze()
+    }
+
+    fn reserve_space(&mut self, byte_count: usize) {
+        if self.arena.capacity() < byte_count {
+            self.arena = BytesMut::with_capacity(byte_count.max(ARENA_BYTES));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn generated_record_is_identified_and_intact() {
+        let mut factory = RecordFactory::new(7);
+        let id = RecordId::new(3, 1 << 30, 1);
+        for value_bytes in [8, 9, 256, 1201, 100_000] {
+            let value = factory.build_value(id, 42, value_bytes);
+            assert_eq!(value.len(), value_bytes);
+            let summary = summarize_record(7, &factory.build_key(42), &value);
+            assert_eq!(summary, RecordSummary { id, key: 42, is_intact: true });
+        }
+        assert_eq!((id.get_stream_id(), id.get_operation_index(), id.get_record_index()), (3, 1 << 30, 1));
+    }
+
+    #[test]
+    fn any_changed_byte_length_or_key_is_detected() {
+        let value = RecordFactory::new(7).build_value(RecordId::new(0, 5, 0), 42, 61);
+        for index in 0..value.len() {
+            let mut damaged_value = value.to_vec();
+            damaged_value[index] ^= 1;
+            assert!(!summarize_record(7, &format_key(42), &damaged_value).is_intact, "byte {index}");
+        }
+        assert!(!summarize_record(7, &format_key(42), &value[..60]).is_intact);
+        assert!(!summarize_record(7, &format_key(43), &value).is_intact);
+    }
+}

@@ -1,0 +1,218 @@
+//! The workload file: a cluster shape, an open-loop load and a fault schedule.
+
+mod fault;
+mod target;
+#[cfg(test)]
+mod tests;
+
+use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use twinlog_proto::limits::{MAX_CALL_TIMEOUT_MS, MAX_VALUE_BYTES};
+
+pub use self::{
+    fault::{Fault, FaultKind, FaultSpec},
+    target::{Endpoint, RACK_NAMES, Target, WITNESS_PROCESS_COUNT},
+};
+use crate::records::MIN_VALUE_BYTES;
+
+/// The most nodes of a local cluster.
+pub const MAX_NODE_COUNT: u32 = 2000;
+/// The most groups of a local cluster.
+pub const MAX_GROUP_COUNT: u32 = 1_000_000;
+/// The most clients of one load machine.
+pub const MAX_CLIENT_COUNT: u32 = 1024;
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const MAX_RATE: f64 = 100_000_000.0;
+const MAX_SECONDS: f64 = 86_400.0;
+const SHARE_TOLERANCE: f64 = 1e-6;
+
+/// A parsed workload file. docs/benchmark.md describes each key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    /// Determines the requests and the fault targets.
+    pub seed: u64,
+    /// The time before the measurement, during which the load runs and is verified.
+    pub warmup_s: f64,
+    /// The measured time.
+    pub duration_s: f64,
+    #[serde(default)]
+    pub cluster: ClusterShape,
+    pub load: Load,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<FaultSpec>,
+}
+
+/// The local cluster that a workload starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterShape {
+    pub nodes: u32,
+    pub groups: u32,
+    /// Added to every witness reply, probes included.
+    #[serde(default)]
+    pub witness_delay_ms: f64,
+}
+
+/// The open-loop load.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    /// Operations per second over all clients.
+    pub rate: f64,
+    pub clients: u32,
+    pub key_count: u32,
+    #[serde(default)]
+    pub zipf_exponent: f64,
+    #[serde(default)]
+    pub hot_key_shift_s: f64,
+    /// Pairs of a value size and its share of the records.
+    pub record_bytes: Vec<(u32, f64)>,
+    #[serde(default = "get_default_timeout_ms")]
+    pub timeout_ms: u32,
+    #[serde(default = "get_default_min_copies")]
+    pub min_copies: u32,
+    /// The number of groups that are followed live, most popular first.
+    #[serde(default)]
+    pub subscribers: u32,
+    /// The share of the operations that go to the group of the most popular key, in addition to its own.
+    #[serde(default)]
+    pub hot_group_share: f64,
+    /// The number of tasks that read whole logs from their start, beside the load.
+    #[serde(default)]
+    pub scanners: u32,
+    pub mix: Mix,
+    #[serde(default, rename = "step")]
+    pub steps: Vec<RateStep>,
+}
+
+/// The share of each kind of operation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mix {
+    pub append: f64,
+    pub transfer: f64,
+    pub get: f64,
+    pub read: f64,
+}
+
+/// A change of the rate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RateStep {
+    pub at_s: f64,
+    pub rate: f64,
+}
+
+fn get_default_timeout_ms() -> u32 {
+    5000
+}
+
+fn get_default_min_copies() -> u32 {
+    1
+}
+
+impl Default for ClusterShape {
+    fn default() -> Self {
+        Self { nodes: 4, groups: 64, witness_delay_ms: 0.0 }
+    }
+}
+
+impl Workload {
+    /// Reads and validates the workload file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let read_workload = || {
+            let file_bytes = fs::metadata(path)?.len();
+            ensure!(file_bytes <= MAX_FILE_BYTES, "the size {file_bytes} exceeds the limit of {MAX_FILE_BYTES} bytes");
+            Self::parse_toml(&fs::read_to_string(path)?)
+        };
+        read_workload().with_context(|| format!("workload file {}", path.display()))
+    }
+
+    /// Parses and validates the text of a workload file.
+    pub fn parse_toml(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate_values()?;
+        Ok(workload)
+    }
+
+    /// Returns an error that names the first key whose value is out of range.
+    pub fn validate_values(&self) -> Result<()> {
+        check_range("warmup_s", self.warmup_s, 0.0..=MAX_SECONDS)?;
+        check_range("duration_s", self.duration_s, 0.001..=MAX_SECONDS)?;
+        self.cluster.validate_values()?;
+        self.load.validate_values(self.duration_s)?;
+        for (index, spec) in self.faults.iter().enumerate() {
+            self.validate_fault(spec).with_context(|| format!("fault {} ({})", index + 1, spec.kind))?;
+        }
+        Ok(())
+    }
+
+    fn validate_fault(&self, spec: &FaultSpec) -> Result<()> {
+        let at_s = spec.at_s.context("the key at_s is missing")?;
+        check_range("at_s", at_s, 0.0..=self.duration_s)?;
+        check_range("duration_s", spec.duration_s.context("the key duration_s is missing")?, 0.0..=MAX_SECONDS)?;
+        spec.resolve_targets(self.cluster.nodes, self.seed).map(drop)
+    }
+
+    /// Returns the time from the start of the load to the instant `at_s` of the schedule.
+    pub fn get_elapsed_time(&self, at_s: f64) -> Duration {
+        Duration::from_secs_f64((self.warmup_s + at_s).max(0.0))
+    }
+
+    /// Returns the deadline of one operation, retries included.
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.load.timeout_ms.into())
+    }
+}
+
+impl ClusterShape {
+    /// Returns an error that names the first key whose value is out of range.
+    pub fn validate_values(&self) -> Result<()> {
+        check_range("cluster.nodes", self.nodes, 2..=MAX_NODE_COUNT)?;
+        check_range("cluster.groups", self.groups, 1..=MAX_GROUP_COUNT)?;
+        check_range("cluster.witness_delay_ms", self.witness_delay_ms, 0.0..=60_000.0)
+    }
+}
+
+impl Load {
+    fn validate_values(&self, duration_s: f64) -> Result<()> {
+        check_range("load.rate", self.rate, 0.001..=MAX_RATE)?;
+        check_range("load.clients", self.clients, 1..=MAX_CLIENT_COUNT)?;
+        check_range("load.key_count", self.key_count, 1..=1_000_000_000)?;
+        check_range("load.zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
+        check_range("load.hot_key_shift_s", self.hot_key_shift_s, 0.0..=MAX_SECONDS)?;
+        check_range("load.timeout_ms", self.timeout_ms, 1..=MAX_CALL_TIMEOUT_MS)?;
+        check_range("load.min_copies", self.min_copies, 1..=2)?;
+        check_range("load.subscribers", self.subscribers, 0..=MAX_GROUP_COUNT)?;
+        check_range("load.hot_group_share", self.hot_group_share, 0.0..=1.0)?;
+        check_range("load.scanners", self.scanners, 0..=MAX_CLIENT_COUNT)?;
+        for &(size, _) in &self.record_bytes {
+            check_range("a size in load.record_bytes", size as usize, MIN_VALUE_BYTES..=MAX_VALUE_BYTES)?;
+        }
+        check_shares("load.record_bytes", &self.record_bytes.iter().map(|&(_, share)| share).collect::<Vec<_>>())?;
+        check_shares("load.mix", &[self.mix.append, self.mix.transfer, self.mix.get, self.mix.read])?;
+        for step in &self.steps {
+            check_range("load.step.at_s", step.at_s, 0.0..=duration_s)?;
+            check_range("load.step.rate", step.rate, 0.0..=MAX_RATE)?;
+        }
+        Ok(())
+    }
+}
+
+fn check_range<T: PartialOrd + std::fmt::Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    ensure!(range.contains(&value), "{key} is {value}, but must be between {} and {}", range.start(), range.end());
+    Ok(())
+}
+
+fn check_shares(key: &str, shares: &[f64]) -> Result<()> {
+    for &share in shares {
+        check_range(&format!("a share in {key}"), share, 0.0..=1.0)?;
+    }
+    let total: f64 = shares.iter().sum();
+    ensure!((total - 1.0).abs() <= SHARE_TOLERANCE, "the shares in {key} add up to {total}, but must add up to 1");
+    Ok(())
+}
