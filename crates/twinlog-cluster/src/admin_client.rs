@@ -1,6 +1,11 @@
 //! Calls to the `Admin` service of many nodes.
 
-use std::{collections::HashMap, error::Error, sync::Mutex, time::Duration};
+use std::{
+    collections::{HashMap, btree_map::Entry},
+    error::Error,
+    sync::Mutex,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
@@ -55,8 +60,8 @@ impl AdminClient {
         if let Some(info) = find_newest_node(&reports).filter(|info| info.metadata_version > metadata.version) {
             metadata = self.fetch_metadata(std::slice::from_ref(&info.client_address)).await?;
             for node in &metadata.nodes {
-                if !reports.contains_key(&node.node_id) {
-                    reports.insert(node.node_id, self.get_report(&metadata, node).await);
+                if let Entry::Vacant(entry) = reports.entry(node.node_id) {
+                    entry.insert(self.get_report(&metadata, node).await);
                 }
             }
             reports.retain(|node_id, _| metadata.find_node(*node_id).is_some());

@@ -248,7 +248,7 @@ fn explain_unavailable_group(
         Some(replica) => format!("node {node_id}: {}", replica.blocked_reason),
     };
     let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
-    let recovery_advice = format!("run `twinlog cluster recover --group {group} --keep-node NODE --dry-run`");
+    let recovery_advice = "run `twinlog cluster recover --group GROUP --keep-node NODE --dry-run`";
     let action = if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
         "restore the nodes' access to the witness store; if its data is lost, run `twinlog cluster rebuild-store`"
             .to_owned()

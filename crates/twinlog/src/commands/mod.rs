@@ -1,6 +1,7 @@
 //! The subcommands. Each module exports `Arguments` and `run(Arguments) -> anyhow::Result<()>`, and
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
+mod cluster;
 mod locate;
 mod tls;
 
@@ -13,6 +14,7 @@ pub enum Command {
     // Servers.
 
     // Operator commands.
+    Cluster(cluster::Arguments),
     Tls(tls::Arguments),
 
     // Test tools.
@@ -27,6 +29,7 @@ impl Command {
             // Servers.
 
             // Operator commands.
+            Self::Cluster(arguments) => cluster::run(arguments),
             Self::Tls(arguments) => tls::run(arguments),
 
             // Test tools.

@@ -1,0 +1,96 @@
+//! `twinlog cluster`.
+
+mod init;
+mod moves;
+mod retention;
+mod status;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use twinlog_cluster::{AdminClient, ClusterEditor};
+use twinlog_net::{LogOptions, initialize_logging, load_toml_file, raise_open_file_limit};
+use twinlog_witness::{WitnessArgs, WitnessConfig};
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+
+/// Create, inspect, change and recover a cluster
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Init(init::Arguments),
+    Status(status::Arguments),
+    Retention(retention::Arguments),
+    #[command(flatten)]
+    Move(moves::Command),
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    initialize_logging(&LogOptions::default())?;
+    // The commands keep one connection to every node.
+    raise_open_file_limit();
+    let output = arguments.output;
+    super::block_on(async {
+        match arguments.command {
+            Command::Init(arguments) => init::run(arguments, output).await,
+            Command::Status(arguments) => status::run(arguments, output).await,
+            Command::Retention(arguments) => retention::run(arguments, output).await,
+            Command::Move(command) => moves::run(command, output).await,
+        }
+    })
+}
+
+/// Selects a cluster and its witness store.
+#[derive(clap::Args)]
+struct StoreArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// A node's configuration file, whose [witness] table selects the store
+    #[arg(long, env = "TWINLOG_NODE_CONFIG", value_name = "FILE", help_heading = "Witness store")]
+    node_config: Option<PathBuf>,
+    #[command(flatten)]
+    witness: WitnessArgs,
+}
+
+impl StoreArguments {
+    fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
+        let base_config = match (&self.cluster.dir, &self.node_config) {
+            (_, Some(path)) => load_witness_table(path)?,
+            (Some(directory), None) => load_local_witness_config(directory)?,
+            (None, None) => WitnessConfig::default(),
+        };
+        let config = self.witness.clone().apply_to(base_config);
+        ensure!(
+            config != WitnessConfig::default(),
+            "no witness store is selected: set --witness-endpoints, --node-config or --dir"
+        );
+        let network = self.cluster.create_network()?;
+        Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
+    }
+}
+
+fn load_witness_table(path: &Path) -> anyhow::Result<WitnessConfig> {
+    #[derive(serde::Deserialize)]
+    struct NodeFile {
+        witness: WitnessConfig,
+    }
+    Ok(load_toml_file::<NodeFile>(path)?.witness)
+}
+
+fn load_local_witness_config(directory: &Path) -> anyhow::Result<WitnessConfig> {
+    #[derive(serde::Deserialize)]
+    struct ClusterFile {
+        witness_endpoints: Vec<String>,
+    }
+    let path = directory.join("cluster.json");
+    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file: ClusterFile = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
+    Ok(WitnessConfig { endpoints: file.witness_endpoints, ..WitnessConfig::default() })
+}

@@ -1,0 +1,202 @@
+//! The `twinlog cluster` commands that move replicas: add, drain, remove and replace a node, and rebalance.
+
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use serde_json::json;
+use twinlog_cluster::{ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan};
+
+use super::StoreArguments;
+use crate::arguments::OutputArguments;
+use crate::output::{print_json, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a running node to the cluster, and move replicas to it
+    ///
+    /// For a node that the cluster has already, this ends a drain and records a changed address.
+    AddNode {
+        /// The node's client address
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+        /// Leave the node empty, for example to add several nodes before one rebalance
+        #[arg(long)]
+        no_rebalance: bool,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Move every replica of a node to other nodes of its rack
+    DrainNode {
+        #[arg(value_name = "NODE")]
+        node_id: u32,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Drain a running or dead node, and delete it from the cluster
+    RemoveNode {
+        #[arg(value_name = "NODE")]
+        node_id: u32,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Add a running node, and remove a running or dead node of the same rack in its favor
+    ReplaceNode {
+        /// The node to remove
+        #[arg(value_name = "NODE")]
+        node_id: u32,
+        /// The client address of the new node, which has another node ID
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Even out the replicas within each rack, and the preferred leaders
+    Rebalance {
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct MoveOptions {
+    /// Print the moves without making them
+    #[arg(long)]
+    dry_run: bool,
+    /// The most moves for which one node sends or receives data at a time [default: 8]
+    #[arg(long, value_name = "COUNT")]
+    max_moves_per_node: Option<NonZeroUsize>,
+    /// The most moves in the cluster at a time [default: 128]
+    #[arg(long, value_name = "COUNT")]
+    max_moves: Option<NonZeroUsize>,
+    /// Fail if moves remain and none can start for this long
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    stall_timeout: Duration,
+    #[command(flatten)]
+    store: StoreArguments,
+}
+
+/// What a command does before, during and after its moves.
+#[derive(Default)]
+struct Procedure {
+    first_changes: Vec<MetadataChange>,
+    goal: MoveGoal,
+    last_change: Option<MetadataChange>,
+}
+
+impl Procedure {
+    fn new_removal(node_id: u32) -> Self {
+        Self {
+            first_changes: vec![MetadataChange::DrainNode { node_id }],
+            last_change: Some(MetadataChange::RemoveNode { node_id }),
+            ..Self::default()
+        }
+    }
+}
+
+pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()> {
+    let (Command::AddNode { options, .. }
+    | Command::DrainNode { options, .. }
+    | Command::RemoveNode { options, .. }
+    | Command::ReplaceNode { options, .. }
+    | Command::Rebalance { options }) = &command;
+    let editor = options.store.create_editor()?;
+    let procedure = create_procedure(&command, &editor).await?;
+    let preview = editor.preview_moves(&procedure.first_changes, &procedure.goal).await?;
+    if options.dry_run {
+        return print_preview(&preview, output);
+    }
+    editor.apply_changes(&procedure.first_changes).await?;
+    let move_count = preview.running_count + preview.waiting_count;
+    wait_for_moves(&editor, &procedure.goal, options, move_count).await?;
+    let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
+    // An edit of the placement reaches only the affected nodes, and clients ask any node.
+    editor.admin.distribute_metadata(&metadata, |_| true).await;
+    if output.json {
+        print_json(&json!({ "move_count": move_count, "metadata_version": metadata.version }))
+    } else {
+        print_line(format_args!("done: {move_count} replicas moved, metadata version {}", metadata.version))
+    }
+}
+
+async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::Result<Procedure> {
+    let mut procedure = Procedure::default();
+    match command {
+        Command::AddNode { address, no_rebalance, .. } => {
+            procedure.first_changes.push(MetadataChange::AddNode(editor.get_joining_node(address).await?));
+            procedure.goal.rebalance = !no_rebalance;
+        }
+        Command::DrainNode { node_id, .. } => {
+            procedure.first_changes.push(MetadataChange::DrainNode { node_id: *node_id });
+        }
+        Command::RemoveNode { node_id, .. } => procedure = Procedure::new_removal(*node_id),
+        Command::ReplaceNode { node_id, address, .. } => {
+            let info = editor.get_joining_node(address).await?;
+            ensure!(
+                info.node_id != *node_id,
+                "the node at {address} has node_id {node_id} too; use add-node to record its new address"
+            );
+            if let Some(old_node) = editor.load_cluster().await?.0.metadata.find_node(*node_id) {
+                let (old_rack, new_rack) = (&old_node.rack, &info.rack);
+                ensure!(old_rack == new_rack, "the node at {address} is in rack {new_rack:?}, expected {old_rack:?}");
+            }
+            procedure = Procedure::new_removal(*node_id);
+            procedure.first_changes.insert(0, MetadataChange::AddNode(info));
+        }
+        Command::Rebalance { .. } => procedure.goal.rebalance = true,
+    }
+    Ok(procedure)
+}
+
+fn print_preview(plan: &MovePlan, output: OutputArguments) -> anyhow::Result<()> {
+    if output.json {
+        return print_json(plan);
+    }
+    for step in &plan.started_moves {
+        print_line(format_args!("group {}: node {} -> node {}", step.group, step.from_node_id, step.to_node_id))?;
+    }
+    print_line(format_args!(
+        "dry run: {} replicas would move, {} cannot move now, and {} other groups would get another preferred leader",
+        plan.started_moves.len(),
+        plan.waiting_count,
+        plan.changed_leader_count
+    ))
+}
+
+async fn wait_for_moves(
+    editor: &ClusterEditor,
+    goal: &MoveGoal,
+    options: &MoveOptions,
+    move_count: usize,
+) -> anyhow::Result<()> {
+    let defaults = MoveLimits::default();
+    let limits = MoveLimits {
+        max_moves_per_node: options.max_moves_per_node.map_or(defaults.max_moves_per_node, NonZeroUsize::get),
+        max_moves: options.max_moves.map_or(defaults.max_moves, NonZeroUsize::get),
+    };
+    let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
+    loop {
+        let MovePlan { running_count, waiting_count, .. } = editor.advance_moves(goal, limits).await?;
+        if running_count + waiting_count == 0 {
+            return Ok(());
+        }
+        if running_count > 0 {
+            activity_time = Instant::now();
+        }
+        ensure!(
+            activity_time.elapsed() < options.stall_timeout,
+            "{waiting_count} replicas could not start to move for {:?}, because a group is not paired or no \
+             destination is reachable; see `twinlog cluster status`, then run this command again",
+            options.stall_timeout
+        );
+        if Instant::now() >= next_progress_time {
+            next_progress_time = Instant::now() + PROGRESS_INTERVAL;
+            let done_count = move_count.saturating_sub(running_count + waiting_count);
+            eprintln!("moved {done_count} of {move_count} replicas: {running_count} copying, {waiting_count} waiting");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

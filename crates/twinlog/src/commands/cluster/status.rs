@@ -1,0 +1,163 @@
+//! `twinlog cluster status`.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary};
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::output::{print_json, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The most rows of each table without `--all`.
+const DEFAULT_ROW_LIMIT: usize = 16;
+
+/// Show the nodes, and the groups counted by state
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print every node and every group that is not paired
+    #[arg(long)]
+    all: bool,
+    /// Fail unless every group stays available while this node is stopped
+    #[arg(long, value_name = "NODE")]
+    safe_to_stop: Option<u32>,
+    /// Wait until every group is paired, and fail if that takes longer than this
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wait_paired: Option<Duration>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
+    let endpoints = arguments.cluster.resolve_endpoints()?;
+    let admin = AdminClient::new(arguments.cluster.create_network()?);
+    let start_time = Instant::now();
+    let status = loop {
+        let result = admin.get_cluster_status(&endpoints).await;
+        if result.as_ref().is_ok_and(ClusterStatus::is_fully_paired)
+            || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default()
+        {
+            break result?;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    if output.json {
+        print_json(&status)?;
+    } else {
+        print_status(&status, if arguments.all { usize::MAX } else { DEFAULT_ROW_LIMIT })?;
+    }
+    if let Some(timeout) = arguments.wait_paired {
+        let GroupCounts { paired, total, .. } = status.groups;
+        ensure!(paired == total, "{paired} of {total} groups are paired after {timeout:?}");
+    }
+    if let Some(node_id) = arguments.safe_to_stop {
+        let node = status.nodes.iter().find(|node| node.node_id == node_id);
+        let groups = &node.context(ClusterError::UnknownNode { node_id })?.dependent_groups;
+        ensure!(
+            groups.is_empty(),
+            "node {node_id} is not safe to stop: {} groups would be unavailable ({})",
+            groups.len(),
+            format_group_list(groups)
+        );
+        if !output.json {
+            print_line(format_args!("\nnode {node_id} is safe to stop"))?;
+        }
+    }
+    Ok(())
+}
+
+fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
+    let GroupCounts { total, paired, solo, catching_up, unavailable } = status.groups;
+    let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
+    print_line(format_args!(
+        "cluster {}, metadata version {}\n\
+         nodes:   {reachable_count} of {} reachable\n\
+         groups:  {total} total, {paired} paired, {solo} solo, {catching_up} catching_up, {unavailable} unavailable\n\
+         exposed: {} on one copy\n\
+         moving:  {} groups; {} leaders are not on their preferred node",
+        status.cluster_id,
+        status.metadata_version,
+        status.nodes.len(),
+        ByteSize(status.exposed_bytes).display().si(),
+        status.moving_group_count,
+        status.displaced_leader_count,
+    ))?;
+
+    let mut nodes: Vec<_> = status.nodes.iter().collect();
+    if nodes.len() > row_limit {
+        nodes.sort_by_key(|node| (node.is_reachable, !node.is_store_unreachable, node.is_safe_to_stop));
+    }
+    let header = format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "STATE"]);
+    print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
+
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
+    let single_copy_rows = status.single_copy_groups.iter().map(|group| {
+        let duration = Duration::from_secs(now_ms.saturating_sub(group.since_unix_ms) / 1000);
+        format_single_copy_row([
+            &group.group.to_string(),
+            if group.is_catching_up { "catching_up" } else { "solo" },
+            &group.leader_node_id.to_string(),
+            &ByteSize(group.exposed_bytes).display().si().to_string(),
+            &if group.since_unix_ms == 0 { "-".to_owned() } else { humantime::format_duration(duration).to_string() },
+        ])
+    });
+    let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "EXPOSED", "ON ONE COPY FOR"]);
+    print_table(&header, single_copy_rows, row_limit)?;
+
+    let mut groups_by_cause: BTreeMap<_, Vec<u32>> = BTreeMap::new();
+    for group in &status.unavailable_groups {
+        groups_by_cause.entry((&group.reason, &group.action)).or_default().push(group.group);
+    }
+    let unavailable_rows = groups_by_cause.iter().map(|((reason, action), groups)| {
+        format!("{}\n  reason: {reason}\n  action: {action}", format_group_list(groups))
+    });
+    print_table("UNAVAILABLE GROUPS", unavailable_rows, row_limit)
+}
+
+fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_limit: usize) -> anyhow::Result<()> {
+    let row_count = rows.len();
+    if row_count > 0 {
+        print_line(format_args!("\n{header}"))?;
+    }
+    rows.take(row_limit).try_for_each(print_line)?;
+    if row_count > row_limit {
+        print_line(format_args!("... and {} more; --all prints them", row_count - row_limit))?;
+    }
+    Ok(())
+}
+
+fn format_node(node: &NodeSummary) -> String {
+    let mut state = node.error.as_ref().map_or_else(|| "up".to_owned(), |error| format!("unreachable ({error})"));
+    for (applies, remark) in [(node.is_draining, ", draining"), (node.is_store_unreachable, ", no witness contact")] {
+        state.push_str(if applies { remark } else { "" });
+    }
+    let show_if_reachable = |text: String| if node.is_reachable { text } else { "-".to_owned() };
+    format_node_row([
+        &node.node_id.to_string(),
+        &node.rack,
+        &node.address,
+        &show_if_reachable(node.replica_count.to_string()),
+        &show_if_reachable(node.leader_count.to_string()),
+        &show_if_reachable(if node.is_safe_to_stop { "yes" } else { "no" }.to_owned()),
+        &state,
+    ])
+}
+
+fn format_node_row([node_id, rack, address, replicas, leaders, safety, state]: [&str; 7]) -> String {
+    format!("{node_id:<5} {rack:<8} {address:<21} {replicas:>8} {leaders:>7}  {safety:<12}  {state}")
+}
+
+fn format_single_copy_row([group, state, node_id, exposed, duration]: [&str; 5]) -> String {
+    format!("{group:<6} {state:<11} {node_id:>7} {exposed:>10}  {duration}")
+}
+
+/// Returns the first few of `groups`, separated by commas.
+pub fn format_group_list(groups: &[u32]) -> String {
+    let listed = groups.iter().take(DEFAULT_ROW_LIMIT).map(u32::to_string).collect::<Vec<_>>().join(", ");
+    match groups.len().saturating_sub(DEFAULT_ROW_LIMIT) {
+        0 => listed,
+        omitted_count => format!("{listed} and {omitted_count} more"),
+    }
+}
