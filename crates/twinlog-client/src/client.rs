@@ -1,0 +1,201 @@
+//! The public handle.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::oneshot;
+use twinlog_proto::limits::MAX_MESSAGE_BYTES;
+
+use crate::dispatcher::Submission;
+use crate::driver::{Driver, fetch_metadata};
+use crate::{
+    AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, GetReply, GetRequest,
+    ReadReply, ReadRequest, Request, SubscribeRequest, Subscription, TrimReply, TrimRequest,
+};
+
+/// The memory that a pending call needs in addition to its encoded size.
+const CALL_OVERHEAD_BYTES: usize = 512;
+
+/// A client of one cluster. Clones share connections, the producer ID and the memory limit.
+///
+/// Its tasks run on the Tokio runtime in which it was created, and that runtime must outlive it.
+/// Dropping the last clone closes the connections and fails the pending calls. Dropping the future
+/// of a submitted call does not cancel that call.
+#[derive(Clone)]
+pub struct Client {
+    owner: Arc<DriverOwner>,
+}
+
+/// Stops the driver, whose tasks hold references to it, when the last clone is dropped.
+struct DriverOwner(Arc<Driver>);
+
+impl Drop for DriverOwner {
+    fn drop(&mut self) {
+        self.0.shut_down();
+    }
+}
+
+impl Client {
+    /// Fetches the cluster metadata from the first of `endpoints` (`HOST:PORT`) that answers.
+    /// Connections to the nodes are opened at their first use.
+    pub async fn connect(endpoints: &[impl AsRef<str>], config: ClientConfig) -> Result<Self, Error> {
+        let endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
+        let metadata = fetch_metadata(&config.network, &endpoints, config.timeout).await?;
+        Ok(Self { owner: Arc::new(DriverOwner(Driver::start(Arc::new(metadata), endpoints, config))) })
+    }
+
+    /// Creates a client from known metadata, without I/O.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn with_metadata(metadata: Arc<ClusterMetadata>, config: ClientConfig) -> Self {
+        Self { owner: Arc::new(DriverOwner(Driver::start(metadata, Vec::new(), config))) }
+    }
+
+    /// Returns the client's settings.
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.owner.0.config
+    }
+
+    /// Returns the newest metadata that the client has. [`ClusterMetadata::find_group`] maps a key to its group.
+    pub fn get_metadata(&self) -> Arc<ClusterMetadata> {
+        self.owner.0.update_dispatcher(|dispatcher| dispatcher.get_metadata())
+    }
+
+    /// Adopts `metadata` if it is newer and of the same cluster. The client also fetches newer
+    /// metadata by itself, when a node reports that it has some.
+    pub fn update_metadata(&self, metadata: Arc<ClusterMetadata>) {
+        self.owner.0.update_dispatcher(|dispatcher| dispatcher.update_metadata(metadata));
+    }
+
+    /// Atomically appends records to one group, and waits until they are durable.
+    pub async fn append(&self, request: AppendRequest) -> Result<AppendReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Returns the latest record of each key of one group, at one point in time. Linearizable.
+    pub async fn get(&self, request: GetRequest) -> Result<GetReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Returns records from an offset. Linearizable. `wait_ms` extends the timeout.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadReply, Error> {
+        let timeout = self.get_config().timeout.saturating_add(Duration::from_millis(request.wait_ms.into()));
+        self.execute(request, timeout).await.try_into()
+    }
+
+    /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.
+    pub async fn trim(&self, request: TrimRequest) -> Result<TrimReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Follows the committed records of a group from an offset, across failovers.
+    pub fn subscribe(&self, request: SubscribeRequest) -> Subscription {
+        Subscription::new(self.clone(), request)
+    }
+
+    /// Executes any request with its own `timeout`. At `max_pending_bytes` it waits for capacity.
+    /// The request's `no_forward` field is ignored.
+    pub async fn execute(&self, request: impl Into<Request>, timeout: Duration) -> CallResult {
+        self.execute_request(None, request.into(), timeout).await
+    }
+
+    /// Sends `request` once to `node_id` with `no_forward` set, and otherwise unchanged: without
+    /// validation, an assigned producer ID or retries. This is how a test reaches a deposed leader.
+    pub async fn execute_on_node(&self, node_id: u32, request: impl Into<Request>, timeout: Duration) -> CallResult {
+        self.execute_request(Some(node_id), request.into(), timeout).await
+    }
+
+    /// Like [`Client::execute`], without a future, task or timer per call.
+    ///
+    /// `callback` is called exactly once. It runs on the client's runtime, or on a thread that is
+    /// inside a method of the client (this one, for an invalid request), so it must not block. It may
+    /// submit calls. At `max_pending_bytes` the call fails at once with `OVERLOADED`.
+    ///
+    /// ```no_run
+    /// # use twinlog_client::*;
+    /// # fn run_example(client: Client) {
+    /// let (sender, receiver) = std::sync::mpsc::channel();
+    /// for index in 0..1000 {
+    ///     let request = AppendRequest::new([NewRecord::put(format!("key-{index}"), "value")]);
+    ///     let sender = sender.clone();
+    ///     client.submit(request, client.get_config().timeout, move |result| drop(sender.send((index, result))));
+    /// }
+    /// # }
+    /// ```
+    pub fn submit(
+        &self,
+        request: impl Into<Request>,
+        timeout: Duration,
+        callback: impl FnOnce(CallResult) + Send + 'static,
+    ) {
+        self.submit_or_refuse(self.create_submission(None, request.into(), timeout, callback));
+    }
+
+    /// Like [`Client::execute_on_node`], with a callback as in [`Client::submit`].
+    pub fn submit_to_node(
+        &self,
+        node_id: u32,
+        request: impl Into<Request>,
+        timeout: Duration,
+        callback: impl FnOnce(CallResult) + Send + 'static,
+    ) {
+        self.submit_or_refuse(self.create_submission(Some(node_id), request.into(), timeout, callback));
+    }
+
+    fn create_submission(
+        &self,
+        node_id: Option<u32>,
+        request: Request,
+        timeout: Duration,
+        callback: impl FnOnce(CallResult) + Send + 'static,
+    ) -> Submission {
+        let size = (request.encoded_len() + CALL_OVERHEAD_BYTES).min(MAX_MESSAGE_BYTES) as u32;
+        let reserved_bytes = size.min(self.get_config().max_pending_bytes);
+        Submission { node_id, request, timeout, reserved_bytes, callback: Box::new(callback) }
+    }
+
+    fn submit_or_refuse(&self, submission: Submission) {
+        let driver = &self.owner.0;
+        match driver.capacity.try_acquire_many(submission.reserved_bytes) {
+            Ok(permit) => driver.submit(submission, permit),
+            Err(_) => (submission.callback)(self.create_overload_result()),
+        }
+    }
+
+    async fn execute_request(&self, node_id: Option<u32>, request: Request, timeout: Duration) -> CallResult {
+        let driver = &self.owner.0;
+        let (sender, receiver) = oneshot::channel();
+        let mut submission = self.create_submission(node_id, request, timeout, |result| drop(sender.send(result)));
+        let permit = match driver.capacity.try_acquire_many(submission.reserved_bytes) {
+            Ok(permit) => permit,
+            Err(_) => {
+                let start = Instant::now();
+                let acquisition = driver.capacity.acquire_many(submission.reserved_bytes);
+                let Ok(Ok(permit)) = tokio::time::timeout(timeout, acquisition).await else {
+                    return self.create_overload_result();
+                };
+                submission.timeout = timeout.saturating_sub(start.elapsed());
+                permit
+            }
+        };
+        driver.submit(submission, permit);
+        receiver.await.unwrap_or_else(|_| {
+            CallResult::Error(Error::outcome_unknown(ErrorCode::Unspecified, "the callback of another call panicked"))
+        })
+    }
+
+    fn create_overload_result(&self) -> CallResult {
+        let limit = self.get_config().max_pending_bytes;
+        let message = format!("the client's pending calls have reached max_pending_bytes ({limit})");
+        CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message))
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("config", self.get_config()).finish_non_exhaustive()
+    }
+}

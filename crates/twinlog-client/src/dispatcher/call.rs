@@ -1,0 +1,148 @@
+//! A call without a result, and what is known about its attempts.
+
+use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
+use twinlog_proto::v1::Call;
+
+use super::Callback;
+use crate::{AppendRequest, Error, Outcome, Request};
+
+/// A node gives up on a call up to this much earlier than the client, so that its error arrives in
+/// time. That error can say "not applied" where a local timeout must say "unknown".
+pub const REPLY_MARGIN_MS: u64 = 50;
+
+/// Increases in submission order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// The `id` on the wire: the call ID, followed by the low 8 bits of the attempt count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AttemptId(pub u64);
+
+impl AttemptId {
+    pub fn get_call_id(self) -> CallId {
+        CallId(self.0 >> u8::BITS)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallKind {
+    /// Sent to the leader of this group, with retries.
+    Routed(u32),
+    /// Sent once, to a node that the caller chose.
+    Direct,
+    /// The client's own read, which asks `node_id` whether it leads `group`.
+    Probe { group: u32, node_id: u32 },
+}
+
+/// The attempt whose answer the call waits for.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub node_id: u32,
+    /// The group's round when the attempt started.
+    pub round: u32,
+    /// An earlier sequence has failed since, so this attempt will get `SEQUENCE_GAP`.
+    pub follows_gap: bool,
+}
+
+pub struct PendingCall {
+    pub kind: CallKind,
+    message: Call,
+    pub timeout_ms: u64,
+    pub deadline_ms: u64,
+    pub attempt: Option<Attempt>,
+    attempt_count: u8,
+    /// The attempts of a write that were sent and not answered with "not applied". While this is
+    /// above 0, only a logged result may end the call with a known outcome (R16).
+    unresolved_attempt_count: u32,
+    /// The sequence from the client's own producer, if the call has one.
+    pub assigned_sequence: Option<u64>,
+    /// The caller accepts any generation, so the client sets the one that it last saw.
+    pub has_assigned_generation: bool,
+    pub reserved_bytes: u32,
+    pub callback: Option<Callback>,
+}
+
+impl PendingCall {
+    pub fn new(kind: CallKind, request: Request, now_ms: u64, timeout_ms: u64) -> Box<Self> {
+        Box::new(Self {
+            kind,
+            message: Call { id: 0, timeout_ms: 0, request: Some(request) },
+            timeout_ms,
+            // `now_ms` is rounded down, and a call must not expire early.
+            deadline_ms: now_ms + timeout_ms + 1,
+            attempt: None,
+            attempt_count: 0,
+            unresolved_attempt_count: 0,
+            assigned_sequence: None,
+            has_assigned_generation: false,
+            reserved_bytes: 0,
+            callback: None,
+        })
+    }
+
+    pub fn get_request_mut(&mut self) -> &mut Request {
+        self.message.request.as_mut().expect("the constructor sets the request")
+    }
+
+    pub fn get_append_mut(&mut self) -> Option<&mut AppendRequest> {
+        match self.get_request_mut() {
+            Request::Append(append) => Some(append),
+            _ => None,
+        }
+    }
+
+    /// Returns how long the node may hold the call although it is healthy.
+    pub fn get_wait_ms(&self) -> u64 {
+        match &self.message.request {
+            Some(Request::Read(read)) => read.wait_ms.into(),
+            _ => 0,
+        }
+    }
+
+    /// Returns true if an attempt may have been applied, or may be applied later.
+    pub fn has_unknown_outcome(&self) -> bool {
+        self.unresolved_attempt_count > 0
+    }
+
+    /// Returns false if another attempt could apply the request a second time.
+    pub fn can_resend(&self) -> bool {
+        let lacks_producer =
+            matches!(&self.message.request, Some(Request::Append(append)) if append.producer_id.is_empty());
+        !(lacks_producer && self.has_unknown_outcome())
+    }
+
+    pub fn is_current_attempt(&self, attempt_id: AttemptId, node_id: u32) -> bool {
+        self.attempt.is_some_and(|attempt| attempt.id == attempt_id && attempt.node_id == node_id)
+    }
+
+    pub fn start_attempt(&mut self, call_id: CallId, node_id: u32, round: u32) -> AttemptId {
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+        let id = AttemptId(call_id.0 << u8::BITS | u64::from(self.attempt_count));
+        self.attempt = Some(Attempt { id, node_id, round, follows_gap: false });
+        id
+    }
+
+    /// Records that the attempt leaves the process, and returns its message.
+    pub fn prepare_transmission(&mut self, attempt_id: AttemptId, now_ms: u64) -> &Call {
+        let remaining_ms = self.deadline_ms.saturating_sub(now_ms);
+        let timeout_ms = remaining_ms - (remaining_ms / 10).min(REPLY_MARGIN_MS);
+        self.message.id = attempt_id.0;
+        self.message.timeout_ms = timeout_ms.clamp(1, MAX_CALL_TIMEOUT_MS.into()) as u32;
+        self.unresolved_attempt_count += u32::from(self.get_request_mut().is_write());
+        &self.message
+    }
+
+    /// Records the error with which a node answered any one attempt.
+    pub fn record_attempt_error(&mut self, error: &Error) {
+        if error.is_not_applied() {
+            self.unresolved_attempt_count = self.unresolved_attempt_count.saturating_sub(1);
+        }
+    }
+
+    /// Makes the outcome of `error` describe all attempts of the call.
+    pub fn correct_outcome(&self, error: &mut Error) {
+        let is_unknown = self.has_unknown_outcome() && !error.logged;
+        error.set_outcome(if is_unknown { Outcome::Unknown } else { Outcome::NotApplied });
+    }
+}

@@ -1,0 +1,249 @@
+//! The calls of one group: which node gets them, and when.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+
+use super::call::{CallId, PendingCall};
+use super::hedging::HedgeState;
+use super::producer::Producer;
+use super::{Dispatcher, Timer};
+use crate::{ReplyHeader, Request};
+
+/// The backoff doubles from 1 ms up to 2 to the power of this, in milliseconds.
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+
+/// How many calls a group may have in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Window {
+    Unlimited,
+    /// The leader is not known. One call searches for it, and its success removes the limit.
+    Searching(usize),
+    /// The leader has refused calls for lack of capacity. Each success raises the limit by 1.
+    Congested(usize),
+}
+
+pub struct Group {
+    /// The node that gets the calls.
+    pub target_node_id: u32,
+    /// The target is not the leader, and forwards to a leader that this client cannot reach.
+    pub uses_forwarding: bool,
+    /// The highest generation and term in any reply.
+    pub generation: u64,
+    pub term: u64,
+    pub producer: Producer,
+    /// The calls without a current attempt. They are sent in this order.
+    pub waiting_calls: BTreeSet<CallId>,
+    pub attempted_calls: BTreeSet<CallId>,
+    /// The number of `attempted_calls`, without the reads that wait for records.
+    pub in_flight_count: usize,
+    pub window: Window,
+    /// Increases at each failure. The other attempts of the failed round do not count as failures.
+    pub round: u32,
+    /// The failed rounds since the leader last answered.
+    pub failure_count: u32,
+    pub last_failure: Option<String>,
+    /// No call is sent before this time.
+    pub retry_time_ms: u64,
+    pub hedge: HedgeState,
+}
+
+impl Group {
+    pub fn new(target_node_id: u32, producer_id: u128) -> Self {
+        Self {
+            target_node_id,
+            uses_forwarding: false,
+            generation: 1,
+            term: 0,
+            producer: Producer::new(producer_id),
+            waiting_calls: BTreeSet::new(),
+            attempted_calls: BTreeSet::new(),
+            in_flight_count: 0,
+            window: Window::Unlimited,
+            round: 0,
+            failure_count: 0,
+            last_failure: None,
+            retry_time_ms: 0,
+            hedge: HedgeState::default(),
+        }
+    }
+
+    /// Forgets a completed call.
+    pub fn remove_call(&mut self, call_id: CallId, call: &PendingCall) {
+        if call.attempt.is_some() {
+            self.remove_attempt(call_id, call);
+        } else {
+            self.waiting_calls.remove(&call_id);
+        }
+        if let Some(sequence) = call.assigned_sequence {
+            self.producer.release_sequence(sequence);
+        }
+    }
+
+    /// Makes a call wait for its next attempt. A late success of the ended attempt still completes it.
+    pub fn requeue_call(&mut self, call_id: CallId, call: &mut PendingCall) {
+        if call.attempt.take().is_some() {
+            self.remove_attempt(call_id, call);
+            self.waiting_calls.insert(call_id);
+        }
+    }
+
+    fn remove_attempt(&mut self, call_id: CallId, call: &PendingCall) {
+        self.attempted_calls.remove(&call_id);
+        self.in_flight_count -= usize::from(call.get_wait_ms() == 0);
+    }
+
+    /// Records the generation and term of `header`, and compares them with the earlier highest.
+    pub fn observe_header(&mut self, header: &ReplyHeader) -> std::cmp::Ordering {
+        let ordering = (header.generation, header.term).cmp(&(self.generation, self.term));
+        if ordering.is_gt() {
+            (self.generation, self.term) = (header.generation, header.term);
+        }
+        ordering
+    }
+
+    /// Records that the leader has decided a call.
+    pub fn record_progress(&mut self) {
+        (self.failure_count, self.last_failure) = (0, None);
+        self.window = match self.window {
+            Window::Congested(limit) => Window::Congested(limit + 1),
+            _ => Window::Unlimited,
+        };
+    }
+
+    fn can_send(&self, now_ms: u64) -> bool {
+        now_ms >= self.retry_time_ms
+            && match self.window {
+                Window::Unlimited => true,
+                Window::Searching(limit) | Window::Congested(limit) => self.in_flight_count < limit,
+            }
+    }
+}
+
+impl Dispatcher {
+    pub(super) fn submit_routed_call(&mut self, group: u32, mut call: Box<PendingCall>) {
+        let call_id = self.allocate_call_id();
+        let state = &mut self.groups[group as usize];
+        // The group is fixed here, so that the node does not hash the keys again.
+        match call.get_request_mut() {
+            Request::Append(append) => {
+                append.group = Some(group);
+                let needs_producer = self.assign_producer && append.producer_id.is_empty();
+                let is_deduplicated = needs_producer || !append.producer_id.is_empty();
+                call.has_assigned_generation = is_deduplicated && append.get_required_generation().is_none();
+                if needs_producer {
+                    state.producer.assign_sequence(call_id, &mut call);
+                }
+            }
+            Request::Get(get) => get.group = Some(group),
+            Request::Read(_) | Request::Trim(_) => {}
+        }
+        state.waiting_calls.insert(call_id);
+        self.insert_call(call_id, call);
+        self.send_waiting_calls(group);
+    }
+
+    /// Starts attempts in submission order, as far as the backoff, the window and the sequences allow.
+    pub(super) fn send_waiting_calls(&mut self, group: u32) {
+        if self.groups[group as usize].producer.is_expired {
+            self.replace_expired_producer(group);
+        }
+        loop {
+            let state = &self.groups[group as usize];
+            let Some(&call_id) = state.waiting_calls.first().filter(|_| state.can_send(self.now_ms)) else { return };
+            if !self.check_reachable(state.target_node_id) {
+                if !self.switch_to_next_replica(group) {
+                    self.effects.needs_metadata = true;
+                    self.record_unreachable_group(group);
+                    return;
+                }
+            } else if self.calls[&call_id].assigned_sequence.is_none_or(|s| self.can_send_sequence(group, s)) {
+                self.start_routed_attempt(group, call_id);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn record_unreachable_group(&mut self, group: u32) {
+        let node_id = self.groups[group as usize].target_node_id;
+        let cause = self.links.get(&node_id).and_then(|link| link.last_failure.clone());
+        self.record_failure(group, cause.unwrap_or_else(|| format!("node {node_id} is not in the metadata")));
+        self.start_backoff(group);
+    }
+
+    fn start_routed_attempt(&mut self, group: u32, call_id: CallId) {
+        let state = &mut self.groups[group as usize];
+        let call = self.calls.get_mut(&call_id).expect("a waiting call is pending");
+        // After an unknown attempt the generation stays, so that a retry fails after a forced recovery.
+        let sets_generation = call.has_assigned_generation && !call.has_unknown_outcome();
+        let assigned_sequence = call.assigned_sequence;
+        if let Some(append) = call.get_append_mut() {
+            if sets_generation {
+                append.generation = state.generation;
+            }
+            if let Some(sequence) = assigned_sequence {
+                append.confirmed_sequence = state.producer.get_confirmed_sequence();
+                append.after_sequence = state.producer.find_predecessor(sequence).map_or(0, |(sequence, _)| sequence);
+            }
+        }
+        call.get_request_mut().set_no_forward(!state.uses_forwarding);
+        let (node_id, wait_ms) = (state.target_node_id, call.get_wait_ms());
+        let attempt_id = call.start_attempt(call_id, node_id, state.round);
+        state.waiting_calls.remove(&call_id);
+        state.attempted_calls.insert(call_id);
+        if wait_ms > 0 {
+            self.start_timer(self.now_ms + wait_ms + self.hedge_delay_ms, Timer::ReadOverdue(call_id));
+        } else {
+            state.in_flight_count += 1;
+            if state.in_flight_count == 1 {
+                self.restart_hedge_timer(group);
+            }
+        }
+        self.enqueue_attempt(node_id, attempt_id);
+    }
+
+    /// Ends the current round.
+    pub(super) fn record_failure(&mut self, group: u32, cause: String) {
+        let state = &mut self.groups[group as usize];
+        state.round = state.round.wrapping_add(1);
+        state.failure_count = state.failure_count.saturating_add(1);
+        state.last_failure = Some(cause);
+    }
+
+    /// Delays the group's calls by a time that grows with its failures, with jitter.
+    pub(super) fn start_backoff(&mut self, group: u32) {
+        let state = &mut self.groups[group as usize];
+        let limit_ms = 1u64 << state.failure_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        let retry_time_ms = self.now_ms + self.random.random_range(limit_ms.div_ceil(2)..=limit_ms);
+        state.retry_time_ms = retry_time_ms;
+        self.start_timer(retry_time_ms, Timer::Retry { group });
+    }
+
+    /// Returns a reachable node of the group's placement other than the target. Successive values of
+    /// `rotation` select different ones during a move, when the placement has three nodes.
+    pub(super) fn find_other_replica(&mut self, group: u32, rotation: u32) -> Option<u32> {
+        let target_node_id = self.groups[group as usize].target_node_id;
+        let others = self.metadata.groups[group as usize].list_node_ids().filter(move |&id| id != target_node_id);
+        let count = others.clone().count();
+        others.cycle().skip(rotation as usize % count.max(1)).take(count).find(|&id| self.check_reachable(id))
+    }
+
+    /// Returns false, and keeps the target, if no other replica is reachable.
+    pub(super) fn switch_to_next_replica(&mut self, group: u32) -> bool {
+        let rotation = self.random.random();
+        self.find_other_replica(group, rotation).map(|node_id| self.switch_target(group, node_id)).is_some()
+    }
+
+    /// Makes `node_id` the target. Calls that can be sent again do not wait for the earlier target.
+    pub(super) fn switch_target(&mut self, group: u32, node_id: u32) {
+        let state = &mut self.groups[group as usize];
+        (state.target_node_id, state.uses_forwarding) = (node_id, false);
+        state.round = state.round.wrapping_add(1);
+        for call_id in state.attempted_calls.clone() {
+            if let Some(call) = self.calls.get_mut(&call_id).filter(|call| call.can_resend()) {
+                state.requeue_call(call_id, call);
+            }
+        }
+    }
+}

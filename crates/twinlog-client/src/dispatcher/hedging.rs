@@ -1,0 +1,112 @@
+//! Leaving a silent or isolated leader.
+//!
+//! When a group's calls stay unanswered, the client sends a probe to the other replica: a read beyond
+//! the end of the log. A replica holds it during an election, and only a leader can answer that the
+//! offset is out of range. A probe has no payload and adds no attempt with an unknown outcome.
+
+use super::call::{CallId, CallKind, PendingCall};
+use super::group::Window;
+use super::{Dispatcher, Timer};
+use crate::{CallResult, ErrorCode, ReadRequest};
+
+/// The hedge delay for a node that has lost another group without telling this client.
+const SUSPECTED_HEDGE_DELAY_MS: u64 = 5;
+/// The interval between probes doubles from the first value to the second.
+const MIN_PROBE_INTERVAL_MS: u64 = 50;
+const MAX_PROBE_INTERVAL_MS: u64 = 400;
+const PROBE_TIMEOUT_MS: u64 = 2000;
+/// Hedge timers expire at multiples of this, so that thousands of groups cause few wake-ups.
+const TIMER_RESOLUTION_MS: u64 = 10;
+
+#[derive(Default)]
+pub struct HedgeState {
+    /// A probe is due at this time, if calls are still in flight.
+    due_time_ms: u64,
+    /// The expiry of the group's hedge timer. A reply only moves `due_time_ms`, which is cheaper.
+    timer_ms: Option<u64>,
+    /// The probes since the last progress.
+    probe_count: u32,
+    has_probe_in_flight: bool,
+}
+
+impl Dispatcher {
+    /// Starts to measure the silence of the group's target.
+    pub(super) fn restart_hedge_timer(&mut self, group: u32) {
+        let state = &mut self.groups[group as usize];
+        let is_suspected = self.links.get(&state.target_node_id).is_some_and(|link| link.is_suspected);
+        let delay_ms = if is_suspected { SUSPECTED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
+        state.hedge.probe_count = 0;
+        self.schedule_hedge(group, self.now_ms + delay_ms);
+    }
+
+    fn schedule_hedge(&mut self, group: u32, due_time_ms: u64) {
+        let hedge = &mut self.groups[group as usize].hedge;
+        hedge.due_time_ms = due_time_ms;
+        let timer_ms = due_time_ms.next_multiple_of(TIMER_RESOLUTION_MS);
+        if hedge.timer_ms.is_none_or(|current_ms| timer_ms < current_ms) {
+            hedge.timer_ms = Some(timer_ms);
+            self.start_timer(timer_ms, Timer::Hedge { group });
+        }
+    }
+
+    pub(super) fn handle_hedge_timer(&mut self, group: u32, timer_ms: u64) {
+        let state = &mut self.groups[group as usize];
+        if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() || state.in_flight_count == 0 {
+            return;
+        }
+        if self.now_ms < state.hedge.due_time_ms {
+            let due_time_ms = state.hedge.due_time_ms;
+            return self.schedule_hedge(group, due_time_ms);
+        }
+        // A healthy leader can hold a call for long (`min_copies` = 2), which must not block the others.
+        if let Window::Searching(limit) | Window::Congested(limit) = &mut state.window {
+            *limit = (*limit).max(state.in_flight_count + 1);
+        }
+        let interval_ms = (MIN_PROBE_INTERVAL_MS << state.hedge.probe_count.min(8)).min(MAX_PROBE_INTERVAL_MS);
+        self.schedule_hedge(group, self.now_ms + interval_ms);
+        self.send_probe(group);
+        self.send_waiting_calls(group);
+    }
+
+    pub(super) fn handle_overdue_read(&mut self, call_id: CallId) {
+        if let Some(CallKind::Routed(group)) = self.calls.get(&call_id).map(|call| call.kind) {
+            self.send_probe(group);
+            self.start_timer(self.now_ms + MAX_PROBE_INTERVAL_MS, Timer::ReadOverdue(call_id));
+        }
+    }
+
+    /// Asks another replica whether it leads the group, unless a probe is in flight.
+    pub(super) fn send_probe(&mut self, group: u32) {
+        let hedge = &self.groups[group as usize].hedge;
+        if hedge.has_probe_in_flight {
+            return;
+        }
+        let Some(node_id) = self.find_other_replica(group, hedge.probe_count) else { return };
+        let hedge = &mut self.groups[group as usize].hedge;
+        (hedge.has_probe_in_flight, hedge.probe_count) = (true, hedge.probe_count.saturating_add(1));
+        let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
+        let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, PROBE_TIMEOUT_MS);
+        self.submit_single_attempt(node_id, call);
+    }
+
+    pub(super) fn handle_probe_result(&mut self, group: u32, node_id: u32, result: &CallResult) {
+        let state = &mut self.groups[group as usize];
+        state.hedge.has_probe_in_flight = false;
+        let leader_node_id = match result {
+            CallResult::Error(error) if error.code() == ErrorCode::NotLeader => error.leader_node_id,
+            CallResult::Error(error) if error.code() != ErrorCode::OffsetOutOfRange => None,
+            _ => Some(node_id),
+        };
+        let Some(leader_node_id) = leader_node_id else { return };
+        let is_stale = result.get_header().is_some_and(|header| state.observe_header(&header).is_lt());
+        let silent_node_id = state.target_node_id;
+        if is_stale || leader_node_id == silent_node_id || !self.check_reachable(leader_node_id) {
+            return;
+        }
+        self.links.entry(silent_node_id).or_default().is_suspected = true;
+        self.switch_target(group, leader_node_id);
+        let state = &mut self.groups[group as usize];
+        (state.window, state.retry_time_ms) = (Window::Unlimited, 0);
+        self.send_waiting_calls(group);
+    }
+}

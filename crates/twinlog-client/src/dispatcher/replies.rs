@@ -1,0 +1,166 @@
+//! Decides whether a reply completes its call, and how the call is retried otherwise.
+
+use twinlog_proto::v1::CallReply;
+
+use super::Dispatcher;
+use super::call::{AttemptId, CallId, CallKind, PendingCall, REPLY_MARGIN_MS};
+use super::group::Window;
+use crate::{CallResult, Error, ErrorCode, ReplyHeader};
+
+/// After this many failed rounds the client suspects more than a leader change in progress.
+const PERSISTENT_FAILURE_COUNT: u32 = 4;
+
+/// The reaction to a failed attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Recovery {
+    /// Try the node that the error names, or else another replica.
+    FindLeader,
+    /// Send fewer calls to the same node, after a backoff.
+    ReduceLoad,
+    /// Send fewer calls to the same node, with recomputed sequence and generation fields.
+    Resend,
+    ReplaceProducer,
+}
+
+/// Returns `None` if `error` is the result of the call.
+fn choose_recovery(call: &PendingCall, error: &Error, now_ms: u64) -> Option<Recovery> {
+    let has_assigned_sequence = call.assigned_sequence.is_some();
+    let recovery = match error.code() {
+        // The group exists in the client's metadata, so a node that does not know it is out of date.
+        ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::UnknownGroup => Recovery::FindLeader,
+        ErrorCode::DeadlineExceeded if call.deadline_ms > now_ms + 2 * REPLY_MARGIN_MS => Recovery::FindLeader,
+        ErrorCode::Overloaded => Recovery::ReduceLoad,
+        ErrorCode::TooManyUnconfirmed if has_assigned_sequence => Recovery::ReduceLoad,
+        ErrorCode::SequenceGap if has_assigned_sequence => Recovery::Resend,
+        ErrorCode::ProducerExpired if has_assigned_sequence => Recovery::ReplaceProducer,
+        ErrorCode::GenerationMismatch if call.has_assigned_generation && !call.has_unknown_outcome() => {
+            Recovery::Resend
+        }
+        _ => return None,
+    };
+    call.can_resend().then_some(recovery)
+}
+
+impl Dispatcher {
+    /// Handles one `BatchReply` from `node_id`.
+    pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
+        self.links.entry(node_id).or_default().record_replies();
+        self.effects.completions.reserve(replies.len());
+        for reply in replies {
+            let attempt_id = AttemptId(reply.id);
+            let result = reply.result.unwrap_or_else(|| {
+                let message = format!("the reply of node {node_id} has no result of a known type");
+                CallResult::Error(Error::outcome_unknown(ErrorCode::Unspecified, message))
+            });
+            match result {
+                CallResult::Error(error) if !error.logged => self.handle_attempt_failure(node_id, attempt_id, error),
+                // A success or a logged refusal is final, even if its attempt was superseded.
+                result => self.handle_final_result(node_id, attempt_id.get_call_id(), result),
+            }
+        }
+    }
+
+    fn handle_final_result(&mut self, node_id: u32, call_id: CallId, result: CallResult) {
+        let Some(kind) = self.calls.get(&call_id).map(|call| call.kind) else { return };
+        let header = result.get_header();
+        let is_timeout = matches!(&result, CallResult::Error(error) if error.code() == ErrorCode::DeadlineExceeded);
+        self.complete_call(call_id, result);
+        let CallKind::Routed(group) = kind else { return };
+        if is_timeout {
+            self.send_probe(group);
+        } else if let Some(header) = header {
+            self.record_leader_answer(group, node_id, &header);
+        }
+        self.send_waiting_calls(group);
+    }
+
+    fn record_leader_answer(&mut self, group: u32, node_id: u32, header: &ReplyHeader) {
+        let state = &mut self.groups[group as usize];
+        let is_newer = state.observe_header(header).is_gt();
+        if node_id == state.target_node_id {
+            state.record_progress();
+            self.links.entry(node_id).or_default().is_suspected = false;
+            self.restart_hedge_timer(group);
+        }
+        let state = &self.groups[group as usize];
+        let leader_node_id = header.leader_node_id;
+        if (is_newer || state.uses_forwarding)
+            && leader_node_id != state.target_node_id
+            && self.check_reachable(leader_node_id)
+        {
+            self.switch_target(group, leader_node_id);
+        }
+    }
+
+    /// Handles an error that describes one attempt only.
+    pub(super) fn handle_attempt_failure(&mut self, node_id: u32, attempt_id: AttemptId, error: Error) {
+        if error.metadata_version > self.metadata.version {
+            (self.metadata_source, self.effects.needs_metadata) = (Some(node_id), true);
+        }
+        let call_id = attempt_id.get_call_id();
+        let Some(call) = self.calls.get_mut(&call_id) else { return };
+        call.record_attempt_error(&error);
+        let Some(attempt) = call.attempt.filter(|_| call.is_current_attempt(attempt_id, node_id)) else { return };
+        let (CallKind::Routed(group), Some(recovery)) = (call.kind, choose_recovery(call, &error, self.now_ms)) else {
+            return self.handle_final_result(node_id, call_id, CallResult::Error(error));
+        };
+        let state = &mut self.groups[group as usize];
+        let assigned_sequence = call.assigned_sequence;
+        state.requeue_call(call_id, call);
+        state.producer.is_expired |= recovery == Recovery::ReplaceProducer;
+        if let Some(header) = &error.header {
+            state.observe_header(header);
+        }
+        if attempt.round == state.round {
+            self.recover_group(group, recovery, error);
+        }
+        if let Some(sequence) = assigned_sequence {
+            self.mark_sequence_gap(group, sequence);
+        }
+        self.send_waiting_calls(group);
+    }
+
+    /// Reacts to the first failure of a round.
+    fn recover_group(&mut self, group: u32, recovery: Recovery, error: Error) {
+        self.record_failure(group, format!("{} ({})", error.message, error.code().get_short_name()));
+        let state = &mut self.groups[group as usize];
+        let (failure_count, target_node_id) = (state.failure_count, state.target_node_id);
+        let mut needs_backoff = failure_count > 1;
+        match recovery {
+            Recovery::FindLeader => {
+                let has_switched =
+                    self.follow_leader_hint(group, error.leader_node_id.filter(|&id| id != target_node_id));
+                // After an ordinary leader change all calls move at once. Later rounds send one call.
+                needs_backoff |= !has_switched;
+                if needs_backoff {
+                    self.groups[group as usize].window = Window::Searching(1);
+                }
+            }
+            Recovery::ReduceLoad | Recovery::Resend => {
+                state.window = Window::Congested((state.in_flight_count / 2).max(1));
+                needs_backoff |= recovery == Recovery::ReduceLoad;
+                // An isolated leader fills its queues and then refuses everything.
+                if failure_count >= PERSISTENT_FAILURE_COUNT {
+                    self.send_probe(group);
+                }
+            }
+            Recovery::ReplaceProducer => {}
+        }
+        if needs_backoff {
+            self.start_backoff(group);
+        }
+    }
+
+    /// Returns true if the group has a new target.
+    fn follow_leader_hint(&mut self, group: u32, leader_hint: Option<u32>) -> bool {
+        let Some(leader_node_id) = leader_hint else { return self.switch_to_next_replica(group) };
+        let is_reachable = self.check_reachable(leader_node_id);
+        if is_reachable {
+            self.switch_target(group, leader_node_id);
+        } else {
+            let state = &mut self.groups[group as usize];
+            state.uses_forwarding = self.allow_forwarding && state.failure_count >= PERSISTENT_FAILURE_COUNT;
+        }
+        is_reachable
+    }
+}

@@ -1,0 +1,100 @@
+//! Runs the [`Dispatcher`] on Tokio: one task for timers, one for metadata, and one per connection.
+
+mod connection;
+mod metadata;
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio_util::sync::CancellationToken;
+
+pub use metadata::fetch_metadata;
+
+use crate::dispatcher::{Dispatcher, Submission};
+use crate::{ClientConfig, ClusterMetadata};
+
+/// The state that the client's handles and tasks share.
+pub struct Driver {
+    pub config: ClientConfig,
+    /// One permit for each unused byte of `max_pending_bytes`.
+    pub capacity: Semaphore,
+    /// Callers and connection tasks lock this directly, so a call needs no hand-off to a central task.
+    dispatcher: Mutex<Dispatcher>,
+    /// The origin of the dispatcher's clock.
+    start_time: Instant,
+    runtime: Handle,
+    timer_changed: Notify,
+    metadata_requested: Notify,
+    shutdown: CancellationToken,
+}
+
+impl Driver {
+    /// Starts the tasks. `endpoints` are sources of metadata in addition to the nodes of `metadata`.
+    pub fn start(metadata: Arc<ClusterMetadata>, endpoints: Vec<String>, config: ClientConfig) -> Arc<Self> {
+        let driver = Arc::new(Self {
+            capacity: Semaphore::new(config.max_pending_bytes as usize),
+            dispatcher: Mutex::new(Dispatcher::new(metadata, &config, rand::random())),
+            config,
+            start_time: Instant::now(),
+            runtime: Handle::current(),
+            timer_changed: Notify::new(),
+            metadata_requested: Notify::new(),
+            shutdown: CancellationToken::new(),
+        });
+        driver.spawn_task(driver.clone().run_timers());
+        driver.spawn_task(metadata::refresh_metadata(driver.clone(), endpoints));
+        driver
+    }
+
+    /// Submits a call. The permits return to `capacity` when it completes.
+    pub fn submit(self: &Arc<Self>, submission: Submission, permit: SemaphorePermit<'_>) {
+        permit.forget();
+        self.update_dispatcher(|dispatcher| dispatcher.submit(submission));
+    }
+
+    /// Ends the tasks and fails the pending calls.
+    pub fn shut_down(self: &Arc<Self>) {
+        self.shutdown.cancel();
+        self.update_dispatcher(Dispatcher::fail_all_calls);
+    }
+
+    /// Calls `update` under the lock, then performs the resulting effects without the lock.
+    pub fn update_dispatcher<T>(self: &Arc<Self>, update: impl FnOnce(&mut Dispatcher) -> T) -> T {
+        let (result, effects) = {
+            let mut dispatcher = self.dispatcher.lock().unwrap_or_else(PoisonError::into_inner);
+            dispatcher.set_time(self.start_time.elapsed().as_millis() as u64);
+            (update(&mut dispatcher), dispatcher.take_effects())
+        };
+        for request in effects.connections {
+            self.spawn_task(connection::run_connection(self.clone(), request));
+        }
+        if effects.has_earlier_timer {
+            self.timer_changed.notify_one();
+        }
+        if effects.needs_metadata {
+            self.metadata_requested.notify_one();
+        }
+        self.capacity.add_permits(effects.released_bytes);
+        for (callback, call_result) in effects.completions {
+            callback(call_result);
+        }
+        result
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn run_timers(self: Arc<Self>) {
+        loop {
+            let next_time_ms = self.update_dispatcher(Dispatcher::handle_timers);
+            let changed = self.timer_changed.notified();
+            match next_time_ms.and_then(|time_ms| self.start_time.checked_add(Duration::from_millis(time_ms))) {
+                Some(deadline) => drop(tokio::time::timeout_at(deadline.into(), changed).await),
+                None => changed.await,
+            }
+        }
+    }
+}

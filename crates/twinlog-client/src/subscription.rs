@@ -1,0 +1,84 @@
+//! Subscriptions, as a loop of waiting reads.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures::stream::{self, BoxStream, Stream, StreamExt};
+use twinlog_proto::limits::MAX_READ_RECORDS;
+
+use crate::{Client, Error, ErrorCode, ReadReply, ReadRequest, SubscribeRequest};
+
+/// How long one read waits for a record. An idle subscription leaves a silent leader after this
+/// time plus the hedge delay.
+const READ_WAIT_MS: u32 = 1000;
+
+/// The committed records of a group in offset order, without gaps or repeats.
+///
+/// Each item has at least one record. The next one is requested only when the stream is polled, so
+/// a slow consumer holds no memory on the node or in the client. The stream waits through any outage.
+/// It ends after a permanent error, such as `OFFSET_OUT_OF_RANGE` or `GENERATION_MISMATCH`.
+///
+/// ```no_run
+/// # use twinlog_client::*;
+/// # async fn run_example(client: Client) -> Result<(), Error> {
+/// let mut subscription = client.subscribe(SubscribeRequest { group: 7, ..SubscribeRequest::default() });
+/// while let Some(reply) = subscription.receive_records().await {
+///     for record in reply?.records {
+///         println!("offset {}: {} bytes", record.offset, record.value.len());
+///     }
+/// }
+/// # Ok(()) }
+/// ```
+pub struct Subscription {
+    replies: BoxStream<'static, Result<ReadReply, Error>>,
+}
+
+impl Subscription {
+    pub(crate) fn new(client: Client, request: SubscribeRequest) -> Self {
+        let cursor = ReadRequest {
+            group: request.group,
+            from_offset: request.from_offset,
+            generation: request.generation,
+            max_records: MAX_READ_RECORDS as u32,
+            wait_ms: READ_WAIT_MS,
+            ..ReadRequest::default()
+        };
+        let replies = stream::try_unfold((client, cursor), |(client, mut cursor)| async move {
+            let reply = read_next_records(&client, &mut cursor).await?;
+            Ok(Some((reply, (client, cursor))))
+        });
+        Self { replies: replies.fuse().boxed() }
+    }
+
+    /// Waits for the next records. If this future is dropped, the next call continues without a gap.
+    pub async fn receive_records(&mut self) -> Option<Result<ReadReply, Error>> {
+        self.replies.next().await
+    }
+}
+
+impl Stream for Subscription {
+    type Item = Result<ReadReply, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.replies.poll_next_unpin(context)
+    }
+}
+
+/// Reads at `cursor` until a reply has records, and advances `cursor` past them.
+async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<ReadReply, Error> {
+    loop {
+        match client.read(*cursor).await {
+            Ok(reply) => {
+                cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
+                if let Some(last_record) = reply.records.last() {
+                    cursor.from_offset = last_record.offset + 1;
+                    return Ok(reply);
+                }
+            }
+            Err(error) if matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) => {
+                tracing::warn!(group = cursor.group, %error, "the subscription is waiting for its group");
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
