@@ -71,22 +71,27 @@ impl Stream for Listener {
 impl Network {
     /// Listens on `address` (`HOST:PORT`). Without TLS it must be a loopback address, unless the network is insecure.
     pub async fn listen(&self, address: &str, limits: ConnectionLimits) -> Result<Listener, NetError> {
-        let socket_address = resolve_listen_address(address).await?;
-        match &self.tls {
-            Some(tls) if tls.acceptor.is_none() => {
-                return Err(NetError::InvalidTls("a server needs --tls-cert and --tls-key".into()));
-            }
-            None if !socket_address.ip().is_loopback() && !self.is_insecure => {
-                return Err(NetError::InsecureListener { address: socket_address });
-            }
-            _ => {}
-        }
+        let socket_address = self.check_listen_address(address).await?;
         let (socket, local_address) =
             bind_socket(socket_address).map_err(|cause| NetError::Listen { address: address.into(), cause })?;
         let (sender, connections) = mpsc::channel(64);
         let mut accept_task = JoinSet::new();
         accept_task.spawn(accept_connections(self.clone(), socket, limits, sender));
         Ok(Listener { local_address, connections, _accept_task: accept_task })
+    }
+
+    /// Resolves `address`, and checks that this network may listen on it.
+    pub async fn check_listen_address(&self, address: &str) -> Result<SocketAddr, NetError> {
+        let socket_address = resolve_listen_address(address).await?;
+        match &self.tls {
+            Some(tls) if tls.acceptor.is_none() => {
+                Err(NetError::InvalidTls("a server needs --tls-cert and --tls-key".into()))
+            }
+            None if !socket_address.ip().is_loopback() && !self.is_insecure => {
+                Err(NetError::InsecureListener { address: socket_address })
+            }
+            _ => Ok(socket_address),
+        }
     }
 
     async fn authenticate_connection(&self, socket: TcpStream, permit: ConnectionPermit) -> io::Result<Connection> {

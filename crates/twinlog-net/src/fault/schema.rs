@@ -55,7 +55,7 @@ pub struct DirectionFaults {
 pub struct DiskFaults {
     /// Every flush takes this much longer.
     pub flush_delay_ms: u32,
-    /// Each increase while the process runs makes that many of the next flushes fail with EIO.
+    /// Each increase while the process runs makes the next flush of the WAL fail with EIO.
     pub failed_flush_count: u32,
     /// Writes that need new space fail with ENOSPC.
     pub full: bool,
