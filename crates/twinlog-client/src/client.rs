@@ -1,6 +1,7 @@
 //! The public handle.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -89,6 +90,17 @@ impl Client {
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.
     pub async fn trim(&self, request: TrimRequest) -> Result<TrimReply, Error> {
         self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.
+    pub async fn get_offset_range(&self, group: u32) -> Result<Range<u64>, Error> {
+        // Any get reveals the end of the log, and a read there is valid whatever has been trimmed.
+        let get = self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
+        let generation = get.header.unwrap_or_default().generation;
+        let request =
+            ReadRequest { group, from_offset: get.end_offset, max_records: 1, generation, ..Default::default() };
+        let read = self.read(request).await?;
+        Ok(read.start_offset..read.end_offset)
     }
 
     /// Follows the committed records of a group from an offset, across failovers.

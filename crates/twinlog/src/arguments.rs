@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use twinlog_client::{Client, ClientConfig};
 use twinlog_net::{Network, TlsOptions};
 
 /// Selects a cluster, and the credentials for it.
@@ -37,6 +39,12 @@ impl ClusterArguments {
     /// Loads the TLS credentials, if any.
     pub fn create_network(&self) -> anyhow::Result<Network> {
         Ok(Network::new(&self.tls)?)
+    }
+
+    /// Connects to the selected cluster with a client whose calls time out after `timeout`.
+    pub async fn connect_client(&self, timeout: Duration) -> anyhow::Result<Client> {
+        let config = ClientConfig { network: self.create_network()?, timeout, ..ClientConfig::default() };
+        Ok(Client::connect(&self.resolve_endpoints()?, config).await?)
     }
 }
 

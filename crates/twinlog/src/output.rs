@@ -1,7 +1,10 @@
 //! Writes to standard output without the panic of `println!` on a closed pipe.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, StdoutLock, Write};
+
+/// The buffer size for bulk output.
+pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
 /// The reader of standard output has exited, as `head` does. The command then ends with status 0.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +17,11 @@ pub fn convert_stdout_error(error: io::Error) -> anyhow::Error {
         io::ErrorKind::BrokenPipe => StdoutClosed.into(),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
     }
+}
+
+/// Locks standard output for bulk output. The caller flushes the writer.
+pub fn open_buffered_stdout() -> BufWriter<StdoutLock<'static>> {
+    BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock())
 }
 
 /// Prints `text` and a line feed.

@@ -2,7 +2,7 @@
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
 mod cluster;
-mod locate;
+mod data;
 mod tls;
 
 /// A subcommand with its arguments.
@@ -10,7 +10,14 @@ mod tls;
 #[allow(clippy::large_enum_variant, reason = "a process creates one value")]
 pub enum Command {
     // Data commands.
-    Locate(locate::Arguments),
+    Append(data::append::Arguments),
+    Get(data::get::Arguments),
+    Read(data::read::Arguments),
+    Tail(data::tail::Arguments),
+    Trim(data::trim::Arguments),
+    Export(data::export::Arguments),
+    Locate(data::locate::Arguments),
+
     // Servers.
 
     // Operator commands.
@@ -25,7 +32,14 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             // Data commands.
-            Self::Locate(arguments) => locate::run(arguments),
+            Self::Append(arguments) => data::append::run(arguments),
+            Self::Get(arguments) => data::get::run(arguments),
+            Self::Read(arguments) => data::read::run(arguments),
+            Self::Tail(arguments) => data::tail::run(arguments),
+            Self::Trim(arguments) => data::trim::run(arguments),
+            Self::Export(arguments) => data::export::run(arguments),
+            Self::Locate(arguments) => data::locate::run(arguments),
+
             // Servers.
 
             // Operator commands.

@@ -1,0 +1,151 @@
+//! `twinlog append`.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use serde_json::json;
+use twinlog_client::limits::MAX_VALUE_BYTES;
+use twinlog_client::{AppendReply, AppendRequest, Condition, NewRecord};
+
+use super::record_format::create_json_reply;
+use super::{CommonArguments, convert_to_bytes, import};
+use crate::output::{print_json, print_line};
+
+/// Append a record, and wait until it is durable
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("content").required(true))]
+pub struct Arguments {
+    /// The value
+    #[arg(group = "content", allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// The group [default: the one that the key maps to]
+    #[arg(long, value_name = "G", required_unless_present = "key")]
+    group: Option<u32>,
+    /// The key [default: none]
+    #[arg(long, value_name = "K")]
+    key: Option<OsString>,
+    /// Read the exact bytes of the value from a file, or from standard input for `-`
+    #[arg(long, group = "content", value_name = "FILE")]
+    value_file: Option<PathBuf>,
+    /// Delete the key
+    #[arg(long, group = "content", requires = "key")]
+    tombstone: bool,
+    /// Add this to the key's balance
+    #[arg(long, group = "content", requires = "key", value_name = "DELTA", allow_negative_numbers = true)]
+    add: Option<i64>,
+    /// With --add, refuse a resulting balance below this
+    #[arg(long, value_name = "BALANCE", allow_negative_numbers = true)]
+    minimum: Option<i64>,
+    /// Append the records of a JSON Lines file as written by `export`, or of standard input for `-`
+    #[arg(long, group = "content", value_name = "FILE", requires = "group")]
+    #[arg(conflicts_with_all = ["key", "if_version", "if_absent", "if_next_offset", "producer_id"])]
+    records_file: Option<PathBuf>,
+    /// Refuse unless the key's latest record has this offset
+    #[arg(long, requires = "key", value_name = "OFFSET", conflicts_with = "if_absent")]
+    if_version: Option<u64>,
+    /// Refuse if the key exists
+    #[arg(long, requires = "key")]
+    if_absent: bool,
+    /// Refuse unless the record gets this offset
+    #[arg(long, value_name = "OFFSET")]
+    if_next_offset: Option<u64>,
+    /// The generation in which the offset of a condition was read [default: 1 with such a condition]
+    #[arg(long, value_name = "N")]
+    generation: Option<u64>,
+    /// 2 refuses an acknowledgement with one copy
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=2))]
+    min_copies: u32,
+    /// With --sequence, lets a repeated command return the first result instead of appending again
+    #[arg(long, value_name = "ID", requires = "sequence")]
+    producer_id: Option<String>,
+    /// Counts from 1 for each producer ID and group
+    #[arg(long, value_name = "N", requires = "producer_id")]
+    sequence: Option<u64>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+impl Arguments {
+    /// Returns the request without its records.
+    fn create_empty_request(&self, key: &Bytes) -> AppendRequest {
+        let conditions = [
+            self.if_version.map(|version| Condition::require_version(key.clone(), version)),
+            self.if_absent.then(|| Condition::require_absent(key.clone())),
+            self.if_next_offset.map(Condition::require_next_offset),
+        ];
+        AppendRequest {
+            group: self.group,
+            conditions: conditions.into_iter().flatten().collect(),
+            producer_id: self.producer_id.clone().unwrap_or_default(),
+            sequence: self.sequence.unwrap_or(0),
+            min_copies: self.min_copies,
+            generation: self.generation.unwrap_or(0),
+            ..AppendRequest::default()
+        }
+    }
+
+    fn create_record(&self, key: Bytes) -> anyhow::Result<NewRecord> {
+        Ok(match (&self.value, &self.value_file, self.add) {
+            (Some(value), _, _) => NewRecord::put(key, convert_to_bytes(value)),
+            (_, Some(path), _) => NewRecord::put(key, read_value(path)?),
+            (_, _, Some(delta)) => NewRecord::add_to_balance(key, delta, self.minimum),
+            (None, None, None) => NewRecord::delete(key),
+        })
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ensure!(arguments.minimum.is_none() || arguments.add.is_some(), "--minimum requires --add");
+    let key = arguments.key.as_ref().map(convert_to_bytes).unwrap_or_default();
+    let mut request = arguments.create_empty_request(&key);
+    let is_json = arguments.common.output.json;
+    if let Some(path) = &arguments.records_file {
+        let input = open_input(path)?;
+        return arguments
+            .common
+            .run_with_client(async |client| import::append_records(&client, input, request).await?.print(is_json));
+    }
+    request.records.push(arguments.create_record(key)?);
+    arguments.common.run_with_client(async |client| print_reply(&client.append(request).await?, is_json))
+}
+
+fn open_input(path: &Path) -> anyhow::Result<Box<dyn Read>> {
+    if path == Path::new("-") {
+        return Ok(Box::new(io::stdin()));
+    }
+    Ok(Box::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?))
+}
+
+/// Reads at most one byte more than the limit, so that an endless input is refused at once.
+fn read_value(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut value = Vec::new();
+    let mut input = open_input(path)?.take(MAX_VALUE_BYTES as u64 + 1);
+    input.read_to_end(&mut value).with_context(|| format!("cannot read {}", path.display()))?;
+    if value.len() > MAX_VALUE_BYTES {
+        let file_size = path.metadata().ok().map(|metadata| metadata.len()).filter(|&size| size >= value.len() as u64);
+        let size = file_size.map_or_else(|| format!("at least {}", value.len()), |size| size.to_string());
+        anyhow::bail!("not applied: the value size in bytes is {size}, which exceeds the limit of {MAX_VALUE_BYTES}");
+    }
+    Ok(value)
+}
+
+fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
+    let header = reply.header.unwrap_or_default();
+    let AppendReply { first_offset, copies, deduplicated, .. } = *reply;
+    if is_json {
+        let fields = json!({
+            "first_offset": first_offset,
+            "copies": copies,
+            "balances": reply.balances,
+            "deduplicated": deduplicated,
+        });
+        return print_json(&create_json_reply(&header, fields));
+    }
+    let balance = reply.balances.first().map(|balance| format!(", balance {balance}")).unwrap_or_default();
+    let note = if deduplicated { " (the result of an earlier attempt)" } else { "" };
+    print_line(format_args!("group {}, offset {first_offset}, copies {copies}{balance}{note}", header.group))
+}

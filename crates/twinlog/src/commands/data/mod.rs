@@ -1,0 +1,46 @@
+//! The commands that write and read records.
+
+pub mod append;
+pub mod export;
+pub mod get;
+mod import;
+pub mod locate;
+mod range_reader;
+pub mod read;
+mod record_format;
+pub mod tail;
+pub mod trim;
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_client::Client;
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+
+/// The arguments of every data command.
+#[derive(clap::Args)]
+struct CommonArguments {
+    #[command(flatten)]
+    output: OutputArguments,
+    /// The time limit of each call, with its retries
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+impl CommonArguments {
+    /// Connects, and runs `command` on this thread. The client has its own thread, so it keeps its
+    /// connections alive while `command` blocks on a pipe.
+    fn run_with_client(&self, command: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        runtime.block_on(async { command(self.cluster.connect_client(self.timeout).await?).await })
+    }
+}
+
+/// Returns the bytes of an argument, which need not be UTF-8.
+fn convert_to_bytes(argument: &OsString) -> Bytes {
+    Bytes::copy_from_slice(argument.as_encoded_bytes())
+}

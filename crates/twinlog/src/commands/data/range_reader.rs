@@ -1,0 +1,88 @@
+//! Reads a range of offsets in pages, for `read` and `export`.
+
+use std::ops::Range;
+
+use anyhow::ensure;
+use tokio::task::JoinHandle;
+use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
+use twinlog_client::{Client, Error, ReadReply, ReadRequest};
+
+/// Selects a range of one group's records.
+#[derive(clap::Args)]
+pub struct RangeArguments {
+    /// The group
+    #[arg(long, value_name = "G")]
+    pub group: u32,
+    /// The first offset [default: the lowest one that is not trimmed]
+    #[arg(long, value_name = "OFFSET")]
+    from: Option<u64>,
+    /// Stop before this offset [default: the end of the log when the command starts]
+    #[arg(long, value_name = "OFFSET")]
+    to: Option<u64>,
+    /// Stop after this many records
+    #[arg(long, visible_alias = "limit", value_name = "N")]
+    count: Option<u64>,
+    /// Fail unless the group has this generation
+    #[arg(long, value_name = "N")]
+    generation: Option<u64>,
+}
+
+/// Returns the pages of a range, all of one generation. It fetches one page ahead.
+pub struct RangeReader {
+    client: Client,
+    group: u32,
+    generation: u64,
+    /// The offsets that have not been returned. The first page limits the end to that of the log.
+    remaining: Range<u64>,
+    next_page: Option<JoinHandle<Result<ReadReply, Error>>>,
+}
+
+impl RangeReader {
+    pub async fn start(client: Client, arguments: &RangeArguments) -> anyhow::Result<Self> {
+        let start = match arguments.from {
+            Some(offset) => offset,
+            None => client.get_offset_range(arguments.group).await?.start,
+        };
+        let to = arguments.to.unwrap_or(u64::MAX);
+        ensure!(start <= to, "--to is {to}, which is below the first offset {start}");
+        let remaining = start..to.min(start.saturating_add(arguments.count.unwrap_or(u64::MAX)));
+        let generation = arguments.generation.unwrap_or(0);
+        let mut reader = Self { client, group: arguments.group, generation, remaining, next_page: None };
+        reader.request_page();
+        Ok(reader)
+    }
+
+    /// Returns the number of records after the last returned page.
+    pub fn get_remaining_count(&self) -> u64 {
+        self.remaining.end.saturating_sub(self.remaining.start)
+    }
+
+    /// Returns the next page. There is always a first one, which may have no records.
+    pub async fn read_page(&mut self) -> anyhow::Result<Option<ReadReply>> {
+        let Some(request) = self.next_page.take() else { return Ok(None) };
+        let mut page = request.await??;
+        self.generation = page.header.unwrap_or_default().generation;
+        self.remaining.end = self.remaining.end.min(page.end_offset);
+        page.records.retain(|record| record.offset < self.remaining.end);
+        self.remaining.start += page.records.len() as u64;
+        if !self.remaining.is_empty() {
+            let Range { start, end } = self.remaining;
+            ensure!(!page.records.is_empty(), "the node returned no record at offset {start}, below the end {end}");
+            self.request_page();
+        }
+        Ok(Some(page))
+    }
+
+    fn request_page(&mut self) {
+        let request = ReadRequest {
+            group: self.group,
+            from_offset: self.remaining.start,
+            max_records: self.get_remaining_count().clamp(1, MAX_READ_RECORDS as u64) as u32,
+            max_bytes: MAX_REPLY_BYTES as u32,
+            generation: self.generation,
+            ..ReadRequest::default()
+        };
+        let client = self.client.clone();
+        self.next_page = Some(tokio::spawn(async move { client.read(request).await }));
+    }
+}

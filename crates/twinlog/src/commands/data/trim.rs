@@ -1,0 +1,37 @@
+//! `twinlog trim`.
+
+use serde_json::json;
+use twinlog_client::TrimRequest;
+
+use super::CommonArguments;
+use super::record_format::create_json_reply;
+use crate::output::{print_json, print_line};
+
+/// Permanently drop a group's history before an offset. The latest record of each key stays readable
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The group
+    #[arg(long, value_name = "G")]
+    group: u32,
+    /// The first offset to keep
+    #[arg(long, value_name = "OFFSET")]
+    before: u64,
+    /// The generation in which the offset was read
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    generation: u64,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { group, before, generation, common } = arguments;
+    common.run_with_client(async |client| {
+        let reply = client.trim(TrimRequest { group, before_offset: before, generation, no_forward: false }).await?;
+        if common.output.json {
+            let fields = json!({ "start_offset": reply.start_offset });
+            print_json(&create_json_reply(&reply.header.unwrap_or_default(), fields))
+        } else {
+            print_line(format_args!("group {group} starts at offset {}", reply.start_offset))
+        }
+    })
+}
