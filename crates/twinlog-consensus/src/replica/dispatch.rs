@@ -22,7 +22,8 @@ impl Replica {
     /// Deals with messages of other generations (R12), and with those that the replica must not handle yet (R10.1).
     fn screen_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
         let sender_id = sender.replica_id;
-        if message.generation > self.hard_state.generation && !self.is_suspended() {
+        let is_superseded = matches!(self.hard_state.stop_reason, Some(StopReason::Superseded { .. }));
+        if message.generation > self.hard_state.generation && !is_superseded {
             self.stop(context, StopReason::Superseded { generation: message.generation });
         }
         if message.body == MessageBody::Unavailable {
@@ -68,13 +69,14 @@ impl Replica {
             MessageBody::RequestVote { last_position } => {
                 self.handle_vote_request(context, sender, last_position, is_term_current);
             }
+            MessageBody::VoteReply { candidate_boot_id, decision } => {
+                self.handle_vote_reply(context, sender_id, candidate_boot_id, decision, is_term_current);
+            }
             _ if !is_term_current => {}
             MessageBody::Acknowledge(acknowledgement) => self.handle_acknowledgement(context, sender, acknowledgement),
             MessageBody::SynchronizeReply(reply) => self.handle_synchronize_reply(context, sender, &reply),
             MessageBody::Verified => self.handle_verified(context, sender),
-            MessageBody::VoteReply { candidate_boot_id, decision } => {
-                self.handle_vote_reply(context, sender_id, candidate_boot_id, decision);
-            }
+
             MessageBody::TransferLeadership => self.handle_transfer_request(sender_id),
             MessageBody::Unavailable => {}
         }

@@ -1,12 +1,16 @@
 //! Disk writes, and the messages that must wait for them (R10).
 
-use std::{collections::VecDeque, mem::discriminant};
+use std::{
+    collections::VecDeque,
+    hash::{Hash, Hasher},
+    mem::discriminant,
+};
 
 use super::Replica;
 use crate::{Context, DiskWrite, Entries, LogIndex, Message, MessageBody, Output, ReplicaId, WriteId};
 
 /// Tracks which of the replica's writes are durable.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct DiskState {
     /// The log is durable up to this index.
     pub durable_index: LogIndex,
@@ -22,11 +26,27 @@ pub(super) struct DiskState {
     held_messages: Vec<HeldMessage>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct HeldMessage {
     write_id: WriteId,
     recipient: ReplicaId,
     message: Message,
+}
+
+/// Hashes write IDs relative to the durable one, so that the model check merges states that behave alike.
+impl Hash for DiskState {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let get_offset = |write_id: WriteId| write_id.0 - self.durable_write_id.0;
+        (self.durable_index, get_offset(self.last_write_id)).hash(state);
+        (self.hard_state_write_id.map(get_offset), self.snapshot_write_id.map(get_offset)).hash(state);
+        (self.pending_indexes.len(), self.held_messages.len()).hash(state);
+        for (write_id, index) in &self.pending_indexes {
+            (get_offset(*write_id), index).hash(state);
+        }
+        for held in &self.held_messages {
+            (get_offset(held.write_id), held.recipient, &held.message).hash(state);
+        }
+    }
 }
 
 impl DiskState {

@@ -151,17 +151,18 @@ impl Replica {
         voter: ReplicaId,
         candidate_boot_id: BootId,
         decision: VoteDecision,
+        is_term_current: bool,
     ) {
-        let is_candidate = self.campaign.is_some() && self.hard_state.ballot == Ballot::Cast(self.get_own_vote());
-        if !is_candidate || candidate_boot_id != self.config.process_id.boot_id || self.get_peer() != Some(voter) {
+        let is_own_request = candidate_boot_id == self.config.process_id.boot_id && self.get_peer() == Some(voter);
+        if self.campaign.is_none() || !is_own_request {
             return;
         }
-        if decision == VoteDecision::Granted && self.is_qualified_for_peer_vote() {
+        if decision != VoteDecision::Granted || !self.is_qualified_for_peer_vote() {
+            self.handle_refusal(context, decision);
+        } else if is_term_current && self.is_candidate_of_current_term() {
             // The cached register may predate the previous leader's writes.
             self.witness.is_observation_current = false;
             self.become_leader(context);
-        } else {
-            self.handle_refusal(context, decision);
         }
     }
 
@@ -211,8 +212,7 @@ impl Replica {
         let own_vote = Some(self.get_own_vote());
         if let Some(register) = self.witness.get_current_register()
             && (register.term, register.voted_for) == (self.hard_state.term, own_vote)
-            && self.hard_state.ballot == Ballot::Cast(self.get_own_vote())
-            && self.log.get_last_position().epoch.term < register.term
+            && self.is_candidate_of_current_term()
         {
             self.become_leader(context);
             return self.start_fence(context);
@@ -266,6 +266,12 @@ impl Replica {
             campaign.phase = Phase::Vote;
         }
         self.request_peer_vote(context);
+    }
+
+    /// Returns whether this process has voted for itself in a term that has no entries yet.
+    fn is_candidate_of_current_term(&self) -> bool {
+        self.hard_state.ballot == Ballot::Cast(self.get_own_vote())
+            && self.log.get_last_position().epoch.term < self.hard_state.term
     }
 
     fn get_own_vote(&self) -> Vote {

@@ -16,6 +16,7 @@ pub(super) struct Following {
     /// The log is known to equal the leader's up to this index.
     pub matched_index: LogIndex,
     pub verification_target: Option<LogPosition>,
+    session: u64,
     leader_commit_index: LogIndex,
     read_round: u64,
     last_acknowledgement: Acknowledgement,
@@ -44,12 +45,14 @@ impl Replica {
     }
 
     pub(super) fn handle_synchronize(&mut self, context: &mut Context, leader: ReplicaId, session: u64) {
+        // This reply may replace a held one, so it must also answer any later request that overtook this one.
+        self.following.session = self.following.session.max(session);
         self.following.read_round = 0;
         self.following.last_acknowledgement = Acknowledgement::default();
         self.following.has_requested_synchronization = false;
         let uncommitted_run_ends = self.log.iterate_run_ends().take_while(|end| end.index > self.commit_index);
         let reply = SynchronizeReply {
-            session,
+            session: self.following.session,
             commit_position: self.log.get_position(self.commit_index).unwrap_or_default(),
             uncommitted_run_ends: uncommitted_run_ends.take(MAX_REPORTED_RUN_COUNT).collect(),
             verification_nonce: (self.hard_state.verification != Verification::Verified).then_some(self.nonce),

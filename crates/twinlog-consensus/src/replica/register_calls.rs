@@ -114,7 +114,9 @@ impl Replica {
                 self.observe_register(context, Some(VersionedRegister { register, version }));
             }
             (RegisterReply::Missing, _) => self.observe_register(context, None),
-            (RegisterReply::Conflict, Some(_)) => self.witness.is_observation_current = false,
+            (RegisterReply::Conflict, Some(_)) if self.witness.observed.is_some() => {
+                self.witness.is_observation_current = false;
+            }
             (RegisterReply::Unknown | RegisterReply::Conflict | RegisterReply::Written(_), _) => {
                 self.witness.is_observation_current = false;
                 self.cancel_move(context);

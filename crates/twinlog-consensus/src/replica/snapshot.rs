@@ -1,7 +1,7 @@
 //! Snapshots and compaction (R14).
 
 use super::Replica;
-use crate::{Context, LogIndex, LogSummary, ReplicaId};
+use crate::{Context, LogIndex, LogSummary, MessageBody, ReplicaId};
 
 impl Replica {
     /// Decides on a staged snapshot of committed entries from `sender` (R14). On `true` the replica has output
@@ -18,7 +18,9 @@ impl Replica {
                 replica.peer_index = last_index;
                 replica.following.matched_index = last_index;
             }
-            replica.request_synchronization(context);
+            if !replica.is_leader() {
+                replica.send_message(context, sender, MessageBody::NotLeading);
+            }
             is_accepted
         })
     }

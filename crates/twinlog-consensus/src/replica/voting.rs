@@ -53,15 +53,8 @@ impl Replica {
             }
             decision => decision,
         };
-        // A reply in a later term could be taken for the answer to a later request of the same process.
-        let reply = if is_term_current {
-            MessageBody::VoteReply { candidate_boot_id: candidate.boot_id, decision }
-        } else {
-            MessageBody::NotLeading
-        };
-        if is_term_current || !self.is_leader() {
-            self.send_message(context, candidate.replica_id, reply);
-        }
+        let reply = MessageBody::VoteReply { candidate_boot_id: candidate.boot_id, decision };
+        self.send_message(context, candidate.replica_id, reply);
     }
 
     /// Applies Raft's comparison of logs, and the restrictions of R10 and R11.
@@ -81,10 +74,10 @@ impl Replica {
 
     /// Campaigns in place of a candidate that this replica has refused.
     fn assert_better_claim(&mut self, context: &mut Context) {
-        match &self.campaign {
-            None => self.start_campaign(context, PeerHealth::Healthy),
-            Some(campaign) if campaign.phase != Phase::Vote => self.request_peer_vote(context),
-            Some(_) => {}
+        if self.campaign.is_some() {
+            self.request_peer_vote(context);
+        } else {
+            self.start_campaign(context, PeerHealth::Healthy);
         }
     }
 
