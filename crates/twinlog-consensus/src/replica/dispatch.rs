@@ -60,11 +60,11 @@ impl Replica {
         match message.body {
             MessageBody::Append(append) => self.handle_append(context, append),
             MessageBody::Synchronize { session } => self.handle_synchronize(context, sender_id, session),
-            MessageBody::VerificationTarget { nonce, position } => self.set_verification_target(nonce, position),
-            MessageBody::NotLeading => self.handle_not_leading(context, sender_id, is_term_current),
-            MessageBody::PreVote { last_position } => {
-                self.handle_pre_vote(context, sender_id, last_position, is_term_current);
+            MessageBody::VerificationTarget { nonce, position } => {
+                self.handle_verification_target(context, sender_id, nonce, position);
             }
+            MessageBody::NotLeading => self.handle_not_leading(context, sender_id),
+            MessageBody::PreVote { last_position } => self.handle_pre_vote(context, sender_id, last_position),
             MessageBody::PreVoteReply { decision } => self.handle_pre_vote_reply(context, sender_id, decision),
             MessageBody::RequestVote { last_position } => {
                 self.handle_vote_request(context, sender, last_position, is_term_current);
@@ -90,10 +90,9 @@ impl Replica {
         [self.get_peer(), self.get_learner(), self.following.leader].contains(&Some(replica_id))
     }
 
-    fn handle_not_leading(&mut self, context: &mut Context, sender: ReplicaId, is_term_current: bool) {
-        if is_term_current {
-            self.following.forget_leader(sender);
-        }
+    fn handle_not_leading(&mut self, context: &mut Context, sender: ReplicaId) {
+        // The term does not matter: a former leader on an old disk has a lower one.
+        self.following.forget_leader(sender);
         self.synchronize_follower(context, sender);
         if self.get_peer() == Some(sender) {
             self.request_peer_vote(context);
@@ -102,7 +101,10 @@ impl Replica {
 
     fn handle_unavailable(&mut self, context: &mut Context, sender: ReplicaId) {
         self.following.forget_leader(sender);
-        self.forget_follower_progress(sender.node_id);
+        // If the message is out of date, the reply restores the progress.
+        if self.get_follower_progress(sender).is_some() {
+            self.synchronize_follower(context, sender);
+        }
         if self.get_peer() == Some(sender) {
             self.start_fence(context);
             self.enable_witness_vote();
@@ -117,7 +119,10 @@ impl Replica {
             replica.forget_follower_progress(remote.node_id);
             if replica.get_peer().is_some_and(|peer| peer.node_id == remote.node_id && peer != remote) {
                 // The peer's disk has been replaced.
-                replica.update_indexes(context, replica.commit_index, LogIndex(0));
+                if replica.is_leader() {
+                    replica.update_indexes(context, replica.commit_index, LogIndex(0));
+                }
+                replica.peer_index = LogIndex(0);
             }
             if replica.is_related(remote) {
                 replica.resynchronize(context, remote);
@@ -130,13 +135,13 @@ impl Replica {
             self.send_message(context, remote, MessageBody::Unavailable);
         } else if self.is_leader() {
             self.synchronize_follower(context, remote);
-        } else if !self.must_read_register() {
-            // A leader resynchronizes by itself, and says so if it no longer leads.
-            if self.following.leader != Some(remote) {
-                self.send_message(context, remote, MessageBody::NotLeading);
-            }
-            if self.get_peer() == Some(remote) {
+        } else {
+            // The leader may have restarted on a disk that does not know this replica, so it has to confirm its role.
+            self.following.forget_leader(remote);
+            if self.campaign.is_some() && self.get_peer() == Some(remote) {
                 self.resume_campaign_with_peer(context);
+            } else if !self.must_read_register() {
+                self.send_message(context, remote, MessageBody::NotLeading);
             }
         }
     }

@@ -140,7 +140,8 @@ impl Replica {
         };
         if decision == VoteDecision::Granted && is_qualified {
             campaign.phase = Phase::PreVoteGranted;
-        } else {
+        } else if campaign.witness_use != WitnessUse::Enabled {
+            // The peer answers faster than the witness, so yielding to it again would starve the witness vote.
             self.handle_refusal(context, decision);
         }
     }

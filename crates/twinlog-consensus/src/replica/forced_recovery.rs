@@ -23,8 +23,12 @@ impl Replica {
         context: &mut Context,
         minimum_generation: Generation,
     ) -> Result<(), RequestError> {
-        if let Some(reason @ StopReason::Superseded { .. }) = self.hard_state.stop_reason {
-            return Err(RequestError::Stopped(reason));
+        // A retirement can be taken back only while no recovery has followed it.
+        let has_missed_generation = minimum_generation.0 > self.hard_state.generation.0.saturating_add(1);
+        match self.hard_state.stop_reason {
+            Some(reason @ StopReason::Superseded { .. }) => return Err(RequestError::Stopped(reason)),
+            Some(reason @ StopReason::Retired) if has_missed_generation => return Err(RequestError::Stopped(reason)),
+            _ => {}
         }
         if self.hard_state.generation < minimum_generation && self.recovery_generation != Some(minimum_generation) {
             self.process_input(context, |replica, context| {

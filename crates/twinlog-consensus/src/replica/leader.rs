@@ -168,7 +168,7 @@ impl Replica {
     pub(super) fn step_down(&mut self, context: &mut Context) {
         if self.leadership.take().is_some() {
             self.peer_index = self.get_two_copy_index();
-            self.deadline = None;
+            self.cancel_back_off();
             context.outputs.push(Output::SteppedDown);
         }
     }

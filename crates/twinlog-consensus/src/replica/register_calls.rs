@@ -170,6 +170,12 @@ impl Replica {
         context.outputs.push(Output::SetDeadline(deadline));
     }
 
+    /// Ends the back-off early. An invalid register is read again, as it would be at the deadline.
+    pub(super) fn cancel_back_off(&mut self) {
+        self.deadline = None;
+        self.witness.is_observation_current &= self.witness.error.is_none();
+    }
+
     /// Reads the register, unless a call is in flight or the replica is backing off.
     pub(super) fn read_register(&mut self, context: &mut Context, is_background: bool) {
         self.call_register(context, None, is_background);

@@ -86,8 +86,16 @@ impl Replica {
         self.send_message(context, follower, MessageBody::VerificationTarget { nonce, position });
     }
 
-    pub(super) fn set_verification_target(&mut self, nonce: u64, position: LogPosition) {
-        if nonce == self.nonce && self.hard_state.verification != Verification::Verified {
+    pub(super) fn handle_verification_target(
+        &mut self,
+        context: &mut Context,
+        leader: ReplicaId,
+        nonce: u64,
+        position: LogPosition,
+    ) {
+        if self.hard_state.verification == Verification::Verified {
+            self.send_message(context, leader, MessageBody::Verified);
+        } else if nonce == self.nonce {
             self.following.verification_target = Some(position);
         }
     }

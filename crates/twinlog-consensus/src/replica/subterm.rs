@@ -82,7 +82,7 @@ impl Replica {
         };
         let entry = Entry { index, epoch: Epoch { term, subterm }, payload: EntryPayload::EpochStart(Box::new(start)) };
         self.write_entries(context, smallvec![entry]);
-        self.deadline = None;
+        self.cancel_back_off();
         if mode == CommitMode::Paired {
             // Rounds that the peer confirmed while the fence was pending count from now on.
             context.outputs.push(Output::ReadsConfirmed);

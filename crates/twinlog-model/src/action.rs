@@ -1,0 +1,163 @@
+//! The steps of a [`World`](crate::World), and the budgets that bound them.
+
+use twinlog_consensus::PeerHealth;
+
+/// An index into the world's nodes. Nodes 0 and 1 form the initial pair.
+pub type NodeIndex = usize;
+
+/// One step of the environment, of the shard around a replica, or of an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Makes every pending write of the node durable.
+    Flush(NodeIndex),
+    /// Delivers the envelope at this index of the network.
+    Deliver(usize),
+    /// Executes the node's register call in the store. The reply is then in flight.
+    ExecuteCall(NodeIndex),
+    DeliverReply(NodeIndex),
+    /// Executes the write at this index among those whose callers have given up or crashed.
+    ExecuteAbandonedWrite(usize),
+    /// Establishes the link between two nodes, and tells both replicas.
+    Connect(NodeIndex, NodeIndex),
+    /// Gives the node the identity of the newest store.
+    SwitchStore(NodeIndex),
+
+    ExpireDeadline(NodeIndex),
+    Campaign(NodeIndex, PeerHealth),
+    Fence(NodeIndex),
+    PairWith {
+        leader: NodeIndex,
+        follower: NodeIndex,
+    },
+    SetLearner {
+        leader: NodeIndex,
+        learner: Option<NodeIndex>,
+    },
+    Append(NodeIndex),
+    Read(NodeIndex),
+    Transfer(NodeIndex),
+    CancelTransfer(NodeIndex),
+    /// Compacts the node's log up to its commit index.
+    Compact(NodeIndex),
+    SendSnapshot {
+        leader: NodeIndex,
+        follower: NodeIndex,
+    },
+
+    /// Answers the node's register call with `Unknown`. An unexecuted write may still be executed.
+    TimeOutCall(NodeIndex),
+    Disconnect(NodeIndex, NodeIndex),
+    Duplicate(usize),
+    /// Restarts the node. Of its pending writes, the first `kept_write_count` reach the disk.
+    Restart {
+        node: NodeIndex,
+        kind: RestartKind,
+        kept_write_count: usize,
+    },
+    BackUpDisk(NodeIndex),
+    /// Restarts the node on an empty disk, with a new storage ID.
+    Wipe(NodeIndex),
+    /// Deletes the node's replica. The process and its replica ID stay.
+    RemoveReplica(NodeIndex),
+    BackUpStore,
+    RestoreStore,
+    EmptyStore,
+    /// Starts an empty store with a new identity. The old one keeps answering the nodes that have not switched.
+    StartNewStore,
+    Retire(NodeIndex),
+    ForceRecovery(NodeIndex),
+
+    /// Ends the faults, and checks that the group returns to two copies.
+    CheckLiveness,
+}
+
+/// How a process comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RestartKind {
+    /// The restart marker vouches for the disk.
+    Crash,
+    /// The restart marker is gone.
+    Reboot,
+    /// A reboot onto the backup of the disk.
+    OldDisk,
+    /// A start on the backup of the disk, which the restart marker or the operator declares old.
+    DetectedOldDisk,
+}
+
+/// A kind of action of which a run may take only a limited number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Budget {
+    Deadline,
+    Campaign,
+    Fence,
+    Pair,
+    Learner,
+    Append,
+    Read,
+    Transfer,
+    Compact,
+    Snapshot,
+    CallTimeout,
+    Disconnect,
+    Duplicate,
+    Crash,
+    Reboot,
+    DiskBackup,
+    OldDisk,
+    DetectedOldDisk,
+    Wipe,
+    RemoveReplica,
+    StoreBackup,
+    StoreRestore,
+    StoreLoss,
+    NewStore,
+    Retire,
+    ForcedRecovery,
+}
+
+impl Budget {
+    pub(crate) const COUNT: usize = Self::ForcedRecovery as usize + 1;
+}
+
+impl Action {
+    /// Returns the budget that the action consumes. The others only complete work that is already under way.
+    pub fn get_budget(self) -> Option<Budget> {
+        Some(match self {
+            Self::Flush(_)
+            | Self::Deliver(_)
+            | Self::ExecuteCall(_)
+            | Self::DeliverReply(_)
+            | Self::ExecuteAbandonedWrite(_)
+            | Self::Connect(..)
+            | Self::SwitchStore(_)
+            | Self::CancelTransfer(_)
+            | Self::CheckLiveness => return None,
+            Self::ExpireDeadline(_) => Budget::Deadline,
+            Self::Campaign(..) => Budget::Campaign,
+            Self::Fence(_) => Budget::Fence,
+            Self::PairWith { .. } => Budget::Pair,
+            Self::SetLearner { .. } => Budget::Learner,
+            Self::Append(_) => Budget::Append,
+            Self::Read(_) => Budget::Read,
+            Self::Transfer(_) => Budget::Transfer,
+            Self::Compact(_) => Budget::Compact,
+            Self::SendSnapshot { .. } => Budget::Snapshot,
+            Self::TimeOutCall(_) => Budget::CallTimeout,
+            Self::Disconnect(..) => Budget::Disconnect,
+            Self::Duplicate(_) => Budget::Duplicate,
+            Self::Restart { kind: RestartKind::Crash, .. } => Budget::Crash,
+            Self::Restart { kind: RestartKind::Reboot, .. } => Budget::Reboot,
+            Self::Restart { kind: RestartKind::OldDisk, .. } => Budget::OldDisk,
+            Self::Restart { kind: RestartKind::DetectedOldDisk, .. } => Budget::DetectedOldDisk,
+            Self::BackUpDisk(_) => Budget::DiskBackup,
+            Self::Wipe(_) => Budget::Wipe,
+            Self::RemoveReplica(_) => Budget::RemoveReplica,
+            Self::BackUpStore => Budget::StoreBackup,
+            Self::RestoreStore => Budget::StoreRestore,
+            Self::EmptyStore => Budget::StoreLoss,
+            Self::StartNewStore => Budget::NewStore,
+            Self::Retire(_) => Budget::Retire,
+            Self::ForceRecovery(_) => Budget::ForcedRecovery,
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! Which actions a world allows next. The limits of R10, R12 and R13 are the guards in this file.
+
+use std::sync::Arc;
+
+use twinlog_consensus::{
+    BlockedReason, CommitMode, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role, Verification,
+};
+
+use crate::{Action, Call, Delivery, Disk, Node, NodeIndex, RestartKind, World, store::get_written_register};
+
+impl World {
+    /// Appends the actions that complete work in flight: flushes, deliveries and register calls.
+    pub fn list_completions(&self, actions: &mut Vec<Action>) {
+        actions.extend(self.network.iterate_deliverable().map(Action::Deliver));
+        for (index, node) in self.nodes.iter().enumerate() {
+            actions.extend((!node.pending_disks.is_empty()).then_some(Action::Flush(index)));
+            actions.extend(node.call.as_ref().map(|call| match call {
+                Call::Sent { .. } => Action::ExecuteCall(index),
+                Call::Executed(_) => Action::DeliverReply(index),
+            }));
+        }
+    }
+
+    /// Appends every action that may happen next, regardless of budgets.
+    pub(crate) fn list_actions(&self, actions: &mut Vec<Action>) {
+        self.list_completions(actions);
+        actions.extend((0..self.abandoned_writes.len()).map(Action::ExecuteAbandonedWrite));
+        if self.network.delivery == Delivery::Unordered {
+            actions.extend((0..self.network.envelopes.len()).map(Action::Duplicate));
+        }
+        for (index, node) in self.nodes.iter().enumerate() {
+            for other in index + 1..self.nodes.len() {
+                let is_broken = self.network.is_broken(index, other);
+                actions.push(if is_broken { Action::Connect(index, other) } else { Action::Disconnect(index, other) });
+            }
+            actions.extend((node.config.store_id != self.get_newest_store_id()).then_some(Action::SwitchStore(index)));
+            if let Some(replica) = &node.replica {
+                self.list_shard_actions(index, replica, actions);
+                self.list_node_faults(index, actions);
+                self.list_operator_actions(index, replica, actions);
+            }
+        }
+        actions.extend([Action::BackUpStore, Action::EmptyStore, Action::StartNewStore]);
+        actions.extend(self.is_store_restore_detectable().then_some(Action::RestoreStore));
+    }
+
+    /// The shard may take these at any time, so its timers and its failure detector play no part in safety.
+    fn list_shard_actions(&self, index: NodeIndex, replica: &Replica, actions: &mut Vec<Action>) {
+        let node = &self.nodes[index];
+        let status = replica.get_status();
+        actions.extend(node.has_deadline.then_some(Action::ExpireDeadline(index)));
+        actions
+            .extend((node.applied_index > replica.get_log().get_compacted_index()).then_some(Action::Compact(index)));
+        if matches!(status.role, Role::Follower | Role::Candidate) {
+            actions.push(Action::Campaign(index, PeerHealth::Failed));
+            actions.extend((status.role == Role::Follower).then_some(Action::Campaign(index, PeerHealth::Healthy)));
+        }
+        let Some(mode) = status.commit_mode else { return };
+        actions.push(Action::Read(index));
+        actions.push(if status.is_transferring_leadership {
+            Action::CancelTransfer(index)
+        } else {
+            Action::Append(index)
+        });
+        actions.extend(matches!(mode, CommitMode::Paired | CommitMode::Moving).then_some(Action::Fence(index)));
+        actions.extend((status.group_state == GroupState::Paired).then_some(Action::Transfer(index)));
+        for (follower, other) in self.nodes.iter().enumerate().filter(|(other, _)| *other != index) {
+            let replica_id = other.get_replica_id();
+            let is_peer = replica.get_peer() == Some(replica_id);
+            if !is_peer {
+                let learner = (status.learner != Some(replica_id)).then_some(follower);
+                actions.push(Action::SetLearner { leader: index, learner });
+            }
+            let Some(progress) = replica.get_follower_progress(replica_id) else { continue };
+            let may_pair = if is_peer { mode != CommitMode::Paired } else { progress.is_verified };
+            actions.extend(may_pair.then_some(Action::PairWith { leader: index, follower }));
+            let is_behind = progress.durable_index < node.applied_index;
+            actions.extend(is_behind.then_some(Action::SendSnapshot { leader: index, follower }));
+        }
+    }
+
+    fn list_node_faults(&self, index: NodeIndex, actions: &mut Vec<Action>) {
+        let node = &self.nodes[index];
+        actions.extend(node.call.is_some().then_some(Action::TimeOutCall(index)));
+        actions.extend([Action::BackUpDisk(index), Action::Wipe(index)]);
+        for kept_write_count in 0..=node.pending_disks.len() {
+            let kinds = [RestartKind::Crash, RestartKind::Reboot];
+            actions.extend(kinds.map(|kind| Action::Restart { node: index, kind, kept_write_count }));
+        }
+        // R10's limit: two disks that are old at once cannot be detected.
+        if self.nodes.iter().enumerate().any(|(other, node)| other != index && node.is_rolled_back) {
+            return;
+        }
+        actions.push(Action::RemoveReplica(index));
+        if node.backup.is_some() {
+            let restart = |kind| Action::Restart { node: index, kind, kept_write_count: 0 };
+            actions.push(restart(RestartKind::DetectedOldDisk));
+            actions.extend(self.is_old_disk_tolerated(index).then_some(restart(RestartKind::OldDisk)));
+        }
+    }
+
+    /// R10's limit: an old disk is a loss of the survivor's storage while the register or a write in flight names
+    /// that replica alone. The register shows the loss only if the old log ends before its epoch.
+    fn is_old_disk_tolerated(&self, index: NodeIndex) -> bool {
+        let node = &self.nodes[index];
+        let is_named_alone =
+            |register: &Register| register.replication_set == ReplicationSet::Alone(node.get_replica_id());
+        let backup_epoch = node.backup.as_ref().map(|backup| backup.summary.get_last_position().epoch);
+        let mut stored = self.stores.iter().filter_map(|store| store.register.as_ref());
+        !self.iterate_writes_in_flight().any(is_named_alone)
+            && stored.all(|register| !is_named_alone(register) || backup_epoch < Some(register.last_epoch))
+    }
+
+    fn iterate_writes_in_flight(&self) -> impl Iterator<Item = &Register> {
+        let sent = self.nodes.iter().filter_map(|node| match &node.call {
+            Some(Call::Sent { request, .. }) => Some(request),
+            _ => None,
+        });
+        sent.chain(self.abandoned_writes.iter().map(|(_, request)| request)).filter_map(get_written_register)
+    }
+
+    /// R13's limit: a replica detects a restored store only if it has durably seen a newer register.
+    fn is_store_restore_detectable(&self) -> bool {
+        let Some(restored) = self.store_backup.as_ref().and_then(|store| store.register.as_ref()) else { return false };
+        let has_seen_newer = |node: &Arc<Node>| {
+            let newest = node.disk.hard_state.as_ref().and_then(|hard_state| hard_state.newest_register);
+            newest > Some((restored.store_id, restored.get_rank()))
+        };
+        self.iterate_writes_in_flight().next().is_none() && self.nodes.iter().all(has_seen_newer)
+    }
+
+    /// R12's condition: every other replica has acknowledged its retirement, or is gone.
+    fn list_operator_actions(&self, index: NodeIndex, replica: &Replica, actions: &mut Vec<Action>) {
+        let status = replica.get_status();
+        actions.extend((status.role != Role::Stopped).then_some(Action::Retire(index)));
+        let is_out_of_service = |other: NodeIndex| {
+            let node = &self.nodes[other];
+            let is_stopped = |disk: &Disk| disk.hard_state.as_ref().is_some_and(|state| state.stop_reason.is_some());
+            let is_recovering = node
+                .replica
+                .as_ref()
+                .is_some_and(|replica| replica.get_status().blocked_reason == Some(BlockedReason::RecoveryInProgress));
+            node.replica.is_none() || (is_stopped(&node.disk) && is_stopped(node.get_cached_disk()) && !is_recovering)
+        };
+        let has_newest_metadata = self.nodes[index].config.store_id == self.get_newest_store_id();
+        if has_newest_metadata && (0..self.nodes.len()).all(|other| other == index || is_out_of_service(other)) {
+            actions.push(Action::ForceRecovery(index));
+        }
+    }
+
+    /// Returns whether the rules allow the replica at `index` to be elected, judged from durable state alone.
+    pub(crate) fn is_electable(&self, index: NodeIndex) -> bool {
+        let get_voter_status = |node: NodeIndex| {
+            let status = self.nodes[node].replica.as_ref()?.get_status();
+            let is_voter =
+                !matches!(status.role, Role::Learner | Role::Stopped) && status.verification != Verification::Old;
+            is_voter.then_some(status)
+        };
+        let Some(status) = get_voter_status(index) else { return false };
+        let replica_id = self.nodes[index].get_replica_id();
+        let last = self.nodes[index].disk.summary.get_last_position();
+        let register = self.get_register().filter(|register| register.generation == status.generation);
+        let register = register.filter(|register| register.admits_candidate(replica_id, last.epoch));
+        let is_verified = status.verification == Verification::Verified;
+        if register.is_some_and(|register| is_verified || register.replication_set == ReplicationSet::Alone(replica_id))
+        {
+            return true;
+        }
+        let peer = status.pair.and_then(|pair| self.find_node(pair.get_peer(replica_id)?));
+        peer.and_then(|peer| Some((peer, get_voter_status(peer)?))).is_some_and(|(peer, peer_status)| {
+            (peer_status.pair, peer_status.generation) == (status.pair, status.generation)
+                && self.nodes[peer].disk.summary.get_last_position() <= last
+                && (register.is_some() || (is_verified && peer_status.verification == Verification::Verified))
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! What an observer of every node knows, and the safety properties that it checks. No replica can read it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinlog_consensus::{Epoch, Generation, LogIndex, LogPosition, Register, ReplicaId, ReplicationSet, Term};
+
+use crate::Disk;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct History {
+    pub generation: Generation,
+    /// The commit order, with the term in which each entry was first committed.
+    committed: Vec<(LogPosition, Term)>,
+    led_terms: BTreeSet<(Generation, Term)>,
+    /// The epochs for which the store has accepted a fence.
+    fences: BTreeSet<(Generation, Epoch)>,
+    /// The entries that replicas held durably before they lost them. Acknowledgements of these may be in flight.
+    lost_entries: BTreeMap<ReplicaId, BTreeSet<LogPosition>>,
+    /// A fault has destroyed data on a disk or in the store, or a replica was retired.
+    pub has_lost_storage: bool,
+}
+
+impl History {
+    pub fn new() -> Self {
+        Self {
+            generation: Generation(1),
+            committed: Vec::new(),
+            led_terms: BTreeSet::new(),
+            fences: BTreeSet::new(),
+            lost_entries: BTreeMap::new(),
+            has_lost_storage: false,
+        }
+    }
+
+    pub fn get_commit_index(&self) -> LogIndex {
+        LogIndex(self.committed.len() as u64)
+    }
+
+    pub fn record_lost_disk(&mut self, replica_id: ReplicaId, disk: &Disk) {
+        self.has_lost_storage = true;
+        self.lost_entries.entry(replica_id).or_default().extend(disk.entries.iter().map(|entry| entry.get_position()));
+    }
+
+    pub fn has_lost_entry(&self, replica_id: ReplicaId, position: LogPosition) -> bool {
+        self.lost_entries.get(&replica_id).is_some_and(|positions| positions.contains(&position))
+    }
+
+    pub fn is_fenced(&self, generation: Generation, epoch: Epoch) -> bool {
+        self.fences.contains(&(generation, epoch))
+    }
+
+    /// Checks that a write moves the register forward, and never changes a vote within a term.
+    pub fn record_register_write(&mut self, previous: Option<&Register>, written: &Register) -> Result<(), String> {
+        if matches!(written.replication_set, ReplicationSet::Alone(_)) {
+            self.fences.insert((written.generation, written.last_epoch));
+        }
+        let Some(previous) = previous.filter(|previous| previous.store_id == written.store_id) else { return Ok(()) };
+        let is_vote_kept =
+            previous.term < written.term || previous.voted_for.is_none_or(|_| previous.voted_for == written.voted_for);
+        let is_forward = previous.term <= written.term && previous.last_epoch <= written.last_epoch && is_vote_kept;
+        if previous.generation < written.generation || (previous.generation == written.generation && is_forward) {
+            return Ok(());
+        }
+        Err(format!("register order: {written:?} replaced {previous:?}"))
+    }
+
+    /// A forced recovery gives up whatever the kept replica's `disk` lacks.
+    pub fn record_generation(&mut self, generation: Generation, disk: &Disk) {
+        if generation > self.generation {
+            self.generation = generation;
+            let kept_count = self.committed.iter().take_while(|(position, _)| disk.contains(*position)).count();
+            self.committed.truncate(kept_count);
+        }
+    }
+
+    /// Checks that a term has one leader, which holds every entry that was committed in an earlier term.
+    pub fn record_leader(&mut self, generation: Generation, term: Term, disk: &Disk) -> Result<(), String> {
+        self.record_generation(generation, disk);
+        if !self.led_terms.insert((generation, term)) {
+            return Err(format!("election safety: term {term} has two leaders"));
+        }
+        match self.committed.iter().find(|(position, commit_term)| *commit_term < term && !disk.contains(*position)) {
+            Some((position, _)) if generation == self.generation => {
+                Err(format!("leader completeness: the leader of term {term} lacks committed index {}", position.index))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks promise 2: the entries of `disk` up to `commit_index` are a prefix of the one commit order.
+    pub fn record_commit(&mut self, term: Term, disk: &Disk, commit_index: LogIndex) -> Result<(), String> {
+        let entries = disk.entries.get(..commit_index.0 as usize);
+        let entries =
+            entries.ok_or_else(|| format!("durability: committed index {commit_index} is not on the disk"))?;
+        for (offset, entry) in entries.iter().enumerate() {
+            match self.committed.get(offset) {
+                None => self.committed.push((entry.get_position(), term)),
+                Some((position, _)) if *position == entry.get_position() => {}
+                Some((position, _)) => {
+                    return Err(format!(
+                        "commit order: index {} was committed in epochs {} and {}",
+                        entry.index, position.epoch, entry.epoch
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,26 @@
+//! Checks the real consensus code in a model of its environment: disks, links, the witness store and an operator.
+//!
+//! A [`World`] is one group. Each [`Action`] is one step of it, after which the promises are checked. The model
+//! checker, the random walks and the scripted tests differ only in how they choose the actions.
+
+mod action;
+mod enabled;
+mod exhaustive;
+mod history;
+mod liveness;
+mod network;
+mod node;
+mod outputs;
+mod random_walk;
+mod scenario;
+mod store;
+mod world;
+
+pub use action::{Action, Budget, NodeIndex, RestartKind};
+pub use exhaustive::check_exhaustively;
+pub use network::{Delivery, Envelope, Payload};
+pub use node::{Disk, Node};
+pub use random_walk::{check_random_walk, check_random_walks};
+pub use scenario::{Counterexample, Scenario, Statistics, list_scenarios};
+pub use store::{Call, Store};
+pub use world::World;

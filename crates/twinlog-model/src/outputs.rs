@@ -1,0 +1,243 @@
+//! The shard's part: performs a replica's outputs, and checks each against the promises.
+
+use std::time::Duration;
+
+use twinlog_consensus::{
+    BlockedReason, CommitMode, Context, DiskWrite, LogIndex, LogPosition, Output, ReadStatus, Replica, ReplicaConfig,
+    ReplicaId, Status, StopReason,
+};
+
+use crate::{Call, Disk, NodeIndex, Payload, World, node::Unhashed};
+
+const WITNESS_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+impl World {
+    pub(crate) fn start_replica(
+        &mut self,
+        index: NodeIndex,
+        create: impl FnOnce(&mut Context, ReplicaConfig) -> Replica,
+    ) -> Result<(), String> {
+        let mut outputs = Vec::new();
+        let replica = create(&mut self.build_context(&mut outputs), self.nodes[index].config);
+        self.get_node_mut(index).replica = Some(replica);
+        self.perform_outputs(index, outputs, None)
+    }
+
+    /// Gives one input to the node's replica, if it has one, and performs the outputs.
+    pub(crate) fn call_replica<T>(
+        &mut self,
+        index: NodeIndex,
+        call: impl FnOnce(&mut Replica, &mut Context) -> T,
+    ) -> Result<(), String> {
+        self.call_replica_with_snapshot(index, None, call)
+    }
+
+    pub(crate) fn offer_snapshot(
+        &mut self,
+        index: NodeIndex,
+        sender: ReplicaId,
+        snapshot: &Disk,
+    ) -> Result<(), String> {
+        self.call_replica_with_snapshot(index, Some(snapshot), |replica, context| {
+            replica.offer_snapshot(context, sender, snapshot.summary.clone())
+        })
+    }
+
+    fn call_replica_with_snapshot<T>(
+        &mut self,
+        index: NodeIndex,
+        snapshot: Option<&Disk>,
+        call: impl FnOnce(&mut Replica, &mut Context) -> T,
+    ) -> Result<(), String> {
+        let mut outputs = Vec::new();
+        let mut context = self.build_context(&mut outputs);
+        let Some(replica) = &mut self.get_node_mut(index).replica else { return Ok(()) };
+        let previous_status = replica.get_status();
+        call(replica, &mut context);
+        check_status(&previous_status, &replica.get_status(), &outputs)?;
+        self.perform_outputs(index, outputs, snapshot)
+    }
+
+    fn build_context<'a>(&self, outputs: &'a mut Vec<Output>) -> Context<'a> {
+        Context { now: self.now, witness_round_trip: WITNESS_ROUND_TRIP, random: 0, outputs }
+    }
+
+    fn get_replica(&self, index: NodeIndex) -> Result<&Replica, String> {
+        self.nodes[index].replica.as_ref().ok_or_else(|| format!("node {index} has no replica"))
+    }
+
+    fn perform_outputs(
+        &mut self,
+        index: NodeIndex,
+        outputs: Vec<Output>,
+        snapshot: Option<&Disk>,
+    ) -> Result<(), String> {
+        self.get_replica(index)?.validate().map_err(|invariant| format!("replica invariant: {invariant}"))?;
+        for output in outputs {
+            match output {
+                Output::Write { write_id, write } => {
+                    self.get_node_mut(index).last_write_id = Unhashed(write_id);
+                    self.start_write(index, write, snapshot)?;
+                }
+                Output::Send { recipient, message } => {
+                    if let Some(destination) = self.find_node(recipient) {
+                        self.send_payload(index, destination, Payload::Message(message));
+                    }
+                }
+                Output::CallRegister { tag, request, .. } => {
+                    let node = self.get_node_mut(index);
+                    node.call_tag = Unhashed(Some(tag));
+                    if node.call.replace(Call::Sent { store_id: node.config.store_id, request }).is_some() {
+                        return Err("interface: the replica has two register calls in flight".into());
+                    }
+                }
+                Output::SetDeadline(_) => self.get_node_mut(index).has_deadline = true,
+                Output::Committed { commit_index, two_copy_index } => {
+                    self.apply_commit(index, commit_index, two_copy_index)?
+                }
+                Output::BecameLeader => {
+                    let node = self.nodes[index].clone();
+                    let replica = self.get_replica(index)?;
+                    let (generation, term) = (replica.get_generation(), replica.get_epoch().term);
+                    self.get_history_mut().record_leader(generation, term, &node.disk)?;
+                }
+                Output::SteppedDown => self.get_node_mut(index).reads.clear(),
+                Output::ReadsConfirmed => self.serve_reads(index)?,
+                Output::ExpediteRegisterCall | Output::StatusChanged => {}
+            }
+        }
+        let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
+        if node.reads.iter().any(|(ticket, _)| replica.get_read_status(*ticket) != ReadStatus::Pending) {
+            return Err("interface: a read ticket changed its status without an output".into());
+        }
+        if *replica.get_log() != node.get_cached_disk().summary {
+            return Err("interface: the replica's log summary differs from its writes".into());
+        }
+        self.send_appends(index)
+    }
+
+    fn start_write(&mut self, index: NodeIndex, write: DiskWrite, snapshot: Option<&Disk>) -> Result<(), String> {
+        let node = self.get_node_mut(index);
+        let applied = node.disk.summary.get_position(node.applied_index).unwrap_or_default();
+        let mut disk = node.get_cached_disk().clone();
+        disk.apply_write(write, snapshot)?;
+        if !disk.contains(applied) {
+            return Err(format!("commit order: node {index} removes its committed index {}", applied.index));
+        }
+        node.pending_disks.push(disk);
+        Ok(())
+    }
+
+    fn apply_commit(
+        &mut self,
+        index: NodeIndex,
+        commit_index: LogIndex,
+        two_copy_index: LogIndex,
+    ) -> Result<(), String> {
+        let node = self.nodes[index].clone();
+        let replica = self.get_replica(index)?;
+        if replica.get_generation() < self.history.generation {
+            return Err(format!("generation: node {index} commits in generation {}", replica.get_generation()));
+        }
+        if replica.is_leader() {
+            let is_new = commit_index > node.applied_index;
+            self.check_copies(index, Some(commit_index).filter(|_| is_new), two_copy_index)?;
+        }
+        let (generation, term) = (replica.get_generation(), replica.get_epoch().term);
+        self.get_history_mut().record_generation(generation, &node.disk);
+        self.get_history_mut().record_commit(term, &node.disk, commit_index)?;
+        self.get_node_mut(index).applied_index = commit_index;
+        Ok(())
+    }
+
+    /// Checks promises 1 and 5: a leader commits on both disks in a paired epoch, and behind a fence in a solo epoch.
+    fn check_copies(
+        &self,
+        index: NodeIndex,
+        commit_index: Option<LogIndex>,
+        two_copy_index: LogIndex,
+    ) -> Result<(), String> {
+        let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
+        let is_on_peer = |log_index: LogIndex| {
+            let position = node.disk.get_entry(log_index).map(|entry| entry.get_position()).unwrap_or_default();
+            position == LogPosition::default()
+                || replica.get_peer().is_some_and(|peer| self.has_held_entry(peer, position))
+        };
+        if !is_on_peer(two_copy_index) {
+            return Err(format!("two copies: the peer of node {index} does not hold two_copy_index {two_copy_index}"));
+        }
+        let Some(commit_index) = commit_index else { return Ok(()) };
+        let epoch = replica.get_epoch();
+        let is_justified = match replica.get_log().get_last_epoch_start() {
+            Some(start) if start.is_solo => self.history.is_fenced(start.generation, epoch),
+            _ => is_on_peer(commit_index),
+        };
+        if !is_justified || replica.get_commit_mode() == Some(CommitMode::Moving) {
+            return Err(format!("durability: index {commit_index} commits in epoch {epoch} without a copy or a fence"));
+        }
+        Ok(())
+    }
+
+    fn has_held_entry(&self, replica_id: ReplicaId, position: LogPosition) -> bool {
+        self.find_node(replica_id).is_some_and(|node| self.nodes[node].disk.contains(position))
+            || self.history.has_lost_entry(replica_id, position)
+    }
+
+    /// Checks promise 3: a read sees every entry that was committed anywhere before it arrived.
+    pub(crate) fn serve_reads(&mut self, index: NodeIndex) -> Result<(), String> {
+        for (ticket, required_index) in std::mem::take(&mut self.get_node_mut(index).reads) {
+            let replica = self.get_replica(index)?;
+            let commit_index = replica.get_commit_index();
+            match replica.get_read_status(ticket) {
+                ReadStatus::Pending => self.get_node_mut(index).reads.push((ticket, required_index)),
+                ReadStatus::Void => {}
+                ReadStatus::Confirmed if commit_index >= required_index => self.served_read_count.0 += 1,
+                ReadStatus::Confirmed => {
+                    return Err(format!(
+                        "stale read: node {index} serves index {commit_index} after {required_index} committed"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends every entry and read round that a leader may send, unless the follower needs a snapshot.
+    pub(crate) fn send_appends(&mut self, index: NodeIndex) -> Result<(), String> {
+        let Some(replica) = self.nodes[index].get_leading_replica() else { return Ok(()) };
+        for follower in [replica.get_peer(), replica.get_learner()].into_iter().flatten() {
+            while let Some(progress) = self.get_replica(index)?.get_follower_progress(follower) {
+                let disk = self.nodes[index].get_cached_disk();
+                let last_index = progress.sendable_index.0.min(progress.next_index.0 + self.max_batch_size - 1);
+                let entries =
+                    disk.entries.get(progress.next_index.0 as usize - 1..last_index as usize).unwrap_or_default();
+                let is_due = !entries.is_empty() || progress.is_read_round_due;
+                if !is_due || progress.next_index <= disk.summary.get_compacted_index() {
+                    break;
+                }
+                let entries = entries.iter().cloned().collect();
+                let Some(replica) = &mut self.get_node_mut(index).replica else { break };
+                let message = replica.build_append(follower, entries).map_err(|error| format!("interface: {error}"))?;
+                if let Some(destination) = self.find_node(follower) {
+                    self.send_payload(index, destination, Payload::Message(message));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_status(previous: &Status, current: &Status, outputs: &[Output]) -> Result<(), String> {
+    if previous == current {
+        return Ok(());
+    }
+    if !outputs.contains(&Output::StatusChanged) {
+        return Err(format!("interface: the status changed without an output, from {previous:?} to {current:?}"));
+    }
+    match current.blocked_reason {
+        Some(BlockedReason::Stopped(reason @ StopReason::CommittedEntryConflict { .. })) => {
+            Err(format!("commit order: {reason}"))
+        }
+        _ => Ok(()),
+    }
+}

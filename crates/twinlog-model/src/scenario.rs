@@ -1,0 +1,125 @@
+//! The bounded configurations of the exhaustive check, and the results of a check.
+
+use std::fmt;
+
+use twinlog_consensus::{PeerHealth, Term};
+
+use crate::{Action, Budget, Delivery, Payload, World};
+
+/// A start state, and the actions that may follow in any order.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub node_count: usize,
+    pub delivery: Delivery,
+    /// Leads to the start state. All work in flight completes after each of these actions.
+    pub setup: &'static [Action],
+    /// How many actions of each kind a run may take. Other kinds do not occur.
+    pub budgets: &'static [(Budget, u8)],
+    pub max_term: u64,
+    /// Runs the liveness check from every state.
+    pub checks_liveness: bool,
+    /// Small enough for the test suite.
+    pub is_short: bool,
+}
+
+/// The size of a check that has passed.
+#[derive(Clone, Copy, Debug)]
+pub struct Statistics {
+    /// Distinct states of an exhaustive check, or the number of random walks.
+    pub state_count: usize,
+    pub step_count: usize,
+}
+
+/// A run that violates a property.
+#[derive(Clone)]
+pub struct Counterexample {
+    pub violation: String,
+    pub steps: Vec<String>,
+}
+
+impl Scenario {
+    pub(crate) fn build_world(&self) -> Result<World, String> {
+        let mut world = World::new(self.node_count, self.delivery);
+        for action in self.setup {
+            world.apply_action(*action)?;
+            world.settle(|_, _| true)?;
+        }
+        Ok(world)
+    }
+
+    pub(crate) fn get_budgets(&self) -> [u8; Budget::COUNT] {
+        let mut budgets = [0; Budget::COUNT];
+        for (budget, count) in self.budgets {
+            budgets[*budget as usize] = *count;
+        }
+        budgets
+    }
+
+    pub(crate) fn is_within_bounds(&self, world: &World) -> bool {
+        let mut replicas = world.nodes.iter().filter_map(|node| node.replica.as_ref());
+        replicas.all(|replica| replica.get_epoch().term <= Term(self.max_term))
+    }
+}
+
+impl Counterexample {
+    /// Runs `actions` again, and describes each step.
+    pub(crate) fn replay(world: Result<World, String>, actions: &[Action]) -> Self {
+        let mut steps = Vec::new();
+        let result = world.and_then(|mut world| {
+            actions.iter().try_for_each(|action| {
+                steps.push(describe_action(&world, *action));
+                world.apply_action(*action)
+            })
+        });
+        Self { violation: result.err().unwrap_or_else(|| "the violation did not recur".into()), steps }
+    }
+
+    pub(crate) fn with_seed(self, seed: u64) -> Self {
+        Self { violation: format!("{} (seed {seed})", self.violation), ..self }
+    }
+}
+
+pub(crate) fn describe_action(world: &World, action: Action) -> String {
+    match action {
+        Action::Deliver(index) => {
+            let envelope = world.get_envelope(index);
+            let contents = match &envelope.payload {
+                Payload::Message(message) => format!("term {} {:?}", message.term, message.body),
+                Payload::Snapshot(snapshot) => format!("snapshot {:?}", snapshot.summary.get_last_position()),
+            };
+            format!("Deliver {} to {}: {contents}", envelope.source, envelope.destination)
+        }
+        Action::ExecuteCall(node) | Action::DeliverReply(node) | Action::TimeOutCall(node) => {
+            format!("{action:?}: {:?}", world.get_node(node).call)
+        }
+        _ => format!("{action:?}"),
+    }
+}
+
+impl fmt::Debug for Counterexample {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (number, step) in self.steps.iter().enumerate() {
+            writeln!(formatter, "{number:4} {step}")?;
+        }
+        write!(formatter, "violation: {}", self.violation)
+    }
+}
+
+const ELECT: Action = Action::Campaign(0, PeerHealth::Healthy);
+
+/// Returns every scenario of the exhaustive check.
+pub fn list_scenarios() -> Vec<Scenario> {
+    use Budget::*;
+    let base = Scenario {
+        name: "",
+        node_count: 2,
+        delivery: Delivery::Ordered,
+        setup: &[ELECT],
+        budgets: &[],
+        max_term: 3,
+        checks_liveness: false,
+        is_short: false,
+    };
+    vec![Scenario { name: "cut", budgets: &[(Fence, 1), (Campaign, 1), (Append, 1)], ..base }]
+}
