@@ -122,6 +122,11 @@ impl Producer {
         self.results.len()
     }
 
+    /// Returns the number of results that remain once the producer confirms `confirmed_sequence`.
+    pub fn count_results_after(&self, confirmed_sequence: u64) -> usize {
+        self.results.len() - self.results.partition_point(|result| result.sequence <= confirmed_sequence)
+    }
+
     /// Returns the outcome of `sequence`, if it is logged and not confirmed.
     pub fn get_result(&self, sequence: u64) -> Option<&ProducerResult> {
         self.find_result(sequence).ok().map(|position| &self.results[position])

@@ -1,0 +1,201 @@
+//! Serves gets and reads once the leader has proven that it is current (R8).
+
+use std::mem;
+use std::time::Duration;
+
+use twinlog_consensus::{GroupId, MonotonicTime, ReadStatus, ReadTicket};
+use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
+use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
+use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError, Ticket};
+
+use super::conditions::KeyLookupResult;
+use super::{Call, Caller, DiskRead, convert_storage_error};
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+
+/// A get or a read that waits for its proof of leadership.
+pub(super) struct UnconfirmedRead {
+    ticket: ReadTicket,
+    call: Call,
+}
+
+/// A confirmed read at the end of the log that waits for a record. If none comes, its empty reply describes the time
+/// of the confirmation.
+pub(super) struct LongPoll {
+    end_time: MonotonicTime,
+    call: Call<api::ReadRequest>,
+}
+
+impl Shard {
+    /// Serves an operator's read from the local replica, without any proof.
+    pub(crate) fn read_replica(&mut self, request_id: u64, request: api::ReadRequest) {
+        let host = &mut self.host;
+        let caller = host.create_caller(None, request_id, MAX_CALL_TIMEOUT_MS);
+        if let Err(error) = Request::Read(request).validate_and_resolve_group(&host.metadata) {
+            return host.refuse(caller, error);
+        }
+        match self.groups.get(GroupId(request.group)) {
+            Some(group) => group.serve_read(host, Call { caller, request }),
+            None => host.refuse(caller, host.create_no_replica_error(GroupId(request.group))),
+        }
+    }
+
+    pub(crate) fn handle_records_read(&mut self, ticket: Ticket, result: Result<Vec<Record>, StorageError>) {
+        if let Some((_, DiskRead::Records { caller, reply })) = self.host.calls.disk_reads.remove(&ticket) {
+            self.host.finish_read(caller, reply, result);
+        }
+    }
+}
+
+impl Host {
+    /// Answers a get with `result`, which is exact as of the applied index.
+    pub(super) fn finish_get(
+        &mut self,
+        group_id: GroupId,
+        call: Call<api::GetRequest>,
+        header: api::ReplyHeader,
+        result: KeyLookupResult,
+    ) {
+        let log = self.storage.get_log(group_id).ok_or(StorageError::UnknownGroup(group_id));
+        let reply = log.and_then(|log| {
+            let results = call.request.keys.into_iter().zip(result?).map(|(key, latest)| api::KeyResult {
+                record: latest.map(|latest| api::Record {
+                    offset: latest.offset,
+                    key,
+                    value: latest.value,
+                    tombstone: false,
+                }),
+            });
+            let end_offset = log.get_state().get_next_offset();
+            Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
+        });
+        self.reply(
+            call.caller,
+            reply.unwrap_or_else(|error| Reply::Error(convert_storage_error(error).with_header(header))),
+        );
+    }
+
+    fn finish_read(&mut self, caller: Caller, mut reply: api::ReadReply, result: Result<Vec<Record>, StorageError>) {
+        let records = match result {
+            Ok(records) => records,
+            Err(error) => {
+                return self.refuse(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
+            }
+        };
+        let records = records.into_iter().take_while(|record| record.offset < reply.end_offset);
+        reply.records = records
+            .map(|Record { offset, key, value, is_tombstone }| api::Record {
+                offset,
+                key,
+                value,
+                tombstone: is_tombstone,
+            })
+            .collect();
+        self.reply(caller, Reply::Read(reply));
+    }
+}
+
+impl Group {
+    pub(super) fn start_read(&mut self, call: Call) {
+        let ticket = self.replica.start_read().expect("only a leader serves calls");
+        self.calls.unconfirmed_reads.push_back(UnconfirmedRead { ticket, call });
+    }
+
+    /// Serves the reads that have their proof, and the long polls whose record has committed.
+    pub(super) fn serve_confirmed_reads(&mut self, host: &mut Host) {
+        while let Some(UnconfirmedRead { call: Call { caller, request }, .. }) = self
+            .calls
+            .unconfirmed_reads
+            .pop_front_if(|read| self.replica.get_read_status(read.ticket) == ReadStatus::Confirmed)
+        {
+            match request {
+                Request::Get(request) => self.serve_get(host, Call { caller, request }),
+                Request::Read(request) if request.wait_ms > 0 => {
+                    let wait = Duration::from_millis(request.wait_ms.into());
+                    let end_time = caller.deadline.min(host.now.monotonic + wait);
+                    self.calls.long_polls.push(LongPoll { end_time, call: Call { caller, request } });
+                }
+                Request::Read(request) => self.serve_read(host, Call { caller, request }),
+                Request::Append(_) | Request::Trim(_) => unreachable!("a write is never started as a read"),
+            }
+        }
+        if !self.calls.long_polls.is_empty() {
+            let next_offset = host.get_log(self.id).get_state().get_next_offset();
+            self.serve_long_polls(host, |poll| poll.call.request.from_offset != next_offset);
+        }
+    }
+
+    /// Removes every waiting read, for a leader that has stepped down.
+    pub(super) fn take_waiting_reads(&mut self) -> impl Iterator<Item = Call> + use<> {
+        let long_polls = mem::take(&mut self.calls.long_polls).into_iter();
+        let long_polls =
+            long_polls.map(|poll| Call { caller: poll.call.caller, request: Request::Read(poll.call.request) });
+        mem::take(&mut self.calls.unconfirmed_reads).into_iter().map(|read| read.call).chain(long_polls)
+    }
+
+    /// Ends the long polls whose time is over, and removes the reads that have reached their deadline unconfirmed.
+    pub(super) fn take_expired_reads(&mut self, host: &mut Host) -> Vec<Caller> {
+        let (now, is_serving) = (host.now.monotonic, host.lifecycle.is_serving());
+        self.serve_long_polls(host, |poll| poll.end_time <= now || !is_serving);
+        let reads = &mut self.calls.unconfirmed_reads;
+        let callers = reads.iter().map(|read| read.call.caller).filter(|caller| caller.deadline <= now).collect();
+        reads.retain(|read| read.call.caller.deadline > now);
+        callers
+    }
+
+    fn serve_long_polls(&mut self, host: &mut Host, is_due: impl Fn(&LongPoll) -> bool) {
+        let due_polls: Vec<_> = self.calls.long_polls.extract_if(.., |poll| is_due(poll)).collect();
+        for poll in due_polls {
+            self.serve_read(host, poll.call);
+        }
+    }
+
+    fn serve_get(&self, host: &mut Host, call: Call<api::GetRequest>) {
+        let header = self.create_header(host);
+        match host.storage.read_keys(self.id, &call.request.keys, KeyDetail::Value { max_bytes: MAX_REPLY_BYTES }) {
+            Ok(Lookup::Pending(ticket)) => {
+                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Get { call, header }));
+            }
+            Ok(Lookup::Ready(records)) => host.finish_get(self.id, call, header, Ok(records)),
+            Err(error) => host.finish_get(self.id, call, header, Err(error)),
+        }
+    }
+
+    fn serve_read(&self, host: &mut Host, Call { caller, request }: Call<api::ReadRequest>) {
+        if let Err(error) = self.check_generation(host, Some(request.generation).filter(|generation| *generation != 0))
+        {
+            return host.refuse(caller, error);
+        }
+        let (log, header) = (host.get_log(self.id), self.create_header(host));
+        let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
+        if !(start_offset..=end_offset).contains(&request.from_offset) {
+            let from_offset = request.from_offset;
+            let message =
+                format!("from_offset {from_offset} is outside the retained range {start_offset}..={end_offset}");
+            return host
+                .refuse(caller, api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header));
+        }
+        let two_copy_offset = self.get_two_copy_offset(host);
+        let reply =
+            api::ReadReply { header: Some(header), records: Vec::new(), end_offset, two_copy_offset, start_offset };
+        let apply_default = |limit: u32, default: usize| if limit == 0 { default } else { limit as usize };
+        let limits = ReadLimits {
+            max_records: apply_default(request.max_records, DEFAULT_READ_RECORDS),
+            max_bytes: apply_default(request.max_bytes, DEFAULT_READ_BYTES),
+        };
+        match host.storage.read_records(self.id, request.from_offset, limits) {
+            Ok(Lookup::Pending(ticket)) => {
+                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Records { caller, reply }));
+            }
+            Ok(Lookup::Ready(records)) => host.finish_read(caller, reply, Ok(records)),
+            Err(error) => host.finish_read(caller, reply, Err(error)),
+        }
+    }
+
+    /// Returns the offset below which every committed record is known to be on both replicas.
+    pub fn get_two_copy_offset(&self, host: &Host) -> u64 {
+        let log = host.get_log(self.id);
+        log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()))
+    }
+}

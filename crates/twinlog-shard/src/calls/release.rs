@@ -1,0 +1,174 @@
+//! Holds the reply to a write until it may be sent: after the commit, a proof of contact (R9), the second copy if the
+//! request asked for one, and a proof of leadership if nothing new was logged (R16).
+
+use std::mem;
+
+use twinlog_consensus::{CommitMode, GroupId, LogIndex, ReadStatus, ReadTicket};
+use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
+
+use super::Caller;
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+
+/// What a reply is derived from.
+pub(super) enum Basis {
+    /// The entry that this attempt has logged.
+    NewEntry(LogIndex),
+    /// The whole current log. The index is that of the request's own entry, or 0.
+    ExistingEntries(LogIndex),
+}
+
+/// A reply that is decided and not yet released.
+pub(super) struct PendingReply {
+    caller: Caller,
+    reply: Reply,
+    /// The last entry that the decision saw.
+    required_index: LogIndex,
+    /// The entry of the request, or 0 if it has none.
+    own_index: LogIndex,
+    needs_two_copies: bool,
+    /// Set unless the commit of a new entry proves the leadership.
+    read_ticket: Option<ReadTicket>,
+}
+
+impl PendingReply {
+    /// Returns the error for a reply that will not be released.
+    fn create_failure(&self, error: api::Error) -> api::Error {
+        if self.own_index == LogIndex(0) {
+            error
+        } else {
+            api::Error { outcome: api::Outcome::Unknown.into(), ..error }
+        }
+    }
+}
+
+impl Shard {
+    /// Releases the replies that waited for a probe which has been answered.
+    pub(crate) fn release_replies_after_probes(&mut self) {
+        let host = &mut self.host;
+        let proven_ticket = Some(host.probes.get_proven_ticket(host.now.monotonic));
+        if mem::replace(&mut host.calls.proven_ticket, proven_ticket) == proven_ticket {
+            return;
+        }
+        for group_id in mem::take(&mut host.calls.probe_groups) {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.release_proven_replies(host);
+            }
+        }
+    }
+
+    /// Stops probing once no write waits for it.
+    pub(super) fn cancel_unneeded_probes(&mut self) {
+        let calls = &mut self.host.calls;
+        calls
+            .probe_groups
+            .retain(|&id| self.groups.get(id).is_some_and(|group| !group.calls.awaiting_proof.is_empty()));
+        let is_solo_write_waiting = |group_id: &GroupId| {
+            self.groups.get(*group_id).is_some_and(|group| {
+                !group.calls.awaiting_commit.is_empty() && group.replica.get_commit_mode() == Some(CommitMode::Solo)
+            })
+        };
+        if calls.probe_groups.is_empty() && !calls.waiting_groups.iter().any(is_solo_write_waiting) {
+            self.host.probes.cancel_requests();
+        }
+    }
+}
+
+impl Group {
+    /// Queues `reply` until the entries of `basis` have committed.
+    pub(super) fn queue_reply(&mut self, host: &mut Host, caller: Caller, reply: Reply, basis: Basis, min_copies: u32) {
+        let (own_index, read_ticket) = match basis {
+            Basis::NewEntry(index) => (index, None),
+            Basis::ExistingEntries(index) => {
+                (index, Some(self.replica.start_read().expect("only a leader serves calls")))
+            }
+        };
+        // The probe runs beside the flush.
+        if self.replica.get_commit_mode() == Some(CommitMode::Solo) {
+            host.probes.request_contact(caller.probe_ticket);
+        }
+        let required_index = self.replica.get_log().get_last_index();
+        let needs_two_copies = min_copies == 2 && matches!(reply, Reply::Append(_));
+        let pending = PendingReply { caller, reply, required_index, own_index, needs_two_copies, read_ticket };
+        if required_index <= self.replica.get_commit_index() {
+            self.release_or_hold(host, pending, self.replica.get_two_copy_index());
+        } else {
+            self.calls.awaiting_commit.push_back(pending);
+        }
+    }
+
+    /// Releases the replies whose entries have just committed, or holds them for their remaining proofs.
+    pub fn release_committed_replies(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
+        self.calls.has_new_proof |= mem::replace(&mut self.calls.two_copy_index, two_copy_index) != two_copy_index;
+        while let Some(pending) =
+            self.calls.awaiting_commit.pop_front_if(|pending| pending.required_index <= commit_index)
+        {
+            self.release_or_hold(host, pending, two_copy_index);
+        }
+    }
+
+    /// Releases the committed replies that have all their proofs.
+    pub(super) fn release_proven_replies(&mut self, host: &mut Host) {
+        self.calls.has_new_proof = false;
+        let two_copy_index = self.replica.get_two_copy_index();
+        for pending in mem::take(&mut self.calls.awaiting_proof) {
+            self.release_or_hold(host, pending, two_copy_index);
+        }
+    }
+
+    fn release_or_hold(&mut self, host: &mut Host, mut pending: PendingReply, two_copy_index: LogIndex) {
+        let has_two_copies = pending.own_index <= two_copy_index;
+        // The peer's answer to a new entry, or to a read round, was sent after the write arrived.
+        let has_peer_contact = pending.required_index <= two_copy_index
+            && (pending.read_ticket.is_none() || self.replica.get_commit_mode() == Some(CommitMode::Paired));
+        let has_contact =
+            has_peer_contact || host.probes.get_proven_ticket(host.now.monotonic) >= pending.caller.probe_ticket;
+        let is_leadership_proven =
+            pending.read_ticket.is_none_or(|ticket| self.replica.get_read_status(ticket) == ReadStatus::Confirmed);
+        if !has_contact {
+            host.probes.request_contact(pending.caller.probe_ticket);
+            host.calls.probe_groups.insert(self.id);
+        }
+        if !has_contact || !is_leadership_proven || (pending.needs_two_copies && !has_two_copies) {
+            return self.calls.awaiting_proof.push(pending);
+        }
+        if let Reply::Append(reply) = &mut pending.reply {
+            reply.copies = if has_two_copies { 2 } else { 1 };
+            host.counters.acknowledged_appends += 1;
+            host.counters.single_copy_acks += u64::from(!has_two_copies);
+            host.counters.deduplicated_appends += u64::from(reply.deduplicated);
+        }
+        host.reply(pending.caller, pending.reply);
+    }
+
+    /// Fails every held reply, because the replica has stepped down.
+    pub(super) fn abandon_pending_replies(&mut self, host: &mut Host) {
+        let mut abandoned = mem::take(&mut self.calls.awaiting_proof);
+        abandoned.extend(self.calls.awaiting_commit.drain(..));
+        self.fail_replies(host, abandoned, ErrorCode::NotLeader, "lost the leadership before it could answer for");
+    }
+
+    pub(super) fn expire_pending_replies(&mut self, host: &mut Host) {
+        let now = host.now.monotonic;
+        let is_expired = |pending: &PendingReply| pending.caller.deadline <= now;
+        let mut expired: Vec<_> = self.calls.awaiting_proof.extract_if(.., |pending| is_expired(pending)).collect();
+        if self.calls.awaiting_commit.iter().any(is_expired) {
+            let mut awaiting_commit = Vec::from(mem::take(&mut self.calls.awaiting_commit));
+            expired.extend(awaiting_commit.extract_if(.., |pending| is_expired(pending)));
+            self.calls.awaiting_commit = awaiting_commit.into();
+        }
+        let cause = "got no confirmation from the peer or the witness in time for";
+        self.fail_replies(host, expired, ErrorCode::DeadlineExceeded, cause);
+    }
+
+    fn fail_replies(&self, host: &mut Host, replies: Vec<PendingReply>, code: ErrorCode, cause: &str) {
+        if replies.is_empty() {
+            return;
+        }
+        let error = self.create_leader_error(host, code, cause);
+        for pending in replies {
+            host.refuse(pending.caller, pending.create_failure(error.clone()));
+        }
+    }
+}

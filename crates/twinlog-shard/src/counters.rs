@@ -1,0 +1,38 @@
+//! The event counters of a shard.
+
+macro_rules! define_counters {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// Counts since the start of the process.
+        #[derive(Debug, Default)]
+        pub(crate) struct Counters {
+            $($(#[$attribute])* pub $name: u64,)*
+        }
+
+        impl Counters {
+            /// Returns each counter's name and value.
+            pub fn list_values(&self) -> impl Iterator<Item = (&'static str, u64)> {
+                [$((stringify!($name), self.$name),)*].into_iter()
+            }
+        }
+    };
+}
+
+define_counters! {
+    calls,
+    failed_calls,
+    overloaded_calls,
+    acknowledged_appends,
+    deduplicated_appends,
+    single_copy_acks,
+    elections_won,
+    /// Solo subterms that a leader started because its peer failed or was far behind.
+    fences_started,
+    leadership_transfers,
+    peer_suspicions,
+    /// Suspicions of a process that turned out to be running.
+    false_peer_suspicions,
+    malformed_frames,
+    catch_up_bytes,
+    bulk_transfers,
+    witness_probes,
+}

@@ -1,0 +1,176 @@
+//! One replica together with its calls, and the execution of the replica's outputs.
+
+use std::mem;
+
+use rand::RngCore;
+use twinlog_consensus::{self as consensus, Context, DiskWrite, GroupId, LogIndex, Replica, WriteId};
+use twinlog_proto::v1 as api;
+use twinlog_witness::Priority;
+
+use crate::calls::{GroupCalls, LogTail};
+use crate::hard_state::encode_hard_state;
+use crate::host::{Host, ReplicaHandle, UnflushedWrite};
+use crate::peers::frame::Item;
+use crate::reconcile::ReconcileState;
+use crate::replication::Streams;
+
+/// This node's replica of one group.
+pub(crate) struct Group {
+    pub id: GroupId,
+    incarnation: u32,
+    pub replica: Replica,
+    /// The state at the end of the log. Set exactly while the replica leads.
+    pub tail: Option<LogTail>,
+    pub calls: GroupCalls,
+    pub streams: Streams,
+    pub reconcile: ReconcileState,
+    is_ready: bool,
+}
+
+impl Group {
+    /// Creates a group from one of the constructors of [`Replica`]. Storage must already have its log.
+    pub fn new(host: &mut Host, handle: ReplicaHandle, create_replica: impl FnOnce(&mut Context) -> Replica) -> Self {
+        let mut outputs = Vec::new();
+        let replica = create_replica(&mut create_context(host, &mut outputs));
+        let mut group = Self {
+            id: handle.group_id,
+            incarnation: handle.incarnation,
+            replica,
+            tail: None,
+            calls: GroupCalls::default(),
+            streams: Streams::default(),
+            reconcile: ReconcileState::default(),
+            is_ready: false,
+        };
+        group.perform_outputs(host, &mut outputs);
+        group.request_reconcile(host);
+        group
+    }
+
+    pub fn get_handle(&self) -> ReplicaHandle {
+        ReplicaHandle { group_id: self.id, incarnation: self.incarnation }
+    }
+
+    /// Makes one call on the replica, and performs its outputs.
+    pub fn step<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
+        let mut outputs = mem::take(&mut host.replica_outputs);
+        let result = call(&mut self.replica, &mut create_context(host, &mut outputs));
+        self.perform_outputs(host, &mut outputs);
+        host.replica_outputs = outputs;
+        if self.tail.is_some() {
+            self.mark_ready(host);
+        }
+        result
+    }
+
+    /// Schedules [`Self::advance`] for the end of the loop iteration, so that its work is batched.
+    pub fn mark_ready(&mut self, host: &mut Host) {
+        if !mem::replace(&mut self.is_ready, true) {
+            host.ready_groups.push_back(self.id);
+        }
+    }
+
+    /// Acts on everything that has changed since the last call.
+    pub fn advance(&mut self, host: &mut Host) {
+        if !self.reconcile.is_settled {
+            self.reconcile(host);
+        }
+        self.resume_calls(host);
+        self.replicate(host);
+        self.is_ready = false;
+        // A status change during this call may allow the next step.
+        if self.reconcile.has_status_changed {
+            self.mark_ready(host);
+        }
+    }
+
+    /// Returns the header of this replica's replies.
+    pub fn create_header(&self, host: &Host) -> api::ReplyHeader {
+        let epoch = self.replica.get_epoch();
+        api::ReplyHeader {
+            group: self.id.0,
+            generation: self.replica.get_generation().0,
+            term: epoch.term.0,
+            subterm: epoch.subterm.0,
+            leader_node_id: self.replica.get_leader().map_or(host.get_node_id(), |leader| leader.node_id).0,
+        }
+    }
+
+    /// Returns the priority of the group's register calls.
+    pub fn get_register_priority(&self) -> Priority {
+        if self.calls.is_empty() { Priority::Idle } else { Priority::ClientsWaiting }
+    }
+
+    /// Performs and removes `outputs`. It makes no call that could produce further ones.
+    fn perform_outputs(&mut self, host: &mut Host, outputs: &mut Vec<consensus::Output>) {
+        use consensus::Output;
+        for output in outputs.drain(..) {
+            match output {
+                Output::Write { write_id, write } => self.perform_write(host, write_id, write),
+                Output::Send { recipient, message } => {
+                    host.peers.send_to_replica(recipient, &Item::Consensus { group_id: self.id, message });
+                }
+                Output::CallRegister { tag, request, is_background } => {
+                    let priority = if is_background { Priority::Background } else { self.get_register_priority() };
+                    host.register_tags.entry(self.id).or_default().push_back((self.get_handle(), tag));
+                    host.registers.submit(self.id, request, priority);
+                }
+                Output::ExpediteRegisterCall => host.registers.raise_priority(self.id, self.get_register_priority()),
+                Output::SetDeadline(deadline) => {
+                    host.replica_deadlines.insert((deadline, self.id));
+                }
+                Output::Committed { commit_index, two_copy_index } => self.commit(host, commit_index, two_copy_index),
+                Output::BecameLeader => {
+                    host.counters.elections_won += 1;
+                    self.tail = Some(LogTail::new(host.get_log(self.id)));
+                    self.request_reconcile(host);
+                }
+                Output::SteppedDown => self.end_leadership(host),
+                Output::ReadsConfirmed => self.calls.has_new_proof = true,
+                Output::StatusChanged => {
+                    self.calls.has_new_proof = true;
+                    self.request_reconcile(host);
+                }
+            }
+        }
+    }
+
+    fn perform_write(&mut self, host: &mut Host, write_id: WriteId, write: DiskWrite) {
+        let result = match write {
+            DiskWrite::AppendEntries(entries) => host.storage.append_entries(self.id, &entries),
+            DiskWrite::Truncate { last_kept_index } => host.storage.truncate_log(self.id, last_kept_index),
+            DiskWrite::SaveHardState(state) => host.storage.save_hard_state(self.id, encode_hard_state(&state)),
+            DiskWrite::InstallSnapshot => host.storage.install_snapshot(self.id),
+        };
+        if let Some(sequence) = host.require_success(self.id, result) {
+            host.unflushed_writes.push_back(UnflushedWrite { sequence, handle: self.get_handle(), write_id });
+        }
+    }
+
+    fn commit(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
+        let result = host.storage.commit(self.id, commit_index);
+        host.require_success(self.id, result);
+        if let Some(tail) = &mut self.tail {
+            tail.handle_commit(commit_index);
+            self.release_committed_replies(host, commit_index, two_copy_index);
+        }
+    }
+
+    /// Drops the leader's state. This happens before any later commit, which may be of another leader's entries.
+    pub fn end_leadership(&mut self, host: &mut Host) {
+        self.tail = None;
+        self.stop_streams(host);
+        self.abandon_leader_calls(host);
+        self.reconcile.handle_step_down(host.now.monotonic + host.config.fence_timeout);
+        self.request_reconcile(host);
+    }
+}
+
+fn create_context<'a>(host: &mut Host, outputs: &'a mut Vec<consensus::Output>) -> Context<'a> {
+    Context {
+        now: host.now.monotonic,
+        witness_round_trip: host.registers.get_round_trip(),
+        random: host.random.next_u64(),
+        outputs,
+    }
+}

@@ -1,0 +1,107 @@
+//! The state that all replicas of a node share.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use twinlog_consensus::{
+    self as consensus, GroupId, MonotonicTime, NodeId, ProcessId, RegisterCallTag, ReplicaConfig, StoreId, WriteId,
+};
+use twinlog_proto::v1 as api;
+use twinlog_storage::{GroupLog, Storage, StorageError, WriteSequence};
+use twinlog_witness::{ProbeScheduler, RegisterScheduler};
+
+use crate::calls::NodeCalls;
+use crate::counters::Counters;
+use crate::peers::PeerTable;
+use crate::replication::CatchUpScheduler;
+use crate::shutdown::Lifecycle;
+use crate::{Now, Output, ShardConfig};
+
+/// Identifies one replica object, so that a late completion never reaches its successor in the same group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReplicaHandle {
+    pub group_id: GroupId,
+    pub incarnation: u32,
+}
+
+/// A write of a replica that waits for the WAL.
+pub(crate) struct UnflushedWrite {
+    pub sequence: WriteSequence,
+    pub handle: ReplicaHandle,
+    pub write_id: WriteId,
+}
+
+/// Everything in a shard but its groups. A group's methods borrow it beside the group.
+pub(crate) struct Host {
+    pub config: ShardConfig,
+    pub process_id: ProcessId,
+    pub metadata: Arc<api::ClusterMetadata>,
+    pub now: Now,
+    pub random: SmallRng,
+    pub lifecycle: Lifecycle,
+    pub counters: Counters,
+    pub outputs: Vec<Output>,
+
+    pub storage: Storage,
+    /// In ascending order of sequence.
+    pub unflushed_writes: VecDeque<UnflushedWrite>,
+    pub peers: PeerTable,
+    pub catch_up: CatchUpScheduler,
+    pub calls: NodeCalls,
+    pub registers: RegisterScheduler,
+    /// The R4 tags of each group's register calls, in the order of their replies.
+    pub register_tags: BTreeMap<GroupId, VecDeque<(ReplicaHandle, RegisterCallTag)>>,
+    pub probes: ProbeScheduler,
+
+    /// Groups that the current loop iteration must advance.
+    pub ready_groups: VecDeque<GroupId>,
+    /// Groups that are reconciled at every tick until they have settled.
+    pub unsettled_groups: BTreeSet<GroupId>,
+    /// Groups whose followers have not been sent the current commit index.
+    pub commit_notice_groups: Vec<GroupId>,
+    pub replica_deadlines: BTreeSet<(MonotonicTime, GroupId)>,
+    /// How many more planned leadership transfers may start before the next tick.
+    pub leadership_transfer_budget: usize,
+    /// An empty buffer that is reused for the outputs of replicas.
+    pub replica_outputs: Vec<consensus::Output>,
+}
+
+impl Host {
+    pub fn get_node_id(&self) -> NodeId {
+        self.process_id.replica_id.node_id
+    }
+
+    pub fn get_replica_config(&self) -> ReplicaConfig {
+        ReplicaConfig { process_id: self.process_id, store_id: StoreId(self.metadata.store_id) }
+    }
+
+    pub fn get_placement(&self, group_id: GroupId) -> Option<api::GroupPlacement> {
+        self.metadata.groups.get(group_id.0 as usize).copied()
+    }
+
+    /// Returns whether the metadata allows a replica of the group on this node.
+    pub fn is_placed_here(&self, group_id: GroupId) -> bool {
+        let node_id = self.get_node_id().0;
+        self.get_placement(group_id).is_some_and(|placement| placement.list_node_ids().any(|id| id == node_id))
+    }
+
+    /// Returns the stored log of a group that has a replica on this node.
+    pub fn get_log(&self, group_id: GroupId) -> &GroupLog {
+        self.storage.get_log(group_id).expect("every replica has a log in storage")
+    }
+
+    /// Returns the value of a storage call that only a broken invariant can fail, and otherwise stops the node:
+    /// the replica's state would no longer describe its disk.
+    pub fn require_success<T>(&mut self, group_id: GroupId, result: Result<T, StorageError>) -> Option<T> {
+        result.map_err(|error| self.fail(format!("group {group_id}: storage refused a write: {error}"))).ok()
+    }
+
+    /// Stops the node. The shard emits no further output.
+    pub fn fail(&mut self, cause: String) {
+        if self.lifecycle != Lifecycle::Failed {
+            self.lifecycle = Lifecycle::Failed;
+            self.outputs = vec![Output::Fatal(cause)];
+        }
+    }
+}

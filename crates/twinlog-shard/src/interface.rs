@@ -1,0 +1,133 @@
+//! The inputs and outputs of a [`Shard`](crate::Shard).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use twinlog_consensus::{BootId, MonotonicTime, NodeId, StorageId};
+use twinlog_proto::v1 as api;
+use twinlog_storage::{Job, JobResult};
+use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
+
+/// The largest peer frame. A driver closes a connection that announces a larger one.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// The version of the frame format. A driver refuses a peer that announces another one.
+pub const FRAME_FORMAT_VERSION: u32 = 1;
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub monotonic: MonotonicTime,
+    /// Used for retention, producer expiry and status only. No safety rule depends on it.
+    pub unix_ms: u64,
+}
+
+/// Identifies the receiver of replies, such as one `Batch` stream. Chosen by the driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// Identifies one established peer connection. Chosen by the driver, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// Each node pair has one connection per lane, so that bulk data never delays a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Replication,
+    Bulk,
+}
+
+/// An event that the driver reports to the shard.
+pub enum Input {
+    /// Each call gets exactly one reply, at most one heartbeat interval after its timeout.
+    Calls {
+        client_id: ClientId,
+        calls: Vec<api::Call>,
+    },
+    /// A connection completed its handshake. It replaces any earlier one of that node and lane.
+    LinkEstablished {
+        link_id: LinkId,
+        node_id: NodeId,
+        lane: Lane,
+        storage_id: StorageId,
+        boot_id: BootId,
+    },
+    /// A connection ended. Ignored if `link_id` was replaced or closed by the shard.
+    LinkClosed {
+        link_id: LinkId,
+    },
+    /// A connection attempt was refused, so the node's process is not running. The driver redials
+    /// at once after a connection ends, which makes a crash visible without a timeout.
+    ConnectionRefused {
+        node_id: NodeId,
+    },
+    /// One frame, without its length prefix.
+    Frame {
+        link_id: LinkId,
+        frame: Bytes,
+    },
+    StorageJobCompleted(JobResult),
+    RegisterBatchCompleted(BatchResult),
+    ProbeCompleted {
+        probe_id: ProbeId,
+        is_answered: bool,
+    },
+    /// Newer metadata, which the driver has cached durably.
+    Metadata(Arc<api::ClusterMetadata>),
+    /// Answered by one [`Output::AdminReply`].
+    Admin {
+        request_id: u64,
+        request: AdminRequest,
+    },
+    /// Begins a graceful stop (R15), which ends with [`Output::ShutdownCompleted`] within a bounded time.
+    BeginShutdown,
+}
+
+/// An action that the driver performs for the shard.
+pub enum Output {
+    Replies {
+        client_id: ClientId,
+        replies: Vec<api::CallReply>,
+    },
+    /// The driver keeps connections of both lanes to these nodes, and accepts them from any node.
+    SetPeers(Vec<NodeId>),
+    /// The shard bounds the bytes in flight. The driver drops a frame whose link has ended.
+    SendFrame {
+        link_id: LinkId,
+        frame: Bytes,
+    },
+    /// Closes a silent or misbehaving connection. The driver then dials a new one.
+    CloseLink {
+        link_id: LinkId,
+    },
+    StorageJob(Job),
+    RegisterBatch(RegisterBatch),
+    Probe(ProbeId),
+    /// A peer has newer metadata, so the driver fetches it now.
+    RefreshMetadata,
+    AdminReply {
+        request_id: u64,
+        reply: Result<AdminReply, api::Error>,
+    },
+    ShutdownCompleted,
+    /// The node cannot continue, for example after a failed flush. The driver exits with this message.
+    Fatal(String),
+}
+
+/// A call of the `Admin` service that the shard answers.
+#[derive(Clone, Debug)]
+pub enum AdminRequest {
+    /// The reply's `info` is left to the driver.
+    GetNodeStatus(api::GetNodeStatusRequest),
+    ReadReplica(api::ReadRequest),
+    RetireReplica(api::RetireReplicaRequest),
+    RecoverReplica(api::RecoverReplicaRequest),
+}
+
+/// The result of an [`AdminRequest`].
+#[derive(Clone, Debug)]
+pub enum AdminReply {
+    NodeStatus(api::NodeStatus),
+    Read(api::ReadReply),
+    ReplicaStatus(api::ReplicaStatus),
+}

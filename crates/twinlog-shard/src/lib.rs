@@ -1,0 +1,27 @@
+//! The logic of one node as a state machine without I/O, clock or thread.
+//!
+//! A [`Shard`] owns every replica of its node, the storage front, the failure detector and the witness schedulers.
+//! `twinlog-node` drives it with sockets and threads, and `twinlog-sim` with simulated ones.
+
+mod admin;
+mod calls;
+mod config;
+mod counters;
+mod group;
+mod group_table;
+mod hard_state;
+mod host;
+mod interface;
+mod maintenance;
+mod peers;
+mod reconcile;
+mod replication;
+mod shard;
+mod shutdown;
+mod startup;
+
+pub use config::{ConfigError, ShardConfig};
+pub use interface::*;
+pub use peers::frame::{FrameError, verify_frame};
+pub use shard::Shard;
+pub use startup::ShardSetup;

@@ -1,0 +1,90 @@
+//! Periodic work that no call waits for: commit notices, retention and the expiry of idle producers.
+
+use std::mem;
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, GroupId, MonotonicTime};
+use twinlog_storage::{ProducerId, RetentionLimits};
+
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+
+/// A follower learns of a commit with the next entry, or after this long.
+const COMMIT_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The progress of the periodic work.
+#[derive(Default)]
+pub(crate) struct MaintenanceState {
+    next_commit_notice_at: MonotonicTime,
+    /// Each tick visits a share of the groups, starting here.
+    next_group_id: GroupId,
+    /// Grows with each tick, and one visit costs `maintenance_interval`.
+    visit_credit: Duration,
+}
+
+impl Shard {
+    pub(crate) fn run_maintenance(&mut self) {
+        let (host, state) = (&mut self.host, &mut self.maintenance);
+        if host.now.monotonic >= state.next_commit_notice_at {
+            state.next_commit_notice_at = host.now.monotonic + COMMIT_NOTICE_INTERVAL;
+            for group_id in mem::take(&mut host.commit_notice_groups) {
+                if let Some(group) = self.groups.get_mut(group_id) {
+                    group.send_commit_notice(host);
+                }
+            }
+        }
+        state.visit_credit += host.config.heartbeat_interval * self.groups.get_ids().len() as u32;
+        while let Some(remaining_credit) = state.visit_credit.checked_sub(host.config.maintenance_interval) {
+            state.visit_credit = remaining_credit;
+            let group_ids = self.groups.get_ids();
+            let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
+            state.next_group_id = GroupId(group_id.0 + 1);
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.maintain(host);
+            }
+        }
+    }
+}
+
+impl Group {
+    fn maintain(&mut self, host: &mut Host) {
+        self.replica.compact_log(host.get_log(self.id).get_first_index().get_previous());
+        self.calls.release_unused_memory();
+        if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
+            self.apply_retention(host);
+            self.expire_idle_producers(host);
+        }
+    }
+
+    /// Logs a trim, so that both replicas drop the same records (R14).
+    fn apply_retention(&mut self, host: &mut Host) {
+        let (Some(policy), Some(tail)) = (host.metadata.retention, &self.tail) else { return };
+        let limits = RetentionLimits {
+            min_timestamp_ms: (policy.max_age_ms > 0).then(|| host.now.unix_ms.saturating_sub(policy.max_age_ms)),
+            max_bytes: (policy.max_bytes > 0).then_some(policy.max_bytes),
+        };
+        let offset = host.get_log(self.id).get_retention_offset(limits);
+        if let Some(before_offset) = offset.filter(|offset| *offset > tail.state.get_start_offset()) {
+            let command = host.calls.encoder.encode_trim(before_offset);
+            self.append_command(host, command);
+        }
+    }
+
+    fn expire_idle_producers(&mut self, host: &mut Host) {
+        let Some(tail) = &self.tail else { return };
+        let producer_ids: Vec<ProducerId> = tail
+            .state
+            .get_producers()
+            .filter(|(_, producer)| {
+                let idle_ms = host.now.unix_ms.saturating_sub(producer.get_last_activity_ms());
+                Duration::from_millis(idle_ms) >= host.config.producer_idle_timeout
+            })
+            .map(|(producer_id, _)| producer_id)
+            .collect();
+        if !producer_ids.is_empty() {
+            let command = host.calls.encoder.encode_producer_expiry(&producer_ids);
+            self.append_command(host, command);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Handles the frames that peers send.
+
+use bytes::Bytes;
+use twinlog_consensus::{Generation, GroupId, GroupState, Message, MessageBody, NodeId, ProcessId, Role};
+
+use super::frame::{FrameError, Item, decode_item, open_frame};
+use crate::{Lane, LinkId, Output, Shard};
+
+impl Shard {
+    pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
+        let Some(&(node_id, lane)) = self.host.peers.links.get(&link_id) else { return };
+        let result = match lane {
+            Lane::Replication => self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string()),
+            Lane::Bulk => self.host.storage.handle_transfer_message(node_id, frame).map_err(|error| error.to_string()),
+        };
+        if let Err(error) = result {
+            tracing::warn!(peer = node_id.0, ?lane, error, "closing a connection after a malformed frame");
+            self.host.counters.malformed_frames += 1;
+            self.close_link(link_id);
+        }
+    }
+
+    fn handle_replication_frame(&mut self, node_id: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+        let (report, mut items) = open_frame(frame)?;
+        let item_length = items.len();
+        let Some(sender) = self.host.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
+        while !items.is_empty() {
+            self.handle_item(sender, decode_item(&mut items)?);
+        }
+        let host = &mut self.host;
+        if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
+            if report.metadata_version > host.metadata.version.max(peer.detector.get_report().metadata_version) {
+                host.outputs.push(Output::RefreshMetadata);
+            }
+            peer.detector.record_frame(host.now.monotonic, report);
+            if let Some(link) = &mut peer.link {
+                link.record_frame(report, item_length, host.storage.get_last_sequence());
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_item(&mut self, sender: ProcessId, item: Item) {
+        match item {
+            Item::Consensus { group_id, message } => self.handle_message(sender, group_id, message),
+            Item::RemovalQuery { group_id } => self.answer_removal_query(sender.replica_id.node_id, group_id),
+            Item::RemovalApproval { group_id, generation } => self.handle_removal_approval(group_id, generation),
+        }
+    }
+
+    fn handle_message(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
+        if matches!(message.body, MessageBody::Synchronize { .. }) && self.host.is_placed_here(group_id) {
+            self.prepare_learner(group_id, message.generation);
+        }
+        let is_unavailable = matches!(message.body, MessageBody::Unavailable);
+        if let Some(group) = self.groups.get_mut(group_id) {
+            if is_unavailable {
+                group.handle_unavailable_replica(&mut self.host);
+            }
+            group.step(&mut self.host, |replica, context| replica.handle_message(context, sender, message));
+        } else if !is_unavailable {
+            let message = Message { body: MessageBody::Unavailable, ..message };
+            self.host.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });
+        }
+    }
+
+    /// Creates a learner for a leader of `generation`, unless the node has a replica of at least that generation.
+    fn prepare_learner(&mut self, group_id: GroupId, generation: Generation) {
+        match self.groups.get(group_id).map(|group| group.replica.get_generation()) {
+            Some(own_generation) if own_generation >= generation => return,
+            Some(_) => self.remove_replica(group_id, generation),
+            None => {}
+        }
+        self.create_learner(group_id, generation);
+    }
+
+    fn answer_removal_query(&mut self, node_id: NodeId, group_id: GroupId) {
+        let Some(group) = self.groups.get(group_id) else { return };
+        let status = group.replica.get_status();
+        if status.role == Role::Leader
+            && status.group_state == GroupState::Paired
+            && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
+        {
+            self.host.peers.send_to_node(node_id, &Item::RemovalApproval { group_id, generation: status.generation });
+        }
+    }
+
+    fn handle_removal_approval(&mut self, group_id: GroupId, generation: Generation) {
+        let is_removable = self.groups.get(group_id).is_some_and(|group| group.replica.get_generation() <= generation);
+        if is_removable && !self.host.is_placed_here(group_id) {
+            self.remove_replica(group_id, generation);
+        }
+    }
+}

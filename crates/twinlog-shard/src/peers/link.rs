@@ -1,0 +1,116 @@
+//! One connection of the replication lane: frame assembly and flow control.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use twinlog_consensus::ProcessId;
+use twinlog_storage::WriteSequence;
+
+use super::frame::{Item, LinkReport, encode_item, finish_frame};
+use crate::{LinkId, Output};
+
+/// A frame ends with the item that reaches this size, so that a slow link still delivers frames often.
+const TARGET_FRAME_BYTES: usize = 256 << 10;
+/// Flushed bytes are reported in a frame of their own once this many have accumulated.
+const FLUSH_REPORT_BYTES: u64 = 16 << 10;
+
+/// A connection to one process. Both ends count item bytes from its start.
+pub(crate) struct Link {
+    pub id: LinkId,
+    pub remote: ProcessId,
+    /// The items of complete frames that have not been output yet.
+    full_buffers: Vec<Vec<u8>>,
+    buffer: Vec<u8>,
+    sent_bytes: u64,
+    /// The part of `sent_bytes` that the remote process has flushed.
+    acknowledged_bytes: u64,
+    received_bytes: u64,
+    /// The part of `received_bytes` that this process has flushed, and the part of that which it has reported.
+    flushed_bytes: u64,
+    reported_bytes: u64,
+    /// For each unflushed frame, the last storage write after handling it, and `received_bytes` at its end.
+    unflushed_frames: VecDeque<(WriteSequence, u64)>,
+    pub is_report_due: bool,
+    /// Set if a frame was output since the last tick, which then needs no heartbeat.
+    pub has_sent_frame: bool,
+}
+
+impl Link {
+    pub fn new(id: LinkId, remote: ProcessId) -> Self {
+        Self {
+            id,
+            remote,
+            full_buffers: Vec::new(),
+            buffer: Vec::new(),
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+            received_bytes: 0,
+            flushed_bytes: 0,
+            reported_bytes: 0,
+            unflushed_frames: VecDeque::new(),
+            is_report_due: true,
+            has_sent_frame: false,
+        }
+    }
+
+    /// Adds `item` to the next frame.
+    pub fn send_item(&mut self, item: &Item) {
+        let previous_length = self.buffer.len();
+        encode_item(&mut self.buffer, item);
+        self.sent_bytes += (self.buffer.len() - previous_length) as u64;
+        if self.buffer.len() >= TARGET_FRAME_BYTES {
+            self.full_buffers.push(mem::take(&mut self.buffer));
+        }
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub fn get_acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes
+    }
+
+    /// Returns the bytes that were sent and that the remote process has not flushed.
+    pub fn get_bytes_in_flight(&self) -> u64 {
+        self.sent_bytes - self.acknowledged_bytes
+    }
+
+    /// Accounts for a handled frame, after which the last storage write was `last_sequence`.
+    pub fn record_frame(&mut self, report: LinkReport, item_length: usize, last_sequence: WriteSequence) {
+        self.acknowledged_bytes = report.flushed_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
+        if item_length > 0 {
+            self.received_bytes += item_length as u64;
+            self.unflushed_frames.pop_back_if(|(sequence, _)| *sequence == last_sequence);
+            self.unflushed_frames.push_back((last_sequence, self.received_bytes));
+        }
+    }
+
+    /// Returns the remote process's window for the frames whose writes are durable.
+    pub fn record_flush(&mut self, durable_sequence: WriteSequence) {
+        while let Some((_, end)) = self.unflushed_frames.pop_front_if(|(sequence, _)| *sequence <= durable_sequence) {
+            self.flushed_bytes = end;
+        }
+        self.is_report_due |= self.flushed_bytes - self.reported_bytes >= FLUSH_REPORT_BYTES;
+    }
+
+    /// Outputs the assembled frames, or a heartbeat if a report is due.
+    pub fn output_frames(&mut self, report: LinkReport, outputs: &mut Vec<Output>) {
+        let report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
+        let output_count = outputs.len();
+        for mut buffer in self.full_buffers.drain(..) {
+            finish_frame(&mut buffer, report);
+            outputs.push(Output::SendFrame { link_id: self.id, frame: buffer.into() });
+        }
+        if mem::take(&mut self.is_report_due) || !self.buffer.is_empty() {
+            finish_frame(&mut self.buffer, report);
+            outputs.push(Output::SendFrame { link_id: self.id, frame: Bytes::copy_from_slice(&self.buffer) });
+            self.buffer.clear();
+        }
+        if outputs.len() > output_count {
+            self.reported_bytes = self.flushed_bytes;
+            self.has_sent_frame = true;
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The nodes with which this node shares groups.
+
+mod detector;
+pub(crate) mod frame;
+mod inbound;
+mod link;
+mod monitor;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
+
+pub(crate) use self::detector::Suspicion;
+use self::detector::{FailureDetector, OwnHealth};
+use self::frame::Item;
+use self::link::Link;
+use crate::replication::PeerCatchUp;
+use crate::{Lane, LinkId};
+
+/// Another node.
+pub(crate) struct Peer {
+    pub link: Option<Link>,
+    pub bulk_link_id: Option<LinkId>,
+    pub detector: FailureDetector,
+    /// The process of the latest connection. It outlives the connection.
+    pub last_process: Option<twinlog_consensus::ProcessId>,
+    /// Groups that have entries to send and wait for the replication window.
+    pub blocked_groups: VecDeque<GroupId>,
+    pub catch_up: PeerCatchUp,
+}
+
+impl Peer {
+    /// Returns the connection, unless the peer is suspected.
+    pub fn get_healthy_link(&self) -> Option<&Link> {
+        self.link.as_ref().filter(|_| self.detector.get_suspicion() == Suspicion::None)
+    }
+}
+
+/// The peers that are needed or connected.
+#[derive(Default)]
+pub(crate) struct PeerTable {
+    pub nodes: BTreeMap<NodeId, Peer>,
+    links: BTreeMap<LinkId, (NodeId, Lane)>,
+    /// The nodes of the last `Output::SetPeers`.
+    needed_node_ids: BTreeSet<NodeId>,
+    /// Set if the needed nodes must be computed again.
+    pub is_outdated: bool,
+    own_health: OwnHealth,
+}
+
+impl PeerTable {
+    /// Returns the peer, which is created if necessary. The silence of a new one counts from `grace_end`.
+    fn get_or_insert(&mut self, node_id: NodeId, grace_end: MonotonicTime) -> &mut Peer {
+        self.nodes.entry(node_id).or_insert_with(|| Peer {
+            link: None,
+            bulk_link_id: None,
+            detector: FailureDetector::new(grace_end),
+            last_process: None,
+            blocked_groups: VecDeque::new(),
+            catch_up: PeerCatchUp::default(),
+        })
+    }
+
+    /// Makes sure that the driver connects to `node_id`.
+    pub fn require_node(&mut self, node_id: NodeId) {
+        self.is_outdated |= !self.needed_node_ids.contains(&node_id);
+    }
+
+    /// Returns how far `replica_id` is suspected. A replica whose node runs on another disk is lost.
+    pub fn get_suspicion(&self, replica_id: ReplicaId) -> Suspicion {
+        match self.nodes.get(&replica_id.node_id) {
+            Some(Peer { last_process: Some(process), .. }) if process.replica_id != replica_id => {
+                Suspicion::CampaignIdle
+            }
+            Some(peer) => peer.detector.get_suspicion(),
+            None => Suspicion::None,
+        }
+    }
+
+    /// Returns the replica ID under which `node_id` runs, if it is connected and not suspected.
+    pub fn get_healthy_replica(&self, node_id: NodeId) -> Option<ReplicaId> {
+        Some(self.nodes.get(&node_id)?.get_healthy_link()?.remote.replica_id)
+    }
+
+    /// Returns the peer that runs `replica_id`, if it is connected and not suspected.
+    pub fn get_healthy_peer(&mut self, replica_id: ReplicaId) -> Option<&mut Peer> {
+        let peer = self.nodes.get_mut(&replica_id.node_id)?;
+        (peer.get_healthy_link()?.remote.replica_id == replica_id).then_some(peer)
+    }
+
+    /// Sends `item` if `node_id` is connected.
+    pub fn send_to_node(&mut self, node_id: NodeId, item: &Item) {
+        if let Some(link) = self.get_link(node_id) {
+            link.send_item(item);
+        }
+    }
+
+    /// Sends `item` if a process with exactly the ID `recipient` is connected.
+    pub fn send_to_replica(&mut self, recipient: ReplicaId, item: &Item) {
+        if let Some(link) = self.get_link(recipient.node_id).filter(|link| link.remote.replica_id == recipient) {
+            link.send_item(item);
+        }
+    }
+
+    fn get_link(&mut self, node_id: NodeId) -> Option<&mut Link> {
+        self.nodes.get_mut(&node_id)?.link.as_mut()
+    }
+}

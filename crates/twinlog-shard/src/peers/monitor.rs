@@ -1,0 +1,199 @@
+//! Keeps connections and suspicions current, and tells the replicas about changes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
+
+use super::Suspicion;
+use super::frame::LinkReport;
+use super::link::Link;
+use crate::shutdown::Lifecycle;
+use crate::{Lane, LinkId, Output, Shard};
+
+impl Shard {
+    pub(crate) fn handle_link_established(&mut self, link_id: LinkId, lane: Lane, remote: ProcessId) {
+        let node_id = remote.replica_id.node_id;
+        let now = self.host.now.monotonic;
+        let peer = self.host.peers.get_or_insert(node_id, now);
+        let previous_link_id = match lane {
+            Lane::Replication => peer.link.as_ref().map(|link| link.id),
+            Lane::Bulk => peer.bulk_link_id,
+        };
+        if let Some(previous_link_id) = previous_link_id {
+            self.handle_link_closed(previous_link_id);
+        }
+        self.host.peers.links.insert(link_id, (node_id, lane));
+        let own_health = self.host.peers.own_health;
+        let peer = self.host.peers.get_or_insert(node_id, now);
+        if lane == Lane::Bulk {
+            peer.bulk_link_id = Some(link_id);
+            return;
+        }
+        let was_running = peer.last_process.replace(remote) == Some(remote);
+        peer.link = Some(Link::new(link_id, remote));
+        peer.catch_up.reset_round();
+        peer.detector.record_connection(now);
+        let was_suspected = peer.detector.update(now, &self.host.config, own_health).is_some();
+        self.host.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
+        tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
+        self.notify_groups_of_peer(node_id, true);
+    }
+
+    pub(crate) fn handle_link_closed(&mut self, link_id: LinkId) {
+        let Some((node_id, lane)) = self.host.peers.links.remove(&link_id) else { return };
+        let Some(peer) = self.host.peers.nodes.get_mut(&node_id) else { return };
+        match lane {
+            Lane::Bulk => peer.bulk_link_id = None,
+            Lane::Replication => {
+                peer.link = None;
+                self.host.peers.is_outdated |= !self.host.peers.needed_node_ids.contains(&node_id);
+                self.notify_groups_of_peer(node_id, true);
+            }
+        }
+    }
+
+    pub(crate) fn handle_connection_refused(&mut self, node_id: NodeId) {
+        if let Some(peer) = self.host.peers.nodes.get_mut(&node_id).filter(|peer| peer.link.is_none()) {
+            peer.detector.record_refusal();
+        }
+    }
+
+    pub(crate) fn close_link(&mut self, link_id: LinkId) {
+        self.host.outputs.push(Output::CloseLink { link_id });
+        self.handle_link_closed(link_id);
+    }
+
+    /// Records that this process did not run for `pause`.
+    pub(crate) fn handle_own_pause(&mut self, pause: Duration) {
+        let now = self.host.now.monotonic;
+        self.host.peers.own_health.resumed_at = now;
+        for peer in self.host.peers.nodes.values_mut() {
+            peer.detector.record_own_pause(now, pause);
+        }
+    }
+
+    /// Computes the nodes that this node needs connections to, and tells the driver if they have changed.
+    pub(crate) fn update_needed_peers(&mut self, grace: Duration) {
+        let host = &mut self.host;
+        let own_node_id = host.get_node_id();
+        let placements = host.metadata.groups.iter().zip(0..).filter(|(placement, group)| {
+            placement.list_node_ids().any(|id| id == own_node_id.0)
+                || self.groups.get(twinlog_consensus::GroupId(*group)).is_some()
+        });
+        let mut node_ids: BTreeSet<NodeId> =
+            placements.flat_map(|(placement, _)| placement.list_node_ids()).map(NodeId).collect();
+        node_ids.extend(self.groups.iterate().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
+        node_ids.remove(&own_node_id);
+        for &node_id in &node_ids {
+            host.peers.get_or_insert(node_id, host.now.monotonic + grace);
+        }
+        host.peers.nodes.retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
+        host.peers.is_outdated = false;
+        if node_ids != host.peers.needed_node_ids {
+            host.outputs.push(Output::SetPeers(node_ids.iter().copied().collect()));
+            host.peers.needed_node_ids = node_ids;
+        }
+    }
+
+    /// Recomputes every suspicion.
+    pub(crate) fn update_suspicions(&mut self) {
+        let now = self.host.now.monotonic;
+        if self.get_flush_duration() >= self.host.config.disk_stall_timeout / 2 {
+            self.host.peers.own_health.flush_slow_at = now;
+        }
+        self.host.peers.own_health.is_disk_full = self.host.storage.get_pressure().is_disk_full;
+        let own_health = self.host.peers.own_health;
+        let mut changes = Vec::new();
+        for (&node_id, peer) in &mut self.host.peers.nodes {
+            if let Some(previous) = peer.detector.update(now, &self.host.config, own_health) {
+                changes.push((node_id, previous, peer.detector.get_suspicion(), peer.detector.get_report()));
+            }
+        }
+        for (node_id, previous, suspicion, report) in changes {
+            if previous == Suspicion::None {
+                self.host.counters.peer_suspicions += 1;
+                tracing::warn!(peer = node_id.0, ?report, "peer is suspected of failure");
+            } else if suspicion == Suspicion::None {
+                self.host.counters.false_peer_suspicions += 1;
+                tracing::info!(peer = node_id.0, "peer has recovered");
+            }
+            self.notify_groups_of_peer(node_id, previous == Suspicion::None || suspicion == Suspicion::None);
+        }
+    }
+
+    /// Requests heartbeats on idle links, and replaces silent connections without waiting for TCP.
+    pub(crate) fn check_links(&mut self) {
+        let host = &mut self.host;
+        let mut silent_link_ids = Vec::new();
+        for peer in host.peers.nodes.values_mut() {
+            let Some(link) = &mut peer.link else { continue };
+            link.is_report_due |= !link.has_sent_frame;
+            if peer.detector.get_silence(host.now.monotonic) >= host.config.link_timeout {
+                silent_link_ids.extend([Some(link.id), peer.bulk_link_id].into_iter().flatten());
+            }
+        }
+        for link_id in silent_link_ids {
+            self.close_link(link_id);
+        }
+    }
+
+    /// Outputs the frames of this loop iteration. At a tick, every link then needs another frame before the next.
+    pub(crate) fn output_frames(&mut self, is_tick: bool) {
+        let flush_duration = self.get_flush_duration();
+        let host = &mut self.host;
+        let pressure = host.storage.get_pressure();
+        let report = LinkReport {
+            metadata_version: host.metadata.version,
+            flush_duration,
+            is_disk_full: pressure.is_disk_full,
+            is_stopping: host.lifecycle != Lifecycle::Running,
+            is_stopped: !host.lifecycle.is_serving(),
+            ..LinkReport::default()
+        };
+        for peer in host.peers.nodes.values_mut() {
+            let Some(link) = &mut peer.link else { continue };
+            // Withholding the window makes leaders wait until checkpoints have caught up.
+            if !pressure.is_memory_full {
+                link.record_flush(host.storage.get_durable_sequence());
+            }
+            let silence = peer.detector.get_silence(host.now.monotonic);
+            link.output_frames(LinkReport { silence, ..report }, &mut host.outputs);
+            link.has_sent_frame &= !is_tick;
+        }
+    }
+
+    /// Sends the node's state to every peer in this loop iteration.
+    pub(crate) fn report_to_peers(&mut self) {
+        for link in self.host.peers.nodes.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.is_report_due = true;
+        }
+    }
+
+    pub(crate) fn get_next_suspicion_deadline(&self) -> Option<MonotonicTime> {
+        self.host.peers.nodes.values().filter_map(|peer| peer.detector.get_next_deadline(&self.host.config)).min()
+    }
+
+    fn get_flush_duration(&self) -> Duration {
+        let start_time = self.host.storage.get_flush_start_time();
+        start_time.map_or(Duration::ZERO, |start_time| self.host.now.monotonic.duration_since(start_time))
+    }
+
+    /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.
+    fn notify_groups_of_peer(&mut self, node_id: NodeId, has_link_changed: bool) {
+        let host = &mut self.host;
+        let healthy_replica = host.peers.get_healthy_replica(node_id);
+        self.groups.for_each_group(|group| {
+            if !group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id) {
+                return;
+            }
+            if has_link_changed {
+                match healthy_replica {
+                    Some(remote) => group.resynchronize(host, remote),
+                    None => group.step(host, |replica, context| replica.handle_link_lost(context, node_id)),
+                }
+            }
+            group.request_reconcile(host);
+        });
+    }
+}

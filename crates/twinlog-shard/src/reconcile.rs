@@ -1,0 +1,263 @@
+//! Decides when a replica fences, campaigns, pairs, changes its pair and hands over its leadership.
+//!
+//! Consensus makes each of these safe at any time. This module only chooses the time, from the current state and not
+//! from events, so a group that has not settled is simply reconciled again at the next tick.
+
+use std::mem;
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status};
+use twinlog_proto::v1::GroupPlacement;
+
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+use crate::peers::Suspicion;
+use crate::peers::frame::Item;
+use crate::shutdown::Lifecycle;
+
+/// Each transfer holds the calls of its group for three flushes, so only this many start per tick.
+const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
+/// The period in which a node is asked again for a replica that it lacked, and a removal query is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The timers and observations behind the decisions for one group.
+#[derive(Default)]
+pub(crate) struct ReconcileState {
+    /// Set if nothing remains to be decided until the next change of the replica, a peer or the metadata.
+    pub is_settled: bool,
+    /// Set from a change until the next reconciliation.
+    pub has_status_changed: bool,
+    /// The Unix time at which a leader's group ceased to be paired, or 0.
+    pub single_copy_since_ms: u64,
+    /// Set if a node has said that it runs no replica of the group. It may create one later.
+    has_unavailable_follower: bool,
+    next_retry_at: MonotonicTime,
+    /// The time from which a replica without a leader campaigns although its peer is healthy.
+    campaign_at: Option<MonotonicTime>,
+    /// The end of the current leadership transfer. It is kept until the successor is known.
+    transfer_deadline: Option<MonotonicTime>,
+    next_transfer_at: MonotonicTime,
+}
+
+impl ReconcileState {
+    /// Leaves the successor time until `campaign_at` to win its election.
+    pub fn handle_step_down(&mut self, campaign_at: MonotonicTime) {
+        self.campaign_at = Some(campaign_at);
+        self.single_copy_since_ms = 0;
+    }
+
+    pub fn is_transferring_leadership(&self) -> bool {
+        self.transfer_deadline.is_some()
+    }
+}
+
+impl Shard {
+    pub(crate) fn reconcile_unsettled_groups(&mut self) {
+        self.host.leadership_transfer_budget = LEADERSHIP_TRANSFERS_PER_TICK;
+        let mut group_ids = mem::take(&mut self.host.unsettled_groups);
+        group_ids.retain(|&group_id| {
+            let group = self.groups.get_mut(group_id).filter(|group| !group.reconcile.is_settled);
+            group.map(|group| group.mark_ready(&mut self.host)).is_some()
+        });
+        self.host.unsettled_groups = group_ids;
+    }
+}
+
+impl Group {
+    /// Schedules a reconciliation for the end of the loop iteration.
+    pub fn request_reconcile(&mut self, host: &mut Host) {
+        self.reconcile.is_settled = false;
+        self.reconcile.has_status_changed = true;
+        host.unsettled_groups.insert(self.id);
+        self.mark_ready(host);
+    }
+
+    /// Returns the replicas with which this one exchanges messages. The leader may repeat another.
+    pub fn list_related_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let leader = self.replica.get_leader().filter(|_| !self.replica.is_leader());
+        [self.replica.get_peer(), self.replica.get_learner(), leader].into_iter().flatten()
+    }
+
+    /// Tells the replica that messages to and from `remote` may have been lost.
+    pub fn resynchronize(&mut self, host: &mut Host, remote: ReplicaId) {
+        self.step(host, |replica, context| replica.handle_link_established(context, remote));
+    }
+
+    /// Makes a leader ask again later, because only its message makes a node create a replica.
+    pub fn handle_unavailable_replica(&mut self, host: &mut Host) {
+        self.reconcile.has_unavailable_follower = self.replica.is_leader();
+        self.request_reconcile(host);
+    }
+
+    /// Takes the steps that the current state calls for.
+    pub fn reconcile(&mut self, host: &mut Host) {
+        self.reconcile.has_status_changed = false;
+        let status = self.replica.get_status();
+        let Some(placement) = host.get_placement(self.id) else { return };
+        for replica_id in self.list_related_replicas() {
+            host.peers.require_node(replica_id.node_id);
+        }
+        let is_role_settled = match status.role {
+            Role::Leader => self.reconcile_leader(host, &status, placement),
+            Role::Stopped => true,
+            Role::Follower | Role::Candidate | Role::Learner => self.reconcile_follower(host, &status, placement),
+        };
+        let has_open_question = self.repeat_open_questions(host, placement);
+        self.reconcile.is_settled = is_role_settled && !has_open_question && !self.reconcile.has_status_changed;
+    }
+
+    /// Asks again for unavailable replicas, and whether this one may be removed. Returns whether any answer is open.
+    fn repeat_open_questions(&mut self, host: &mut Host, placement: GroupPlacement) -> bool {
+        let is_misplaced = !host.is_placed_here(self.id);
+        let has_open_question = is_misplaced || self.reconcile.has_unavailable_follower;
+        if !has_open_question || host.now.monotonic < self.reconcile.next_retry_at {
+            return has_open_question;
+        }
+        self.reconcile.next_retry_at = host.now.monotonic + RETRY_INTERVAL;
+        if mem::take(&mut self.reconcile.has_unavailable_follower) {
+            for replica_id in self.list_related_replicas() {
+                if self.replica.get_follower_progress(replica_id).is_none() {
+                    self.resynchronize(host, replica_id);
+                }
+            }
+        }
+        for node_id in placement.list_node_ids().filter(|_| is_misplaced) {
+            host.peers.send_to_node(NodeId(node_id), &Item::RemovalQuery { group_id: self.id });
+        }
+        true
+    }
+
+    /// Campaigns if the leader is missing or has failed. Returns whether the replica has a healthy leader.
+    fn reconcile_follower(&mut self, host: &mut Host, status: &Status, placement: GroupPlacement) -> bool {
+        let now = host.now.monotonic;
+        if status.leader.is_some_and(|leader| host.peers.get_suspicion(leader) == Suspicion::None) {
+            self.reconcile.campaign_at = None;
+            self.reconcile.transfer_deadline = None;
+            return true;
+        }
+        if host.lifecycle != Lifecycle::Running {
+            return false;
+        }
+        let peer = self.replica.get_peer();
+        let threshold = if self.calls.is_empty() { Suspicion::CampaignIdle } else { Suspicion::CampaignBusy };
+        if peer.is_none_or(|peer| host.peers.get_suspicion(peer) >= threshold) {
+            self.step(host, |replica, context| replica.campaign(context, PeerHealth::Failed));
+        } else if peer.is_some_and(|peer| host.peers.get_healthy_peer(peer).is_some()) {
+            // The preferred leader goes first, so that two healthy replicas do not split the vote.
+            let is_preferred = placement.primary_node_id == host.get_node_id().0;
+            let delay = if is_preferred { Duration::ZERO } else { host.config.campaign_timeout };
+            if now >= *self.reconcile.campaign_at.get_or_insert(now + delay) {
+                self.step(host, |replica, context| replica.campaign(context, PeerHealth::Healthy));
+            }
+        }
+        false
+    }
+
+    /// Returns whether the group is paired as its placement says.
+    fn reconcile_leader(&mut self, host: &mut Host, status: &Status, placement: GroupPlacement) -> bool {
+        if status.group_state == GroupState::Paired {
+            self.reconcile.single_copy_since_ms = 0;
+        } else if self.reconcile.single_copy_since_ms == 0 {
+            self.reconcile.single_copy_since_ms = host.now.unix_ms;
+        }
+        let peer = self.replica.get_peer();
+        let is_peer_healthy = peer.is_some_and(|peer| host.peers.get_suspicion(peer) == Suspicion::None);
+        self.fence_failed_peer(host);
+
+        let target_node_id = find_second_node(host, placement);
+        let target = host.peers.get_healthy_replica(target_node_id);
+        let learner = target.filter(|target| Some(*target) != peer);
+        if learner != status.learner {
+            // A refusal leaves the learner as it is, and the next tick tries again.
+            self.step(host, |replica, context| replica.set_learner(context, learner)).ok();
+        }
+        for follower in [learner, peer.filter(|_| is_peer_healthy)].into_iter().flatten() {
+            if self.pair_if_caught_up(host, follower) {
+                break;
+            }
+        }
+
+        let is_peer_placed = peer.is_some_and(|peer| peer.node_id == target_node_id);
+        let is_leader_placed = self.reconcile_leadership(host, status, placement, is_peer_placed);
+        status.group_state == GroupState::Paired && is_peer_healthy && is_peer_placed && is_leader_placed
+    }
+
+    /// Starts a solo subterm if the peer has failed, or would hold up commits while it catches up (R1, R3).
+    fn fence_failed_peer(&mut self, host: &mut Host) {
+        if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
+            return;
+        }
+        let threshold = if self.calls.is_empty() { Suspicion::FenceIdle } else { Suspicion::FenceBusy };
+        let has_failed = |peer| host.peers.get_suspicion(peer) >= threshold || self.is_far_behind(host, peer);
+        if self.replica.get_peer().is_none_or(has_failed) {
+            host.counters.fences_started += 1;
+            self.step(host, |replica, context| replica.fence_peer(context));
+        }
+    }
+
+    /// Starts a paired subterm with `follower` if it is nearly caught up (R7, R11). Returns whether it did.
+    fn pair_if_caught_up(&mut self, host: &mut Host, follower: ReplicaId) -> bool {
+        let mode = self.replica.get_commit_mode();
+        let is_peer = self.replica.get_peer() == Some(follower);
+        if (is_peer && matches!(mode, Some(CommitMode::Paired | CommitMode::Moving)))
+            || !self.is_nearly_caught_up(host, follower)
+        {
+            return false;
+        }
+        let is_rejoin_allowed = host.peers.nodes.get(&follower.node_id).is_some_and(|peer| {
+            peer.detector.is_rejoin_allowed(host.now.monotonic, &host.config) && !peer.detector.get_report().is_stopping
+        });
+        // A leader that waits for its fence commits nothing, so even a flapping peer is an improvement.
+        (is_rejoin_allowed || mode == Some(CommitMode::Fencing))
+            && self.step(host, |replica, context| replica.pair_with(context, follower)).is_ok()
+    }
+
+    /// Hands over the leadership if this node stops or is not the preferred one (R15). Returns whether it may stay.
+    fn reconcile_leadership(
+        &mut self,
+        host: &mut Host,
+        status: &Status,
+        placement: GroupPlacement,
+        is_peer_placed: bool,
+    ) -> bool {
+        let now = host.now.monotonic;
+        if status.is_transferring_leadership {
+            if self.reconcile.transfer_deadline.is_none_or(|deadline| now >= deadline) {
+                self.step(host, |replica, context| replica.cancel_leadership_transfer(context));
+            }
+            return false;
+        }
+        self.reconcile.transfer_deadline = None;
+        let is_stopping = host.lifecycle != Lifecycle::Running;
+        if !is_stopping && placement.primary_node_id == host.get_node_id().0 {
+            return true;
+        }
+        let Some(peer) = self.replica.get_peer().and_then(|peer| host.peers.get_healthy_peer(peer)) else {
+            return false;
+        };
+        let is_due = is_stopping
+            || (is_peer_placed
+                && peer.detector.get_healthy_duration(now) >= host.config.leader_return_delay
+                && now >= self.reconcile.next_transfer_at
+                && host.leadership_transfer_budget > 0);
+        let is_possible = status.group_state == GroupState::Paired && !peer.detector.get_report().is_stopping;
+        if is_due && is_possible && self.step(host, |replica, context| replica.transfer_leadership(context)).is_ok() {
+            host.counters.leadership_transfers += 1;
+            host.leadership_transfer_budget = host.leadership_transfer_budget.saturating_sub(1);
+            self.reconcile.transfer_deadline = Some(now + host.config.campaign_timeout);
+            self.reconcile.next_transfer_at = now + host.config.leader_return_delay;
+        }
+        false
+    }
+}
+
+/// Returns the node that should hold the second copy while this node leads. A node that is leaving the group first
+/// pairs with the placed node of the other rack, and then hands over to it.
+fn find_second_node(host: &Host, placement: GroupPlacement) -> NodeId {
+    let own_node_id = host.get_node_id().0;
+    let get_rack = |node_id| host.metadata.find_node(node_id).map(|node| &node.rack);
+    let is_primary_side = placement.primary_node_id == own_node_id
+        || (placement.secondary_node_id != own_node_id && get_rack(placement.primary_node_id) == get_rack(own_node_id));
+    NodeId(if is_primary_side { placement.secondary_node_id } else { placement.primary_node_id })
+}

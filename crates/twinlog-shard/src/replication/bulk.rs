@@ -1,0 +1,95 @@
+//! Starts transfers of segments to followers that are far behind, and installs received ones (R14).
+//!
+//! Storage moves, paces and verifies the data.
+
+use bytes::Bytes;
+use twinlog_consensus::{GroupId, LogIndex, LogSummary, NodeId, ReplicaId, StorageId};
+use twinlog_storage::TransferOutcome;
+
+use super::Phase;
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+
+/// The most outgoing transfers of a node. Several are needed to hide the flushes at the end of each.
+const MAX_TRANSFERS: usize = 8;
+
+impl Shard {
+    pub(super) fn start_transfers(&mut self) {
+        let host = &mut self.host;
+        while host.catch_up.transferring_groups.len() < MAX_TRANSFERS
+            && let Some((group_id, follower)) = host.catch_up.transfer_queue.pop_front()
+        {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.start_transfer(host, follower);
+            }
+        }
+    }
+
+    pub(crate) fn handle_transfer_ended(&mut self, group_id: GroupId, node_id: NodeId, outcome: TransferOutcome) {
+        let host = &mut self.host;
+        let Some(group) = self.groups.get_mut(group_id) else { return };
+        let mut streams = group.streams.streams.iter();
+        let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
+        let Some(follower) = stream.map(|stream| stream.follower) else { return };
+        host.catch_up.transferring_groups.remove(&group_id);
+        match outcome {
+            TransferOutcome::Completed(_) => {
+                group.streams.set_phase(follower, Phase::Behind);
+                group.resynchronize(host, follower);
+            }
+            TransferOutcome::Failed => group.restart_after_failure(host, follower, &"the bulk transfer failed"),
+        }
+    }
+
+    /// Offers a staged snapshot to its replica. `context` is the sender's storage ID.
+    pub(crate) fn handle_snapshot_staged(
+        &mut self,
+        group_id: GroupId,
+        node_id: NodeId,
+        log: LogSummary,
+        context: &[u8],
+    ) {
+        let storage_id = context.try_into().ok().map(|bytes| StorageId(u64::from_le_bytes(bytes)));
+        let is_accepted = self.groups.get_mut(group_id).zip(storage_id).is_some_and(|(group, storage_id)| {
+            let sender = ReplicaId { node_id, storage_id };
+            group.step(&mut self.host, |replica, context| replica.offer_snapshot(context, sender, log))
+        });
+        if !is_accepted {
+            self.host.storage.discard_snapshot(group_id);
+        }
+    }
+}
+
+impl Group {
+    /// Returns whether the entries from `next_index` are trimmed, or are cheaper to send as segments.
+    pub(super) fn needs_transfer(&self, host: &Host, next_index: LogIndex) -> bool {
+        let log = host.get_log(self.id);
+        let checkpoint_index = log.get_checkpoint_index();
+        let segment_bytes =
+            log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(checkpoint_index));
+        next_index < log.get_first_index()
+            || (next_index <= checkpoint_index && segment_bytes >= host.config.bulk_transfer_threshold_bytes)
+    }
+
+    fn start_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
+        self.drop_outdated_streams(host);
+        if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
+            return;
+        }
+        // Storage runs one transfer per group, so the peer and the learner take turns.
+        if host.catch_up.transferring_groups.contains(&self.id) {
+            self.streams.retry_at = host.now.monotonic + host.config.fence_timeout;
+            return self.streams.set_phase(follower, Phase::Behind);
+        }
+        let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
+        match host.storage.start_transfer(self.id, follower.node_id, context) {
+            Ok(()) => {
+                host.counters.bulk_transfers += 1;
+                host.catch_up.transferring_groups.insert(self.id);
+                self.streams.set_phase(follower, Phase::Transferring);
+            }
+            Err(error) => self.restart_after_failure(host, follower, &error),
+        }
+    }
+}

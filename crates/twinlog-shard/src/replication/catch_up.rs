@@ -1,0 +1,189 @@
+//! Paces the entries for followers that are behind, so that commits on the same link and disk stay fast.
+//!
+//! Each node pair has one round in flight: the next starts when the peer has flushed the last. The node also spaces
+//! its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it is live, because a group is
+//! exposed until its last byte has arrived.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
+use twinlog_storage::{StorageError, Ticket};
+
+use super::Phase;
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+use crate::peers::Peer;
+
+/// The paced bytes of one round. They prolong one flush of the peer.
+const ROUND_BYTES: usize = 128 << 10;
+/// The most bytes that new writes add to one round.
+const MAX_CREDIT_BYTES: usize = 4 << 20;
+/// The most disk reads for catch-up in flight.
+const MAX_ENTRY_READS: usize = 16;
+/// Unused time that later rounds may make up for, since timers fire late.
+const MAX_BURST: Duration = Duration::from_millis(2);
+
+/// The catch-up state of the node.
+#[derive(Default)]
+pub(crate) struct CatchUpScheduler {
+    next_round_at: MonotonicTime,
+    /// The node of the last round, so that peers take turns.
+    last_node_id: NodeId,
+    pub(super) entry_reads: BTreeMap<Ticket, (GroupId, ReplicaId)>,
+    pub(super) transfer_queue: VecDeque<(GroupId, ReplicaId)>,
+    pub(super) transferring_groups: BTreeSet<GroupId>,
+    /// An empty buffer that is reused for reads of entries.
+    pub(super) entry_buffer: Vec<Entry>,
+}
+
+/// The catch-up state of one node pair.
+#[derive(Default)]
+pub(crate) struct PeerCatchUp {
+    queue: VecDeque<(GroupId, ReplicaId)>,
+    /// The link's sent bytes at the end of the last round.
+    round_end_bytes: u64,
+    /// The bytes appended to groups that are behind. They are sent beyond the rate, so catch-up always converges.
+    credit_bytes: usize,
+}
+
+impl PeerCatchUp {
+    /// Forgets the round in flight, which ended with its connection.
+    pub fn reset_round(&mut self) {
+        self.round_end_bytes = 0;
+    }
+}
+
+impl Peer {
+    fn is_ready_for_round(&self) -> bool {
+        !self.catch_up.queue.is_empty()
+            && self
+                .get_healthy_link()
+                .is_some_and(|link| link.get_acknowledged_bytes() >= self.catch_up.round_end_bytes)
+    }
+
+    fn end_round(&mut self) {
+        self.catch_up.round_end_bytes = self.link.as_ref().map_or(0, |link| link.get_sent_bytes());
+    }
+}
+
+impl Shard {
+    /// Starts the rounds and transfers that are due.
+    pub(crate) fn run_catch_up(&mut self) {
+        while self.host.now.monotonic >= self.host.catch_up.next_round_at
+            && let Some(node_id) = self.find_next_round_node()
+        {
+            self.send_round(node_id);
+        }
+        self.start_transfers();
+    }
+
+    pub(crate) fn get_next_catch_up_deadline(&self) -> Option<MonotonicTime> {
+        self.find_next_round_node().map(|_| self.host.catch_up.next_round_at)
+    }
+
+    pub(crate) fn handle_entries_read(&mut self, ticket: Ticket, result: Result<Vec<Entry>, StorageError>) {
+        let host = &mut self.host;
+        let Some((group_id, follower)) = host.catch_up.entry_reads.remove(&ticket) else { return };
+        let Some(group) = self.groups.get_mut(group_id) else { return };
+        group.drop_outdated_streams(host);
+        if group.streams.get_phase(follower) != Some(Phase::Reading(ticket)) {
+            return;
+        }
+        match result {
+            Ok(mut entries) => {
+                group.streams.set_phase(follower, Phase::Queued);
+                host.counters.catch_up_bytes += group.send_entries(host, follower, &mut entries) as u64;
+                group.mark_ready(host);
+                if let Some(peer) = host.peers.nodes.get_mut(&follower.node_id) {
+                    peer.catch_up.queue.push_front((group_id, follower));
+                    peer.end_round();
+                }
+            }
+            Err(error) => group.restart_after_failure(host, follower, &error),
+        }
+    }
+
+    fn find_next_round_node(&self) -> Option<NodeId> {
+        if self.host.catch_up.entry_reads.len() >= MAX_ENTRY_READS {
+            return None;
+        }
+        let ready_peers = self.host.peers.nodes.iter().filter(|(_, peer)| peer.is_ready_for_round());
+        ready_peers.map(|(node_id, _)| *node_id).min_by_key(|id| (*id <= self.host.catch_up.last_node_id, *id))
+    }
+
+    fn send_round(&mut self, node_id: NodeId) {
+        let host = &mut self.host;
+        let Some(peer) = host.peers.nodes.get_mut(&node_id) else { return };
+        let credit_bytes = std::mem::take(&mut peer.catch_up.credit_bytes);
+        let mut queue = std::mem::take(&mut peer.catch_up.queue);
+        let mut used_bytes = 0;
+        while used_bytes < ROUND_BYTES + credit_bytes
+            && host.catch_up.entry_reads.len() < MAX_ENTRY_READS
+            && let Some(&(group_id, follower)) = queue.front()
+        {
+            let max_bytes = ROUND_BYTES + credit_bytes - used_bytes;
+            match self.groups.get_mut(group_id).and_then(|group| group.take_catch_up_turn(host, follower, max_bytes)) {
+                Some(turn_bytes) => used_bytes += turn_bytes,
+                None => drop(queue.pop_front()),
+            }
+        }
+        if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
+            peer.catch_up.queue = queue;
+            if used_bytes > 0 {
+                peer.end_round();
+            }
+        }
+        let paced_bytes = used_bytes.saturating_sub(credit_bytes) as f64;
+        let earliest_start = MonotonicTime(host.now.monotonic.0.saturating_sub(MAX_BURST.as_nanos() as u64));
+        host.catch_up.next_round_at = host.catch_up.next_round_at.max(earliest_start)
+            + Duration::from_secs_f64(paced_bytes / host.config.catch_up_bytes_per_second as f64);
+        host.catch_up.last_node_id = node_id;
+    }
+}
+
+impl Group {
+    /// Lets the followers that are behind receive `appended_bytes` beyond the catch-up rate.
+    pub fn credit_catch_up(&self, host: &mut Host, appended_bytes: usize) {
+        for stream in self.streams.streams.iter().filter(|s| matches!(s.phase, Phase::Queued | Phase::Reading(_))) {
+            if let Some(peer) = host.peers.nodes.get_mut(&stream.follower.node_id) {
+                peer.catch_up.credit_bytes = (peer.catch_up.credit_bytes + appended_bytes).min(MAX_CREDIT_BYTES);
+            }
+        }
+    }
+
+    pub(super) fn queue_catch_up(&mut self, host: &mut Host, follower: ReplicaId) {
+        if let Some(peer) = host.peers.get_healthy_peer(follower) {
+            peer.catch_up.queue.push_back((self.id, follower));
+            self.streams.set_phase(follower, Phase::Queued);
+        }
+    }
+
+    /// Sends or starts to read about `max_bytes`, and returns that size. Returns `None` if the turn is over.
+    fn take_catch_up_turn(&mut self, host: &mut Host, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
+        self.drop_outdated_streams(host);
+        if self.streams.get_phase(follower) != Some(Phase::Queued) {
+            return None;
+        }
+        let progress = self.replica.get_follower_progress(follower)?;
+        if progress.next_index > progress.sendable_index {
+            self.mark_live(follower, progress.sendable_index);
+            self.mark_ready(host);
+            return None;
+        }
+        if self.needs_transfer(host, progress.next_index) {
+            self.streams.set_phase(follower, Phase::AwaitingTransfer);
+            host.catch_up.transfer_queue.push_back((self.id, follower));
+            return None;
+        }
+        let lag_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
+        let sent_bytes = self.send_next_entries(host, follower, max_bytes);
+        host.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
+        // A stream that has reached the end becomes live now, before a new entry puts it behind again.
+        if self.streams.find(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
+            self.mark_live(follower, progress.sendable_index);
+        }
+        Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))
+    }
+}

@@ -1,0 +1,285 @@
+//! Sends a leader's log to its followers.
+//!
+//! Each follower has a [`Stream`]. A live stream sends new entries at the end of each loop iteration, within the
+//! window of its node pair. A stream that is behind waits for its turn in [`catch_up`], or receives segments in [`bulk`].
+
+mod bulk;
+mod catch_up;
+
+use std::mem;
+
+use smallvec::SmallVec;
+use twinlog_consensus::{
+    CommitMode, Entries, Entry, EntryPayload, FollowerProgress, LogIndex, MonotonicTime, ReplicaId,
+};
+use twinlog_storage::{Lookup, Ticket};
+
+pub(crate) use self::catch_up::{CatchUpScheduler, PeerCatchUp};
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+use crate::peers::frame::Item;
+
+/// The payload of one message, which bounds how long one group can occupy a link.
+const MAX_MESSAGE_BYTES: usize = 256 << 10;
+/// A peer that lacks more committed bytes than this is fenced until it has caught up (R1).
+const MAX_PAIRED_BACKLOG_BYTES: u64 = 64 << 10;
+/// A follower that lacks more bytes than this is not paired with (R7).
+const MAX_REJOIN_LAG_BYTES: u64 = 4 << 20;
+
+/// How a follower receives the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// The follower is behind, and the stream waits for nothing.
+    Behind,
+    /// The stream is in the catch-up queue of its node pair.
+    Queued,
+    /// The next entries are being read from disk.
+    Reading(Ticket),
+    /// The stream is in the node's queue of bulk transfers.
+    AwaitingTransfer,
+    Transferring,
+    /// The follower was sent the whole log when it ended at this index.
+    Live(LogIndex),
+}
+
+/// The sending state for one synchronized follower.
+#[derive(Clone, Copy, Debug)]
+struct Stream {
+    follower: ReplicaId,
+    /// Differs from the replica's progress after a resynchronization, which restarts the stream.
+    next_index: LogIndex,
+    phase: Phase,
+    /// Set while the group is in the peer's `blocked_groups`.
+    is_blocked: bool,
+}
+
+/// The streams of one leader: to its peer, and to its learner.
+#[derive(Default)]
+pub(crate) struct Streams {
+    streams: SmallVec<[Stream; 1]>,
+    is_commit_notice_scheduled: bool,
+    /// After a failed read or transfer, catch-up resumes at this time.
+    retry_at: MonotonicTime,
+}
+
+impl Streams {
+    fn find(&mut self, follower: ReplicaId) -> Option<&mut Stream> {
+        self.streams.iter_mut().find(|stream| stream.follower == follower)
+    }
+
+    fn get_phase(&self, follower: ReplicaId) -> Option<Phase> {
+        self.streams.iter().find(|stream| stream.follower == follower).map(|stream| stream.phase)
+    }
+
+    fn set_phase(&mut self, follower: ReplicaId, phase: Phase) {
+        if let Some(stream) = self.find(follower) {
+            stream.phase = phase;
+        }
+    }
+}
+
+impl Shard {
+    /// Advances the groups that waited for a replication window which has opened.
+    pub(crate) fn resume_blocked_streams(&mut self) {
+        let window_bytes = self.host.config.replication_window_bytes;
+        let mut resumed_groups = Vec::new();
+        for (&node_id, peer) in &mut self.host.peers.nodes {
+            if peer.link.as_ref().is_none_or(|link| link.get_bytes_in_flight() < window_bytes) {
+                resumed_groups.extend(peer.blocked_groups.drain(..).map(|group_id| (node_id, group_id)));
+            }
+        }
+        for (node_id, group_id) in resumed_groups {
+            let Some(group) = self.groups.get_mut(group_id) else { continue };
+            for stream in group.streams.streams.iter_mut().filter(|stream| stream.follower.node_id == node_id) {
+                stream.is_blocked = false;
+            }
+            group.mark_ready(&mut self.host);
+        }
+    }
+}
+
+impl Group {
+    /// Sends what each follower is due.
+    pub fn replicate(&mut self, host: &mut Host) {
+        if self.tail.is_none() {
+            return;
+        }
+        self.drop_outdated_streams(host);
+        for follower in [self.replica.get_peer(), self.replica.get_learner()].into_iter().flatten() {
+            if let Some(progress) = self.replica.get_follower_progress(follower) {
+                self.replicate_to_follower(host, follower, progress);
+            }
+        }
+    }
+
+    /// Ends all streams, because the replica no longer leads.
+    pub fn stop_streams(&mut self, host: &mut Host) {
+        for stream in mem::take(&mut self.streams.streams) {
+            self.release_stream(host, stream);
+        }
+    }
+
+    /// Sends the commit index to the followers that have not learned it from a later entry.
+    pub fn send_commit_notice(&mut self, host: &mut Host) {
+        self.streams.is_commit_notice_scheduled = false;
+        self.drop_outdated_streams(host);
+        for stream in self.streams.streams.clone() {
+            let is_due = self.replica.get_follower_progress(stream.follower).is_some_and(|p| p.is_commit_index_due);
+            if is_due && matches!(stream.phase, Phase::Live(_)) {
+                self.send_append(host, stream.follower, Entries::new());
+            }
+        }
+    }
+
+    /// Returns whether a follower that is not live lacks too much to hold up commits for it (R1).
+    pub fn is_far_behind(&self, host: &Host, follower: ReplicaId) -> bool {
+        let Some(progress) = self.replica.get_follower_progress(follower) else { return false };
+        let is_live = self.streams.streams.iter().any(|stream| {
+            (stream.follower, stream.next_index) == (follower, progress.next_index)
+                && matches!(stream.phase, Phase::Live(_))
+        });
+        if is_live {
+            return false;
+        }
+        // A new leader's commit index may lag, but earlier epochs are what a follower can have missed.
+        let epoch_start_index = self.replica.get_log().get_runs().last().map_or(LogIndex(0), |run| run.first_index);
+        let backlog_end_index = self.replica.get_commit_index().max(epoch_start_index);
+        let log = host.get_log(self.id);
+        let backlog_bytes = log
+            .get_bytes_after(progress.next_index.get_previous())
+            .saturating_sub(log.get_bytes_after(backlog_end_index));
+        progress.next_index < log.get_first_index() || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
+    }
+
+    /// Returns whether `follower` lacks only entries that were appended while it was live (R7).
+    pub fn is_nearly_caught_up(&self, host: &Host, follower: ReplicaId) -> bool {
+        let Some(Phase::Live(live_index)) = self.streams.get_phase(follower) else { return false };
+        self.replica.get_follower_progress(follower).is_some_and(|progress| {
+            progress.durable_index >= live_index
+                && host.get_log(self.id).get_bytes_after(progress.durable_index) <= MAX_REJOIN_LAG_BYTES
+        })
+    }
+
+    fn drop_outdated_streams(&mut self, host: &mut Host) {
+        while let Some(position) = self.streams.streams.iter().position(|stream| {
+            self.replica.get_follower_progress(stream.follower).is_none_or(|p| p.next_index != stream.next_index)
+        }) {
+            let stream = self.streams.streams.remove(position);
+            self.release_stream(host, stream);
+        }
+    }
+
+    fn release_stream(&self, host: &mut Host, stream: Stream) {
+        if stream.phase == Phase::Transferring {
+            host.storage.cancel_transfer(self.id);
+            host.catch_up.transferring_groups.remove(&self.id);
+        }
+    }
+
+    fn replicate_to_follower(&mut self, host: &mut Host, follower: ReplicaId, progress: FollowerProgress) {
+        let phase = self.streams.get_phase(follower).unwrap_or_else(|| {
+            let stream = Stream { follower, next_index: progress.next_index, phase: Phase::Behind, is_blocked: false };
+            self.streams.streams.push(stream);
+            Phase::Behind
+        });
+        let is_paired =
+            || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);
+        match phase {
+            Phase::Live(_) => self.send_without_pacing(host, follower),
+            Phase::Behind | Phase::Queued if host.now.monotonic < self.streams.retry_at => {}
+            Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(host, follower),
+            Phase::Behind => self.queue_catch_up(host, follower),
+            Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
+        }
+    }
+
+    /// Sends entries, a read round or nothing, as far as the window allows.
+    fn send_without_pacing(&mut self, host: &mut Host, follower: ReplicaId) {
+        while let Some(progress) = self.replica.get_follower_progress(follower) {
+            let has_entries = progress.next_index <= progress.sendable_index;
+            if !has_entries && !progress.is_read_round_due {
+                if progress.is_commit_index_due && !mem::replace(&mut self.streams.is_commit_notice_scheduled, true) {
+                    host.commit_notice_groups.push(self.id);
+                }
+                return self.mark_live(follower, progress.sendable_index);
+            }
+            let (Some(peer), Some(stream)) = (host.peers.get_healthy_peer(follower), self.streams.find(follower))
+            else {
+                return;
+            };
+            if peer.link.as_ref().is_some_and(|link| link.get_bytes_in_flight() >= host.config.replication_window_bytes)
+            {
+                if !mem::replace(&mut stream.is_blocked, true) {
+                    peer.blocked_groups.push_back(self.id);
+                }
+                return;
+            }
+            if !has_entries {
+                self.send_append(host, follower, Entries::new());
+            } else if self.send_next_entries(host, follower, MAX_MESSAGE_BYTES).is_none() {
+                return;
+            }
+        }
+    }
+
+    fn mark_live(&mut self, follower: ReplicaId, last_index: LogIndex) {
+        if let Some(stream) = self.streams.find(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_))) {
+            stream.phase = Phase::Live(last_index);
+        }
+    }
+
+    /// Sends about `max_bytes` of entries from memory, and returns their size. Otherwise the stream changes its
+    /// phase to wait for them.
+    fn send_next_entries(&mut self, host: &mut Host, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
+        let next_index = self.streams.find(follower)?.next_index;
+        let mut entries = mem::take(&mut host.catch_up.entry_buffer);
+        let sent_bytes = match host.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
+            Ok(Lookup::Ready(())) => Some(self.send_entries(host, follower, &mut entries)),
+            Ok(Lookup::Pending(ticket)) => {
+                host.catch_up.entry_reads.insert(ticket, (self.id, follower));
+                self.streams.set_phase(follower, Phase::Reading(ticket));
+                None
+            }
+            Err(error) => {
+                self.restart_after_failure(host, follower, &error);
+                None
+            }
+        };
+        host.catch_up.entry_buffer = entries;
+        sent_bytes
+    }
+
+    /// Sends and removes `entries` as far as they are sendable, and returns their size.
+    fn send_entries(&mut self, host: &mut Host, follower: ReplicaId, entries: &mut Vec<Entry>) -> usize {
+        let sendable_index = self.replica.get_follower_progress(follower).map_or(LogIndex(0), |p| p.sendable_index);
+        let entries: Entries = entries.drain(..).take_while(|entry| entry.index <= sendable_index).collect();
+        let get_size = |entry: &Entry| match &entry.payload {
+            EntryPayload::Command(command) => command.len(),
+            EntryPayload::EpochStart(start) => size_of_val(&**start),
+        };
+        let size = entries.iter().map(get_size).sum();
+        self.send_append(host, follower, entries);
+        size
+    }
+
+    fn send_append(&mut self, host: &mut Host, follower: ReplicaId, entries: Entries) {
+        let entry_count = entries.len() as u64;
+        match self.replica.build_append(follower, entries) {
+            Ok(message) => host.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
+            Err(error) => return self.restart_after_failure(host, follower, &error),
+        }
+        if let Some(stream) = self.streams.find(follower) {
+            stream.next_index.0 += entry_count;
+        }
+    }
+
+    /// Resynchronizes with `follower`, and resumes its catch-up after a pause.
+    fn restart_after_failure(&mut self, host: &mut Host, follower: ReplicaId, error: &dyn std::fmt::Display) {
+        tracing::debug!(group = self.id.0, %follower, %error, "restarting replication");
+        self.streams.retry_at = host.now.monotonic + host.config.fence_timeout;
+        self.streams.set_phase(follower, Phase::Behind);
+        self.resynchronize(host, follower);
+        self.request_reconcile(host);
+    }
+}

@@ -1,0 +1,249 @@
+//! The event loop of a node: dispatches inputs, fires timers and collects outputs.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use twinlog_consensus::{GroupId, MonotonicTime, ProcessId, RegisterReply, Replica, ReplicaId, StoreId};
+use twinlog_proto::v1 as api;
+use twinlog_storage::{Event, Storage, WriteSequence};
+
+use crate::group_table::GroupTable;
+use crate::host::Host;
+use crate::maintenance::MaintenanceState;
+use crate::shutdown::Lifecycle;
+use crate::{Input, Now, Output};
+
+/// All replicas of one node.
+///
+/// In each loop iteration the driver passes every ready input to [`Self::handle_input`], calls
+/// [`Self::poll_outputs`] once, performs the outputs, and sleeps until the next input or [`Self::get_next_deadline`].
+/// Whatever arrives within one iteration shares a WAL flush and a frame per peer.
+pub struct Shard {
+    pub(crate) host: Host,
+    pub(crate) groups: GroupTable,
+    pub(crate) next_tick_at: MonotonicTime,
+    pub(crate) maintenance: MaintenanceState,
+    /// Operator requests that are answered with a replica's status once a write is durable.
+    pub(crate) durable_admin_replies: VecDeque<(WriteSequence, u64, GroupId)>,
+}
+
+impl Shard {
+    /// Applies `input` at time `now`.
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        if self.host.lifecycle == Lifecycle::Failed {
+            return;
+        }
+        self.advance_clock(now);
+        match input {
+            Input::Calls { client_id, calls } => self.handle_calls(client_id, calls),
+            Input::LinkEstablished { link_id, node_id, lane, storage_id, boot_id } => {
+                let remote = ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id };
+                self.handle_link_established(link_id, lane, remote);
+            }
+            Input::LinkClosed { link_id } => self.handle_link_closed(link_id),
+            Input::ConnectionRefused { node_id } => self.handle_connection_refused(node_id),
+            Input::Frame { link_id, frame } => self.handle_frame(link_id, frame),
+            Input::StorageJobCompleted(result) => {
+                self.host.storage.complete_job(result);
+                self.handle_storage_events();
+            }
+            Input::RegisterBatchCompleted(result) => self.host.registers.complete_batch(now.monotonic, result),
+            Input::ProbeCompleted { probe_id, is_answered } => {
+                self.host.probes.complete_probe(now.monotonic, probe_id, is_answered);
+            }
+            Input::Metadata(metadata) => self.handle_metadata(metadata),
+            Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),
+            Input::BeginShutdown => self.begin_shutdown(),
+        }
+    }
+
+    /// Fires the timers that are due, and appends what the driver must do to `outputs`.
+    pub fn poll_outputs(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        if self.host.lifecycle != Lifecycle::Failed {
+            self.advance_clock(now);
+            self.run_iteration();
+        }
+        if self.host.lifecycle == Lifecycle::Failed {
+            self.host.outputs.retain(|output| matches!(output, Output::Fatal(_)));
+        }
+        outputs.append(&mut self.host.outputs);
+    }
+
+    /// Returns when [`Self::poll_outputs`] must be called next if no input arrives. It may be in the past.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        let host = &self.host;
+        let deadlines = [
+            (!host.ready_groups.is_empty()).then_some(host.now.monotonic),
+            host.replica_deadlines.first().map(|(deadline, _)| *deadline),
+            host.storage.get_next_deadline(),
+            host.registers.get_next_deadline(),
+            host.probes.get_next_deadline(),
+            self.get_next_suspicion_deadline(),
+            self.get_next_catch_up_deadline(),
+        ];
+        deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
+    }
+
+    /// Returns the node's storage, for checkers.
+    pub fn get_storage(&self) -> &Storage {
+        &self.host.storage
+    }
+
+    /// Returns the node's replica of a group, for checkers.
+    pub fn get_replica(&self, group_id: GroupId) -> Option<&Replica> {
+        self.groups.get(group_id).map(|group| &group.replica)
+    }
+
+    /// Returns the groups of which the node has a replica, in ascending order.
+    pub fn list_group_ids(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.get_ids().iter().copied()
+    }
+
+    fn advance_clock(&mut self, now: Now) {
+        let elapsed = now.monotonic.duration_since(self.host.now.monotonic);
+        self.host.now = now;
+        // A running process polls at least once per heartbeat interval.
+        if elapsed > self.host.config.heartbeat_interval * 3 / 2 {
+            self.handle_own_pause(elapsed - self.host.config.heartbeat_interval);
+        }
+    }
+
+    fn run_iteration(&mut self) {
+        let now = self.host.now.monotonic;
+        self.handle_storage_events();
+        self.update_suspicions();
+        self.handle_register_replies();
+        self.handle_replica_deadlines();
+        let is_tick = now >= self.next_tick_at;
+        if is_tick {
+            self.next_tick_at = now + self.host.config.heartbeat_interval;
+            self.handle_tick();
+        }
+        self.resume_blocked_streams();
+        self.advance_ready_groups();
+        self.run_catch_up();
+        self.release_replies_after_probes();
+        self.advance_shutdown();
+        if self.host.peers.is_outdated {
+            self.update_needed_peers(self.host.config.startup_grace);
+        }
+
+        // The WAL job comes first, because the flush takes longer than any send.
+        let mut jobs = Vec::new();
+        self.host.storage.poll_jobs(now, &mut jobs);
+        self.host.outputs.extend(jobs.into_iter().map(Output::StorageJob));
+        self.output_frames(is_tick);
+        self.output_witness_calls();
+        self.host.calls.output_replies(&mut self.host.outputs);
+    }
+
+    fn handle_tick(&mut self) {
+        self.check_links();
+        self.expire_calls();
+        self.reconcile_unsettled_groups();
+        self.run_maintenance();
+    }
+
+    fn advance_ready_groups(&mut self) {
+        while let Some(group_id) = self.host.ready_groups.pop_front() {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.advance(&mut self.host);
+            }
+        }
+    }
+
+    fn handle_replica_deadlines(&mut self) {
+        let host = &mut self.host;
+        while let Some(&(_, group_id)) = host.replica_deadlines.first().filter(|first| first.0 <= host.now.monotonic) {
+            host.replica_deadlines.pop_first();
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.step(host, |replica, context| replica.handle_deadline(context));
+            }
+        }
+    }
+
+    fn handle_register_replies(&mut self) {
+        self.host.registers.handle_timeouts(self.host.now.monotonic);
+        while let Some((group_id, reply)) = self.host.registers.poll_reply() {
+            self.handle_register_reply(group_id, reply);
+        }
+    }
+
+    fn handle_register_reply(&mut self, group_id: GroupId, reply: RegisterReply) {
+        let tags = self.host.register_tags.get_mut(&group_id);
+        let tags = tags.expect("the scheduler answers only submitted calls");
+        let (handle, tag) = tags.pop_front().expect("an empty queue of tags is removed");
+        if tags.is_empty() {
+            self.host.register_tags.remove(&group_id);
+        }
+        if let Some(group) = self.groups.get_by_handle(handle) {
+            group.step(&mut self.host, |replica, context| replica.handle_register_reply(context, tag, reply));
+        }
+    }
+
+    fn output_witness_calls(&mut self) {
+        let host = &mut self.host;
+        while let Some(probe_id) = host.probes.poll_probe(host.now.monotonic) {
+            host.counters.witness_probes += 1;
+            host.outputs.push(Output::Probe(probe_id));
+        }
+        while let Some(batch) = host.registers.poll_batch(host.now.monotonic) {
+            host.outputs.push(Output::RegisterBatch(batch));
+        }
+    }
+
+    fn handle_storage_events(&mut self) {
+        while let Some(event) = self.host.storage.poll_event() {
+            match event {
+                Event::Durable(sequence) => self.handle_writes_durable(sequence),
+                Event::KeysRead { ticket, result } => self.handle_keys_read(ticket, result),
+                Event::ProducerExpiryRead { ticket, result } => self.handle_producer_expiry_read(ticket, result),
+                Event::RecordsRead { ticket, result } => self.handle_records_read(ticket, result),
+                Event::EntriesRead { ticket, result } => self.handle_entries_read(ticket, result),
+                Event::SendTransferMessage { peer, message } => {
+                    if let Some(link_id) = self.host.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
+                        self.host.outputs.push(Output::SendFrame { link_id, frame: message });
+                    }
+                }
+                Event::SnapshotStaged { group_id, peer, summary, context } => {
+                    self.handle_snapshot_staged(group_id, peer, summary, &context);
+                }
+                Event::TransferEnded { group_id, peer, outcome } => self.handle_transfer_ended(group_id, peer, outcome),
+                Event::RepairNeeded { group_id } => {
+                    if let Some(peer) = self.groups.get(group_id).and_then(|group| group.replica.get_peer()) {
+                        self.host.storage.start_repair(group_id, peer.node_id);
+                    }
+                }
+                Event::Failed { cause } => return self.host.fail(cause),
+            }
+        }
+    }
+
+    fn handle_writes_durable(&mut self, sequence: WriteSequence) {
+        while let Some(write) = self.host.unflushed_writes.pop_front_if(|write| write.sequence <= sequence) {
+            if let Some(group) = self.groups.get_by_handle(write.handle) {
+                group.step(&mut self.host, |replica, context| replica.handle_writes_durable(context, write.write_id));
+            }
+        }
+        self.answer_durable_admin_requests(sequence);
+    }
+
+    fn handle_metadata(&mut self, metadata: Arc<api::ClusterMetadata>) {
+        if metadata.version <= self.host.metadata.version {
+            return;
+        }
+        let previous = mem::replace(&mut self.host.metadata, metadata);
+        let host = &mut self.host;
+        host.probes.set_node_count(host.metadata.nodes.len());
+        host.peers.is_outdated = true;
+        let store_id = StoreId(host.metadata.store_id);
+        self.groups.for_each_group(|group| {
+            if store_id.0 != previous.store_id {
+                group.step(host, |replica, context| replica.set_store_id(context, store_id));
+            }
+            group.request_reconcile(host);
+        });
+        self.report_to_peers();
+    }
+}

@@ -1,0 +1,87 @@
+//! The graceful stop of a node (R15).
+
+use std::time::Duration;
+
+use twinlog_consensus::{GroupState, MonotonicTime};
+
+use crate::{Output, Shard};
+
+/// A stopped node keeps answering `NOT_LEADER` for this long, so that calls in flight get a definite outcome.
+const REDIRECT_DURATION: Duration = Duration::from_millis(100);
+
+/// The phases of a node process, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lifecycle {
+    Running,
+    /// The node hands over its leaderships, and does not campaign.
+    Stopping {
+        deadline: MonotonicTime,
+    },
+    /// Peers treat the node as failed, and it accepts no call.
+    Redirecting {
+        deadline: MonotonicTime,
+    },
+    Stopped,
+    /// The node cannot continue.
+    Failed,
+}
+
+impl Lifecycle {
+    /// Returns whether the node's leaders accept calls.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Running | Self::Stopping { .. })
+    }
+}
+
+impl Shard {
+    pub(crate) fn begin_shutdown(&mut self) {
+        let host = &mut self.host;
+        if host.lifecycle == Lifecycle::Running {
+            host.lifecycle = Lifecycle::Stopping { deadline: host.now.monotonic + host.config.shutdown_timeout };
+            self.groups.for_each_group(|group| group.request_reconcile(host));
+            self.report_to_peers();
+        }
+    }
+
+    pub(crate) fn advance_shutdown(&mut self) {
+        let now = self.host.now.monotonic;
+        match self.host.lifecycle {
+            Lifecycle::Stopping { deadline } if now >= deadline || !self.is_handover_in_progress() => {
+                self.log_groups_without_successor();
+                self.host.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
+                let host = &mut self.host;
+                self.groups.for_each_group(|group| group.refuse_parked_calls(host));
+                self.report_to_peers();
+            }
+            Lifecycle::Redirecting { deadline } if now >= deadline => {
+                self.host.lifecycle = Lifecycle::Stopped;
+                self.host.outputs.push(Output::ShutdownCompleted);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether waiting can still give some group another leader, or bring its register up to date.
+    fn is_handover_in_progress(&self) -> bool {
+        self.groups.iterate().any(|group| {
+            let peer_node = group.replica.get_peer().and_then(|peer| self.host.peers.nodes.get(&peer.node_id));
+            let is_peer_stopping = peer_node.is_some_and(|peer| peer.detector.get_report().is_stopping);
+            // A leader that has stepped down must still vote for its successor.
+            let needs_successor = group.replica.is_leader()
+                || (group.reconcile.is_transferring_leadership() && group.replica.get_leader().is_none());
+            needs_successor && !is_peer_stopping
+        })
+    }
+
+    fn log_groups_without_successor(&self) {
+        let group_ids: Vec<u32> = self
+            .groups
+            .iterate()
+            .filter(|group| group.replica.is_leader() && group.replica.get_status().group_state != GroupState::Paired)
+            .map(|group| group.id.0)
+            .collect();
+        if !group_ids.is_empty() {
+            tracing::warn!(?group_ids, "these groups have no second copy, and are unavailable until this node returns");
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Creates a shard, and creates and removes its replicas.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use twinlog_consensus::{
+    Generation, GroupId, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId, StorageId,
+    Verification,
+};
+use twinlog_proto::v1 as api;
+use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
+use twinlog_witness::{ProbeConfig, ProbeScheduler, RegisterScheduler, SchedulerConfig};
+
+use crate::group::Group;
+use crate::hard_state::{create_initial_hard_state, decode_hard_state, encode_hard_state};
+use crate::host::Host;
+use crate::shutdown::Lifecycle;
+use crate::{Now, Shard, ShardConfig};
+
+/// At `cluster init` the nodes learn the metadata one after another, so the startup grace is this many times longer.
+const INITIAL_GRACE_FACTOR: u32 = 10;
+
+/// Everything that a [`Shard`] starts from.
+pub struct ShardSetup {
+    /// Must pass [`ShardConfig::validate`].
+    pub config: ShardConfig,
+    pub scheduler_config: SchedulerConfig,
+    pub probe_config: ProbeConfig,
+    pub process_id: ProcessId,
+    /// Determines jitter and nonces.
+    pub random_seed: u64,
+    /// Must be cached durably.
+    pub metadata: Arc<api::ClusterMetadata>,
+    pub storage: Storage,
+    /// The replicas that [`Storage::open`] recovered.
+    pub replicas: Vec<RecoveredReplica>,
+    /// The status that [`Storage::open`] reported for the node, or `Old` if the operator says so (R10.1).
+    pub disk_status: DiskStatus,
+}
+
+impl Shard {
+    /// Restores the node's replicas, and creates the initial ones that it lacks.
+    pub fn new(setup: ShardSetup, now: Now) -> Self {
+        let mut random = SmallRng::seed_from_u64(setup.random_seed);
+        let host = Host {
+            registers: RegisterScheduler::new(setup.scheduler_config, random.next_u64()),
+            probes: ProbeScheduler::new(setup.probe_config, setup.metadata.nodes.len()),
+            config: setup.config,
+            process_id: setup.process_id,
+            metadata: setup.metadata,
+            storage: setup.storage,
+            now,
+            random,
+            lifecycle: Lifecycle::Running,
+            counters: Default::default(),
+            outputs: Default::default(),
+            unflushed_writes: Default::default(),
+            peers: Default::default(),
+            catch_up: Default::default(),
+            calls: Default::default(),
+            register_tags: Default::default(),
+            ready_groups: Default::default(),
+            unsettled_groups: Default::default(),
+            commit_notice_groups: Default::default(),
+            replica_deadlines: Default::default(),
+            leadership_transfer_budget: 0,
+            replica_outputs: Default::default(),
+        };
+        let mut shard = Self {
+            host,
+            groups: Default::default(),
+            next_tick_at: now.monotonic,
+            maintenance: Default::default(),
+            durable_admin_replies: Default::default(),
+        };
+        let grace_factor = if setup.replicas.is_empty() { INITIAL_GRACE_FACTOR } else { 1 };
+        for mut replica in setup.replicas {
+            replica.disk_status = replica.disk_status.max(setup.disk_status);
+            shard.restore_replica(replica);
+        }
+        shard.create_initial_replicas(setup.disk_status);
+        shard.update_needed_peers(shard.host.config.startup_grace.saturating_mul(grace_factor));
+        shard
+    }
+
+    fn restore_replica(&mut self, recovered: RecoveredReplica) {
+        let group_id = recovered.group_id;
+        let hard_state = match decode_hard_state(&recovered.hard_state, &recovered.summary) {
+            Ok(hard_state) => hard_state,
+            Err(cause) => return self.host.fail(format!("group {group_id}: the hard state is unreadable: {cause}")),
+        };
+        let state = RecoveredState {
+            hard_state,
+            log: recovered.summary,
+            commit_index: recovered.applied_index,
+            disk_verification: match recovered.disk_status {
+                DiskStatus::Intact => Verification::Verified,
+                DiskStatus::Unverified => Verification::Unverified,
+                DiskStatus::Old => Verification::Old,
+            },
+        };
+        let (config, handle) = (self.host.get_replica_config(), self.groups.create_handle(group_id));
+        self.groups.insert(Group::new(&mut self.host, handle, |context| Replica::recover(context, config, state)));
+    }
+
+    /// Creates the missing replicas that the initial registers name. Any other replica starts as a learner.
+    fn create_initial_replicas(&mut self, disk_status: DiskStatus) {
+        let metadata = Arc::clone(&self.host.metadata);
+        let get_initial_replica = |node_id| {
+            let storage_id = StorageId(metadata.find_node(node_id)?.initial_storage_id);
+            Some(ReplicaId { node_id: NodeId(node_id), storage_id })
+        };
+        for (placement, group_id) in metadata.groups.iter().zip((0..).map(GroupId)) {
+            if placement.moved || !self.host.is_placed_here(group_id) || self.groups.get(group_id).is_some() {
+                continue;
+            }
+            let members =
+                get_initial_replica(placement.primary_node_id).zip(get_initial_replica(placement.secondary_node_id));
+            let pair = members.map(|(primary, secondary)| Pair::new(primary, secondary));
+            let Some(pair) = pair.filter(|pair| pair.contains(self.host.process_id.replica_id)) else { continue };
+            let mut hard_state = create_initial_hard_state(pair);
+            if disk_status == DiskStatus::Old {
+                hard_state.verification = Verification::Old;
+            }
+            let hard_state = encode_hard_state(&hard_state);
+            let result = self.host.storage.create_replica(group_id, hard_state.clone());
+            if self.host.require_success(group_id, result).is_some() {
+                let (summary, applied_index) = (LogSummary::default(), LogIndex(0));
+                self.restore_replica(RecoveredReplica { group_id, hard_state, summary, applied_index, disk_status });
+            }
+        }
+    }
+
+    /// Creates an empty replica that receives the log from a leader of `generation` (R11).
+    pub(crate) fn create_learner(&mut self, group_id: GroupId, generation: Generation) {
+        // A crash before the learner's first hard state leaves this empty one, which restores as an old replica.
+        let result = self.host.storage.create_replica(group_id, Bytes::new());
+        if self.host.require_success(group_id, result).is_some() {
+            let (config, handle) = (self.host.get_replica_config(), self.groups.create_handle(group_id));
+            let nonce = self.host.random.next_u64();
+            let group =
+                Group::new(&mut self.host, handle, |context| Replica::new_learner(context, config, generation, nonce));
+            self.groups.insert(group);
+        }
+    }
+
+    /// Removes the node's replica of a group that is now in `current_generation`. The data of an older generation
+    /// may hold the only copy of acknowledged writes, so it is archived (R12).
+    pub(crate) fn remove_replica(&mut self, group_id: GroupId, current_generation: Generation) {
+        let Some(mut group) = self.groups.remove(group_id) else { return };
+        let host = &mut self.host;
+        group.end_leadership(host);
+        group.refuse_parked_calls(host);
+        let is_archived =
+            group.replica.get_generation() < current_generation && group.replica.get_log().get_last_index().0 > 0;
+        tracing::info!(group = group_id.0, is_archived, "removing replica");
+        let result =
+            if is_archived { host.storage.archive_replica(group_id) } else { host.storage.remove_replica(group_id) };
+        host.require_success(group_id, result);
+        host.peers.is_outdated = true;
+    }
+}
