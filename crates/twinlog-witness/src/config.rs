@@ -1,11 +1,11 @@
 //! The settings that select a store, shared by nodes and by the `cluster` commands.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use twinlog_net::{Network, TlsOptions, parse_address};
 
-use crate::{ProbeConfig, SchedulerConfig, Witness, WitnessError};
+use crate::{ProbeConfig, SchedulerConfig, Witness, WitnessError, cas::CasStore};
 
 const MAX_PREFIX_BYTES: usize = 128;
 
@@ -65,9 +65,14 @@ impl Default for WitnessConfig {
 impl WitnessConfig {
     /// Validates the settings and creates a client. It connects on first use, so this succeeds
     /// while the store is down. Needs a Tokio runtime.
-    pub fn connect(&self, _network: &Network) -> Result<Witness, WitnessError> {
+    pub fn connect(&self, network: &Network) -> Result<Witness, WitnessError> {
         self.validate()?;
-        Err(WitnessError::InvalidConfig("this build has no backend".into()))
+        match self.backend {
+            Backend::Cas => Ok(Witness::new(Arc::new(CasStore::new(network, &self.endpoints, &self.prefix)))),
+            Backend::Etcd | Backend::S3 => {
+                Err(WitnessError::InvalidConfig("this build has only the cas backend".into()))
+            }
+        }
     }
 
     /// Checks the settings without contacting the store.

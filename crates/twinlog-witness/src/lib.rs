@@ -14,7 +14,10 @@ mod scheduler;
 mod store;
 mod witness;
 
-pub use backend::MemoryStore;
+pub use backend::{
+    MemoryStore,
+    cas::{self, get_cas_process_status},
+};
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use metadata::{MetadataSummary, StoredMetadata};
 pub use scheduler::{
@@ -22,4 +25,5 @@ pub use scheduler::{
     RegisterScheduler, SchedulerConfig, SchedulerStatistics,
 };
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
+pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;
 pub use witness::{Witness, WitnessError};

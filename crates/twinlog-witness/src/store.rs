@@ -15,6 +15,13 @@ pub enum Key {
     Named(String),
 }
 
+impl Key {
+    /// Returns the full name of this key in the store.
+    pub(crate) fn get_path(&self, prefix: &str) -> String {
+        format!("{prefix}/{self}")
+    }
+}
+
 impl fmt::Display for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -1,5 +1,6 @@
 //! The implementations of [`crate::Store`].
 
+pub mod cas;
 mod memory;
 
 pub use memory::MemoryStore;

@@ -4,6 +4,7 @@
 mod cluster;
 mod data;
 mod tls;
+mod witness;
 
 /// A subcommand with its arguments.
 #[derive(clap::Subcommand)]
@@ -19,6 +20,7 @@ pub enum Command {
     Locate(data::locate::Arguments),
 
     // Servers.
+    Witness(witness::Arguments),
 
     // Operator commands.
     Cluster(cluster::Arguments),
@@ -41,6 +43,7 @@ impl Command {
             Self::Locate(arguments) => data::locate::run(arguments),
 
             // Servers.
+            Self::Witness(arguments) => witness::run(arguments),
 
             // Operator commands.
             Self::Cluster(arguments) => cluster::run(arguments),

@@ -1,0 +1,107 @@
+//! Executes operations on the leader, or forwards them to it.
+
+use std::time::Duration;
+
+use openraft::{
+    ReadPolicy,
+    async_runtime::WatchReceiver,
+    errors::{ClientWriteError, RaftError},
+};
+use prost::Message;
+use tokio::time::{Instant, sleep, timeout};
+use twinlog_proto::v1::{
+    WitnessEmpty, WitnessOperations, WitnessOutcomes, witness_reply::Kind as Reply, witness_request,
+};
+
+use crate::{
+    faults::RateLimiter,
+    key_value::is_read_only,
+    raft::{Command, Member, Peers},
+};
+
+/// A process serves requests and probes while it has had contact with a majority this recently.
+/// It is longer than an election, so that the loss of the leader fails no probe.
+pub const MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request waits for a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// How long the leader waits for a majority to confirm one request.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Executor {
+    pub index: u64,
+    pub member: Member,
+    pub peers: Peers,
+    pub rate_limiter: RateLimiter,
+}
+
+impl Executor {
+    /// Executes a client's request at most once, on the process that leads.
+    pub async fn execute_request(&self, request: WitnessOperations) -> Reply {
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        while Instant::now() < deadline {
+            let reply = match self.member.get_leader(MAJORITY_TIMEOUT) {
+                Some(leader) if leader == self.index => self.execute_as_leader(request.clone()).await,
+                Some(leader) => self.forward_request(leader, request.clone()).await,
+                None => Reply::NotLeader(WitnessEmpty {}),
+            };
+            if !matches!(reply, Reply::NotLeader(_)) {
+                return reply;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Reply::Unavailable(format!("the service has had no leader for {ELECTION_TIMEOUT:?}"))
+    }
+
+    /// Executes a request here. The reply `NotLeader` means that it was not applied.
+    pub async fn execute_as_leader(&self, request: WitnessOperations) -> Reply {
+        self.rate_limiter.wait_for_capacity(&request).await;
+        if self.member.get_leader(MAJORITY_TIMEOUT) != Some(self.index) {
+            return Reply::NotLeader(WitnessEmpty {});
+        }
+        let execution = async {
+            if is_read_only(&request) { self.execute_reads(request).await } else { self.execute_writes(request).await }
+        };
+        let reply = timeout(COMMIT_TIMEOUT, execution).await;
+        reply.unwrap_or_else(|_| Reply::Unavailable(format!("no majority answered within {COMMIT_TIMEOUT:?}")))
+    }
+
+    /// Confirms leadership with a majority, which needs no disk write, and reads the applied state.
+    async fn execute_reads(&self, request: WitnessOperations) -> Reply {
+        match self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
+            Ok(_) => Reply::Outcomes(self.member.state_machine.read_values(request)),
+            Err(_) => Reply::NotLeader(WitnessEmpty {}),
+        }
+    }
+
+    async fn execute_writes(&self, request: WitnessOperations) -> Reply {
+        match self.member.raft.client_write(Command(request.encode_to_vec().into())).await {
+            Ok(response) => WitnessOutcomes::decode(response.data)
+                .map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Outcomes),
+            // An entry that was appended and then discarded is reported as `LogEntryDiscarded`.
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Reply::NotLeader(WitnessEmpty {}),
+            Err(error) => Reply::Unavailable(error.to_string()),
+        }
+    }
+
+    async fn forward_request(&self, leader: u64, request: WitnessOperations) -> Reply {
+        let can_resend = is_read_only(&request);
+        let call = self.peers.get_peer(leader).forwarding_session.call(witness_request::Kind::ExecuteAsLeader(request));
+        let reason = tokio::select! {
+            result = call => match result {
+                Ok(reply) => return reply,
+                Err(error) => error.to_string(),
+            },
+            () = self.wait_for_other_leader(leader) => "it no longer leads".into(),
+        };
+        if can_resend {
+            return Reply::NotLeader(WitnessEmpty {});
+        }
+        Reply::Unavailable(format!("forwarding to process {leader} failed: {reason}"))
+    }
+
+    async fn wait_for_other_leader(&self, leader: u64) {
+        let mut metrics = self.member.raft.server_metrics();
+        while metrics.borrow_watched().current_leader == Some(leader) && metrics.changed().await.is_ok() {}
+    }
+}

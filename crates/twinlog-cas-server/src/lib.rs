@@ -1,0 +1,16 @@
+//! The CAS service: a small key-value store with conditional writes, replicated with Raft over three
+//! processes. `proto/twinlog/v1/witness.proto` defines its protocol.
+//!
+//! A request passes from `frontend` (connections, permissions, counters) through `executor`
+//! (forwarding to the leader, Raft) to `key_value` (the operations).
+
+mod executor;
+mod faults;
+mod frontend;
+mod key_value;
+mod local;
+mod raft;
+mod server;
+
+pub use local::LocalService;
+pub use server::{CasServer, PROCESS_COUNT, ServerConfig, ServerError};

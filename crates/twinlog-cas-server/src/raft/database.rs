@@ -1,0 +1,210 @@
+//! The redb file of a process, and the thread that writes to it with group commit.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    ops::Bound,
+    path::Path,
+    thread,
+};
+
+use bytes::Bytes;
+use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Entry, decode, encode};
+
+const FILE_NAME: &str = "witness.redb";
+const FORMAT_VERSION: u32 = 1;
+const CACHE_BYTES: usize = 16 << 20;
+const QUEUE_CAPACITY: usize = 4096;
+
+const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const FIELD_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
+
+/// A key of the table of single values.
+#[derive(Clone, Copy)]
+pub enum Field {
+    FormatVersion,
+    ProcessIndex,
+    Vote,
+    LastPurged,
+    Snapshot,
+    RequiredLogId,
+}
+
+impl Field {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::FormatVersion => "format_version",
+            Self::ProcessIndex => "process_index",
+            Self::Vote => "vote",
+            Self::LastPurged => "last_purged",
+            Self::Snapshot => "snapshot",
+            Self::RequiredLogId => "required_log_id",
+        }
+    }
+}
+
+pub enum Change {
+    SetField(Field, Bytes),
+    PutEntry(u64, Bytes),
+    RemoveEntries((Bound<u64>, Bound<u64>)),
+}
+
+impl Change {
+    pub fn set_field<T: Serialize>(field: Field, value: &T) -> io::Result<Self> {
+        Ok(Self::SetField(field, encode(value)?))
+    }
+}
+
+type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+enum Message {
+    Write(Vec<Change>, Callback),
+    Close(oneshot::Sender<()>),
+}
+
+/// The contents of the file at the start of the process.
+pub struct Contents {
+    pub entries: BTreeMap<u64, Entry>,
+    fields: BTreeMap<String, Vec<u8>>,
+}
+
+impl Contents {
+    pub fn get_field<T: DeserializeOwned>(&self, field: Field) -> io::Result<Option<T>> {
+        self.fields.get(field.get_name()).map(|bytes| decode(bytes)).transpose()
+    }
+}
+
+/// Applies changes in the order of submission. After one failed commit, every later one fails.
+#[derive(Clone)]
+pub struct Database {
+    messages: mpsc::Sender<Message>,
+}
+
+impl Database {
+    /// Opens or creates the file, locks it, and checks that it belongs to `process_index`.
+    pub fn open(directory: &Path, process_index: u64) -> io::Result<(Self, Contents)> {
+        fs::create_dir_all(directory)?;
+        let database = redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .create(directory.join(FILE_NAME))
+            .map_err(io::Error::other)?;
+        commit_changes(&database, std::iter::empty()).map_err(io::Error::other)?;
+        // A power loss must not undo the creation of the file or of its directory.
+        for path in directory.canonicalize()?.ancestors().take(2) {
+            File::open(path)?.sync_all()?;
+        }
+        let (fields, entries) = read_tables(&database).map_err(io::Error::other)?;
+        let mut contents = Contents { entries: BTreeMap::new(), fields };
+        for (field, expected) in
+            [(Field::FormatVersion, u64::from(FORMAT_VERSION)), (Field::ProcessIndex, process_index)]
+        {
+            match contents.get_field::<u64>(field)? {
+                None => commit_changes(&database, [&Change::set_field(field, &expected)?]).map_err(io::Error::other)?,
+                Some(stored) if stored == expected => {}
+                Some(stored) => {
+                    return Err(io::Error::other(format!("its {} is {stored}, expected {expected}", field.get_name())));
+                }
+            }
+        }
+        for (index, bytes) in entries {
+            contents.entries.insert(index, decode(&bytes)?);
+        }
+        let (messages, queue) = mpsc::channel(QUEUE_CAPACITY);
+        thread::Builder::new().name("witness-writer".into()).spawn(move || run_writer(database, queue))?;
+        Ok((Self { messages }, contents))
+    }
+
+    /// Queues `changes` as one atomic write, and calls `callback` when they are durable.
+    pub async fn submit(
+        &self,
+        changes: Vec<Change>,
+        callback: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
+        self.messages.send(Message::Write(changes, Box::new(callback))).await.map_err(|_| create_closed_error())
+    }
+
+    /// Returns when `changes` are durable.
+    pub async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
+        let (sender, result) = oneshot::channel();
+        self.submit(changes, move |result| drop(sender.send(result))).await?;
+        result.await.map_err(|_| create_closed_error())?
+    }
+
+    /// Finishes the queued writes and releases the file.
+    pub async fn close(&self) {
+        let (sender, closed) = oneshot::channel();
+        if self.messages.send(Message::Close(sender)).await.is_ok() {
+            let _writer_has_ended = closed.await;
+        }
+    }
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::other("the database is closed")
+}
+
+fn run_writer(database: redb::Database, mut queue: mpsc::Receiver<Message>) {
+    let mut failure = None;
+    let mut close_requests = Vec::new();
+    let mut messages = Vec::new();
+    while close_requests.is_empty() && queue.blocking_recv_many(&mut messages, QUEUE_CAPACITY) > 0 {
+        let mut writes = Vec::new();
+        for message in messages.drain(..) {
+            match message {
+                Message::Write(changes, callback) => writes.push((changes, callback)),
+                Message::Close(request) => close_requests.push(request),
+            }
+        }
+        // A failed flush may have dropped its pages, so a later success would prove nothing.
+        failure = failure.or_else(|| {
+            commit_changes(&database, writes.iter().flat_map(|(changes, _)| changes))
+                .err()
+                .map(|error| error.to_string())
+        });
+        for (_, callback) in writes {
+            callback(failure.clone().map_or(Ok(()), |reason| Err(io::Error::other(reason))));
+        }
+    }
+    drop(database);
+    drop(close_requests);
+}
+
+fn commit_changes<'a>(
+    database: &redb::Database,
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    {
+        let mut log = transaction.open_table(LOG_TABLE)?;
+        let mut fields = transaction.open_table(FIELD_TABLE)?;
+        for change in changes {
+            match change {
+                Change::SetField(field, value) => drop(fields.insert(field.get_name(), &value[..])?),
+                Change::PutEntry(index, entry) => drop(log.insert(index, &entry[..])?),
+                Change::RemoveEntries(range) => log.retain_in(*range, |_, _| false)?,
+            }
+        }
+    }
+    Ok(transaction.commit()?)
+}
+
+type Rows<K> = BTreeMap<K, Vec<u8>>;
+
+fn read_tables(database: &redb::Database) -> Result<(Rows<String>, Rows<u64>), redb::Error> {
+    let transaction = database.begin_read()?;
+    let (mut fields, mut entries) = (Rows::new(), Rows::new());
+    for row in transaction.open_table(FIELD_TABLE)?.iter()? {
+        let (name, value) = row?;
+        fields.insert(name.value().to_owned(), value.value().to_vec());
+    }
+    for row in transaction.open_table(LOG_TABLE)?.iter()? {
+        let (index, entry) = row?;
+        entries.insert(index.value(), entry.value().to_vec());
+    }
+    Ok((fields, entries))
+}
