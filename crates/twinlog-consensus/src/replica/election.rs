@@ -62,6 +62,13 @@ impl Campaign {
         }
     }
 
+    /// Asks the witness again after a change that can overturn its refusal.
+    pub fn reconsider_witness_refusal(&mut self) {
+        if self.witness_use == WitnessUse::Refused {
+            self.witness_use = WitnessUse::Enabled;
+        }
+    }
+
     /// Returns whether the campaign must go on although the leader sends messages, as one with a stalled disk does.
     pub fn is_replacing_failed_leader(&self) -> bool {
         self.peer_health == PeerHealth::Failed && self.phase != Phase::Vote && self.witness_use != WitnessUse::Refused
@@ -84,12 +91,14 @@ impl Replica {
             self.following.leader.take_if(|_| peer_health == PeerHealth::Failed);
             return;
         }
-        let is_new = self.campaign.is_none();
+        let previous_health = self.campaign.as_ref().map(|campaign| campaign.peer_health);
         self.campaign.get_or_insert(Campaign::new(Phase::PreVote)).peer_health = peer_health;
         if peer_health == PeerHealth::Failed || self.get_peer().is_none() {
             self.enable_witness_vote();
+        } else if previous_health == Some(PeerHealth::Failed) {
+            self.resume_campaign_with_peer(context);
         }
-        if is_new {
+        if previous_health.is_none() {
             self.request_peer_vote(context);
         }
     }

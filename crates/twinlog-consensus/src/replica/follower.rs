@@ -82,6 +82,9 @@ impl Replica {
             }
             entries.drain(..present_count);
             self.write_entries(context, entries);
+        } else if present_count > 0 {
+            // The leader resends entries only if it has missed their acknowledgement.
+            self.following.last_acknowledgement = Acknowledgement::default();
         }
 
         let following = &mut self.following;

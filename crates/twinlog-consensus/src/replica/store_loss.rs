@@ -1,6 +1,6 @@
 //! Detecting a lost or restored store, and rebuilding the register in a new one (R13).
 
-use super::{Replica, election::WitnessUse};
+use super::Replica;
 use crate::{CommitMode, Context, Register, RegisterError, RegisterRank, ReplicationSet, StoreId};
 
 impl Replica {
@@ -18,8 +18,8 @@ impl Replica {
                 leadership.is_register_paired = false;
                 leadership.rebuild_epoch = None;
             }
-            if let Some(campaign) = replica.campaign.as_mut().filter(|it| it.witness_use == WitnessUse::Refused) {
-                campaign.witness_use = WitnessUse::Enabled;
+            if let Some(campaign) = &mut replica.campaign {
+                campaign.reconsider_witness_refusal();
             }
             replica.retry_contested_campaign(context);
             replica.request_synchronization(context);
