@@ -20,6 +20,7 @@ pub enum Command {
     Locate(data::locate::Arguments),
 
     // Servers.
+    Node(node::Arguments),
     Witness(witness::Arguments),
 
     // Operator commands.
@@ -43,6 +44,7 @@ impl Command {
             Self::Locate(arguments) => data::locate::run(arguments),
 
             // Servers.
+            Self::Node(arguments) => node::run(arguments),
             Self::Witness(arguments) => witness::run(arguments),
 
             // Operator commands.

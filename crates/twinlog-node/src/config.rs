@@ -1,0 +1,214 @@
+//! The settings of a node. docs/configuration.md describes each.
+
+use std::{path::PathBuf, time::Duration};
+
+use serde::Deserialize;
+use twinlog_cluster::ControllerConfig;
+use twinlog_net::{ConnectionLimits, LogOptions, TlsOptions, parse_address};
+use twinlog_shard::ShardConfig;
+use twinlog_storage::StorageConfig;
+use twinlog_witness::WitnessConfig;
+
+use crate::NodeError;
+
+const MEBIBYTE: u64 = 1 << 20;
+const MAX_RACK_BYTES: usize = 64;
+/// A stream gets half of this, which must hold a message, its calls and the budget's headroom.
+const MIN_BUFFER_PER_ADDRESS_MB: u32 = 24;
+
+/// The contents of a node's config file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Required.
+    pub node_id: Option<u32>,
+    /// Required.
+    pub rack: String,
+    /// Required.
+    pub data_dir: PathBuf,
+    /// The `HOST:PORT` at which clients reach the gRPC services. Port 0 selects a free port.
+    pub client_address: String,
+    /// The `HOST:PORT` at which other nodes reach the replication listener. Port 0 selects a free port.
+    pub peer_address: String,
+    /// The address to bind, if it differs from `client_address`.
+    pub client_listen_address: Option<String>,
+    /// The address to bind, if it differs from `peer_address`.
+    pub peer_listen_address: Option<String>,
+    /// Where `/metrics`, `/healthz` and `/readyz` are served. Off if unset.
+    pub metrics_address: Option<String>,
+    /// The restart marker (R10). The default is a file in `/dev/shm`.
+    pub marker_file: Option<PathBuf>,
+    /// Turns fault injection on.
+    pub fault_file: Option<PathBuf>,
+    /// Allows listening beyond loopback without TLS.
+    pub insecure: bool,
+    /// Declares that the data directory was restored from a copy (R10). It applies to one start, so it is only a flag.
+    #[serde(skip)]
+    pub is_old_disk: bool,
+    /// The mean time between two checks of the store for newer cluster metadata.
+    #[serde(with = "humantime_serde")]
+    pub metadata_poll_interval: Duration,
+    pub witness: WitnessConfig,
+    pub shard: ShardConfig,
+    pub storage: StorageSettings,
+    pub controller: ControllerConfig,
+    pub limits: ClientLimits,
+    pub tls: TlsOptions,
+    pub log: LogOptions,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            node_id: None,
+            rack: String::new(),
+            data_dir: PathBuf::new(),
+            client_address: "127.0.0.1:7400".into(),
+            peer_address: "127.0.0.1:7401".into(),
+            client_listen_address: None,
+            peer_listen_address: None,
+            metrics_address: None,
+            marker_file: None,
+            fault_file: None,
+            insecure: false,
+            is_old_disk: false,
+            metadata_poll_interval: Duration::from_secs(10),
+            witness: WitnessConfig::default(),
+            shard: ShardConfig::default(),
+            storage: StorageSettings::default(),
+            controller: ControllerConfig::default(),
+            limits: ClientLimits::default(),
+            tls: TlsOptions::default(),
+            log: LogOptions::default(),
+        }
+    }
+}
+
+/// The `[storage]` table. An unset key has the default of [`StorageConfig`]. `mb` stands for 2^20 bytes.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageSettings {
+    pub memory_budget_mb: Option<u32>,
+    pub min_free_disk_mb: Option<u32>,
+    pub checkpoint_mb: Option<u32>,
+    pub compaction_mb_per_s: Option<u32>,
+    pub transfer_mb_per_s: Option<u32>,
+    pub scrub_mb_per_s: Option<u32>,
+    #[serde(with = "humantime_serde")]
+    pub scrub_interval: Option<Duration>,
+}
+
+impl StorageSettings {
+    pub(crate) fn create_storage_config(&self) -> StorageConfig {
+        let mut config = StorageConfig::default();
+        for (setting, field) in [
+            (self.memory_budget_mb, &mut config.memory_budget_bytes),
+            (self.min_free_disk_mb, &mut config.min_free_disk_bytes),
+            (self.checkpoint_mb, &mut config.checkpoint_bytes),
+            (self.compaction_mb_per_s, &mut config.compaction_bytes_per_second),
+            (self.transfer_mb_per_s, &mut config.transfer_bytes_per_second),
+            (self.scrub_mb_per_s, &mut config.scrub_bytes_per_second),
+        ] {
+            *field = setting.map_or(*field, convert_to_bytes);
+        }
+        config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
+        config
+    }
+}
+
+/// The `[limits]` table: what clients may occupy on a node.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientLimits {
+    pub max_connections: usize,
+    pub max_connections_per_address: usize,
+    /// The requests and replies of all clients.
+    pub max_buffer_mb: u32,
+    /// The requests and replies of one IP address.
+    pub max_buffer_per_address_mb: u32,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 4096,
+            max_connections_per_address: 256,
+            max_buffer_mb: 256,
+            max_buffer_per_address_mb: 64,
+        }
+    }
+}
+
+impl ClientLimits {
+    pub(crate) fn get_connection_limits(&self) -> ConnectionLimits {
+        ConnectionLimits {
+            max_connections: self.max_connections,
+            max_connections_per_address: self.max_connections_per_address,
+        }
+    }
+}
+
+pub(crate) fn convert_to_bytes(mebibytes: u32) -> u64 {
+    u64::from(mebibytes) * MEBIBYTE
+}
+
+impl NodeConfig {
+    /// Checks the settings without touching a file or a socket, and returns the node ID.
+    pub fn validate(&self) -> Result<u32, NodeError> {
+        let node_id = self.check_required_settings().map_err(NodeError::InvalidConfig)?;
+        self.check_addresses().and_then(|()| self.check_ranges()).map_err(NodeError::InvalidConfig)?;
+        self.shard.validate().map_err(|error| NodeError::InvalidConfig(format!("shard.{error}")))?;
+        self.witness.validate()?;
+        Ok(node_id)
+    }
+
+    fn check_required_settings(&self) -> Result<u32, String> {
+        let node_id = self.node_id.ok_or("node_id (--node-id) is required")?;
+        if self.rack.is_empty() {
+            return Err("rack (--rack) is required".into());
+        }
+        if self.rack.len() > MAX_RACK_BYTES || !self.rack.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(format!(
+                "rack {:?} must be at most {MAX_RACK_BYTES} ASCII characters without spaces",
+                self.rack
+            ));
+        }
+        if self.data_dir.as_os_str().is_empty() {
+            return Err("data_dir (--data-dir) is required".into());
+        }
+        Ok(node_id)
+    }
+
+    fn check_addresses(&self) -> Result<(), String> {
+        for (name, address) in [("client", &self.client_address), ("peer", &self.peer_address)] {
+            let (host, _) = parse_address(address).map_err(|error| format!("{name}_address: {error}"))?;
+            if host.parse::<std::net::IpAddr>().is_ok_and(|host| host.is_unspecified()) {
+                return Err(format!(
+                    "{name}_address {address} must be an address that other hosts can dial; \
+                     set {name}_listen_address to bind all interfaces"
+                ));
+            }
+        }
+        for address in [&self.client_listen_address, &self.peer_listen_address, &self.metrics_address] {
+            address.as_deref().map(parse_address).transpose().map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn check_ranges(&self) -> Result<(), String> {
+        let limits = &self.limits;
+        let address_mb = u128::from(limits.max_buffer_per_address_mb);
+        let minimums = [
+            ("metadata_poll_interval in ms", self.metadata_poll_interval.as_millis(), 10),
+            ("controller.poll_interval in ms", self.controller.poll_interval.as_millis(), 10),
+            ("limits.max_connections", limits.max_connections as u128, 1),
+            ("limits.max_connections_per_address", limits.max_connections_per_address as u128, 1),
+            ("limits.max_buffer_per_address_mb", address_mb, MIN_BUFFER_PER_ADDRESS_MB.into()),
+            ("limits.max_buffer_mb", limits.max_buffer_mb.into(), address_mb),
+        ];
+        match minimums.into_iter().find(|(_, value, minimum)| value < minimum) {
+            Some((name, value, minimum)) => Err(format!("{name} is {value}, expected at least {minimum}")),
+            None => Ok(()),
+        }
+    }
+}

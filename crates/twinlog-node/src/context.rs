@@ -1,0 +1,110 @@
+//! The state that a node's services share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+use twinlog_proto::v1::{
+    Call, ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply,
+};
+use twinlog_shard::{AdminReply, AdminRequest, ClientId};
+
+use crate::{
+    budget::{Charge, ClientBudgets},
+    event::{Event, EventSender},
+    forwarding::Forwarder,
+    metadata::MetadataCache,
+    metrics::{CallMetrics, add_process_metrics},
+};
+
+pub(crate) struct NodeContext {
+    /// Without the fields that depend on the metadata.
+    pub info: NodeInfo,
+    pub events: EventSender,
+    pub metadata: Arc<MetadataCache>,
+    pub forwarder: Forwarder,
+    pub budgets: ClientBudgets,
+    pub metrics: CallMetrics,
+    /// Cancelled when a graceful stop begins.
+    pub stopping: CancellationToken,
+    /// Cancelled when the shard has handed over its groups. Streams then finish their calls and end.
+    pub draining: CancellationToken,
+    pub next_stream_id: AtomicU64,
+}
+
+/// The receiver of the replies to all calls outside streams. Stream IDs start above it.
+pub(crate) const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(0);
+
+impl NodeContext {
+    /// Returns a new ID for a `Batch` stream.
+    pub fn allocate_client_id(&self) -> ClientId {
+        ClientId(self.next_stream_id.fetch_add(1, Relaxed) + 1)
+    }
+
+    /// Returns the node's identity and the version of its metadata.
+    pub fn get_node_info(&self) -> NodeInfo {
+        let metadata = self.metadata.get_current().unwrap_or_default();
+        NodeInfo { cluster_id: metadata.cluster_id, metadata_version: metadata.version, ..self.info.clone() }
+    }
+
+    /// Returns the cluster metadata. Until the node has it, the shard does not exist and every call fails.
+    pub fn get_metadata(&self) -> Result<Arc<ClusterMetadata>, Error> {
+        self.metadata.get_current().ok_or_else(|| {
+            let message = format!("node {} belongs to no cluster yet: run `twinlog cluster init`", self.info.node_id);
+            Error::not_applied(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Succeeds if the node has joined a cluster and is not stopping. A ready node serves or forwards every call.
+    pub fn check_readiness(&self) -> Result<(), Error> {
+        if self.stopping.is_cancelled() { Err(create_stopping_error()) } else { self.get_metadata().map(drop) }
+    }
+
+    /// Executes `call` on this node's shard.
+    pub async fn execute_locally(&self, call: Call, charge: Charge) -> call_reply::Result {
+        let (reply, result) = oneshot::channel();
+        self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply });
+        result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()))
+    }
+
+    /// Executes an operator's request on this node's shard.
+    pub async fn execute_admin_request(&self, request: AdminRequest) -> Result<AdminReply, Error> {
+        self.get_metadata()?;
+        let (reply, result) = oneshot::channel();
+        self.events.send_event(Event::Admin { request, reply });
+        result.await.map_err(|_| create_stopped_error())?
+    }
+
+    /// Returns the status of the process and, once the cluster is initialized, of the shard.
+    pub async fn get_node_status(&self, request: GetNodeStatusRequest) -> Result<NodeStatus, Error> {
+        let mut status = NodeStatus::default();
+        if self.metadata.get_current().is_some() {
+            match self.execute_admin_request(AdminRequest::GetNodeStatus(request)).await? {
+                AdminReply::NodeStatus(reply) => status = reply,
+                _ => return Err(create_reply_type_error()),
+            }
+        }
+        add_process_metrics(&mut status);
+        status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
+        let store_unreachable = self.metadata.is_store_unreachable();
+        Ok(NodeStatus { info: Some(self.get_node_info()), store_unreachable, ..status })
+    }
+}
+
+/// Returns the status with which a stopping node ends a stream whose calls all have their replies.
+pub(crate) fn create_stopping_error() -> Error {
+    Error::not_applied(ErrorCode::Unavailable, "the node is stopping")
+}
+
+/// Returns the error for a call that the shard had not answered when it ended.
+pub(crate) fn create_stopped_error() -> Error {
+    Error::outcome_unknown(ErrorCode::Unavailable, "the node has stopped")
+}
+
+/// Returns the error for an [`AdminReply`] that does not match its request.
+pub(crate) fn create_reply_type_error() -> Error {
+    Error::outcome_unknown(ErrorCode::Unspecified, "the shard's reply does not match the type of the request")
+}

@@ -1,0 +1,26 @@
+//! The errors that end a node.
+
+use std::io;
+
+use twinlog_net::NetError;
+use twinlog_storage::OpenError;
+use twinlog_witness::WitnessError;
+
+/// A reason why a node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("invalid configuration: {0}")]
+    InvalidConfig(String),
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error(transparent)]
+    Storage(#[from] OpenError),
+    #[error(transparent)]
+    Witness(#[from] WitnessError),
+    #[error("the cached cluster metadata is invalid: {0}")]
+    InvalidCachedMetadata(String),
+    #[error("cannot start a thread: {0}")]
+    SpawnThread(io::Error),
+    #[error("the node cannot continue: {0}")]
+    Fatal(String),
+}

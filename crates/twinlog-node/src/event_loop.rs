@@ -1,0 +1,206 @@
+//! The task that owns the shard: it feeds it events and performs its outputs.
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use foldhash::fast::FixedState;
+use slab::Slab;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
+use twinlog_consensus::{MonotonicTime, NodeId};
+use twinlog_proto::v1::{CallReply, Error, call_reply};
+use twinlog_shard::{AdminReply, ClientId, Input, Now, Output, Shard};
+use twinlog_witness::Witness;
+
+use crate::{
+    NodeError,
+    budget::Charge,
+    context::{NodeContext, SINGLE_CALL_CLIENT_ID},
+    event::Event,
+    peer::PeerTransport,
+    storage_workers::StorageWorkers,
+};
+
+/// The most events that the shard handles before its outputs are performed.
+const MAX_EVENTS_PER_ITERATION: usize = 1024;
+
+/// Converts between Tokio's clock and the shard's.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub fn read_time(self) -> Now {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { monotonic: MonotonicTime(0) + self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+    }
+
+    fn convert_to_instant(self, time: MonotonicTime) -> Instant {
+        self.origin + Duration::from_nanos(time.0)
+    }
+}
+
+pub(crate) struct EventLoop {
+    shard: Shard,
+    clock: Clock,
+    context: Arc<NodeContext>,
+    peers: PeerTransport,
+    /// The nodes of the shard's last `SetPeers`.
+    peer_node_ids: Vec<NodeId>,
+    storage_workers: StorageWorkers,
+    witness: Witness,
+    streams: HashMap<ClientId, mpsc::UnboundedSender<Vec<CallReply>>, FixedState>,
+    /// By call ID.
+    single_calls: Slab<(oneshot::Sender<call_reply::Result>, Charge)>,
+    /// By request ID.
+    admin_requests: Slab<oneshot::Sender<Result<AdminReply, Error>>>,
+}
+
+impl EventLoop {
+    pub fn new(shard: Shard, clock: Clock, context: Arc<NodeContext>, peers: PeerTransport, witness: Witness) -> Self {
+        Self {
+            shard,
+            clock,
+            storage_workers: StorageWorkers::new(&context.events),
+            context,
+            peers,
+            peer_node_ids: Vec::new(),
+            witness,
+            streams: HashMap::default(),
+            single_calls: Slab::new(),
+            admin_requests: Slab::new(),
+        }
+    }
+
+    /// Runs until the shard fails. After a graceful stop it still answers calls, until the task is dropped.
+    pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
+        let (mut events, mut outputs) = (Vec::new(), Vec::new());
+        let mut timer = pin!(sleep(Duration::ZERO));
+        let mut is_due = true;
+        loop {
+            // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
+            tokio::select! {
+                biased;
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
+                () = std::future::ready(()), if is_due => {}
+                () = &mut timer => {}
+            }
+            let now = self.clock.read_time();
+            for event in events.drain(..) {
+                if let Some(input) = self.convert_event(event) {
+                    self.shard.handle_input(now, input);
+                }
+            }
+            self.shard.poll_outputs(now, &mut outputs);
+            outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
+
+            let deadline = self.shard.get_next_deadline();
+            // The timer would round a deadline that has passed up to the next millisecond.
+            is_due = deadline <= now.monotonic;
+            // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
+            let deadline_instant = self.clock.convert_to_instant(deadline);
+            if timer.is_elapsed() || deadline_instant < timer.deadline() {
+                timer.as_mut().reset(deadline_instant);
+            }
+            if is_due || !receiver.is_empty() {
+                // The frames and replies of this iteration leave before the next one starts.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Applies the driver's part of `event`, and returns the shard's part.
+    fn convert_event(&mut self, event: Event) -> Option<Input> {
+        match event {
+            Event::Input(input) => {
+                if matches!(input, Input::Metadata(_)) {
+                    self.update_peer_addresses();
+                }
+                Some(input)
+            }
+            Event::Peer(event) => self.peers.handle_event(event),
+            Event::OpenStream { client_id, replies } => {
+                self.streams.insert(client_id, replies);
+                None
+            }
+            Event::CloseStream { client_id } => {
+                self.streams.remove(&client_id);
+                None
+            }
+            Event::SingleCall { mut call, charge, reply } => {
+                call.id = self.single_calls.insert((reply, charge)) as u64;
+                Some(Input::Calls { client_id: SINGLE_CALL_CLIENT_ID, calls: vec![*call] })
+            }
+            Event::Admin { request, reply } => {
+                Some(Input::Admin { request_id: self.admin_requests.insert(reply) as u64, request })
+            }
+        }
+    }
+
+    fn perform_output(&mut self, output: Output) -> Result<(), NodeError> {
+        match output {
+            Output::Replies { client_id, replies } => self.deliver_replies(client_id, replies),
+            Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
+            Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
+            Output::RegisterBatch(batch) => {
+                let witness = self.witness.clone();
+                self.spawn_for_input(async move { Input::RegisterBatchCompleted(witness.execute_batch(batch).await) });
+            }
+            Output::Probe(probe_id) => {
+                let witness = self.witness.clone();
+                self.spawn_for_input(async move {
+                    Input::ProbeCompleted { probe_id, is_answered: witness.probe().await.is_ok() }
+                });
+            }
+            Output::SetPeers(node_ids) => {
+                self.peer_node_ids = node_ids;
+                self.update_peer_addresses();
+            }
+            Output::CloseLink { link_id } => drop(self.peers.close_link(link_id, "this node closed it")),
+            Output::RefreshMetadata => self.context.metadata.request_refresh(),
+            Output::AdminReply { request_id, reply } => {
+                if let Some(sender) = self.admin_requests.try_remove(request_id as usize) {
+                    let _cancelled = sender.send(reply);
+                }
+            }
+            Output::ShutdownCompleted => self.context.draining.cancel(),
+            Output::Fatal(message) => return Err(NodeError::Fatal(message)),
+        }
+        Ok(())
+    }
+
+    fn deliver_replies(&mut self, client_id: ClientId, replies: Vec<CallReply>) {
+        if client_id == SINGLE_CALL_CLIENT_ID {
+            for CallReply { id, result } in replies {
+                if let (Some((sender, _charge)), Some(result)) = (self.single_calls.try_remove(id as usize), result) {
+                    let _cancelled = sender.send(result);
+                }
+            }
+        } else if let Some(sender) = self.streams.get(&client_id) {
+            let _ended = sender.send(replies);
+        }
+    }
+
+    /// Runs `operation` as a task, and passes its result to the shard.
+    fn spawn_for_input(&self, operation: impl Future<Output = Input> + Send + 'static) {
+        let events = self.context.events.clone();
+        tokio::spawn(async move { events.send_event(Event::Input(operation.await)) });
+    }
+
+    fn update_peer_addresses(&mut self) {
+        let metadata = self.context.metadata.get_current().unwrap_or_default();
+        let find_address = |node_id: &NodeId| Some((*node_id, metadata.find_node(node_id.0)?.peer_address.clone()));
+        self.peers.set_peers(self.peer_node_ids.iter().filter_map(find_address).collect());
+    }
+}

@@ -1,0 +1,58 @@
+//! The `Admin` service. Every call has passed the check for [`Permission::Inspect`].
+
+use std::sync::Arc;
+
+use tonic::{Request, Response, Status};
+use twinlog_net::{Permission, require_permission};
+use twinlog_proto::v1::{self as api, admin_server::Admin};
+use twinlog_shard::{AdminReply, AdminRequest};
+
+use crate::context::{NodeContext, create_reply_type_error};
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub(super) struct AdminService {
+    pub context: Arc<NodeContext>,
+}
+
+#[tonic::async_trait]
+impl Admin for AdminService {
+    async fn get_node_info(&self, _request: Request<api::GetNodeInfoRequest>) -> Reply<api::NodeInfo> {
+        Ok(self.context.get_node_info().into())
+    }
+
+    async fn update_metadata(&self, request: Request<api::ClusterMetadata>) -> Reply<api::NodeInfo> {
+        require_permission(&request, Permission::UpdateMetadata)?;
+        self.context.metadata.adopt_metadata(request.into_inner()).await?;
+        Ok(self.context.get_node_info().into())
+    }
+
+    async fn get_node_status(&self, request: Request<api::GetNodeStatusRequest>) -> Reply<api::NodeStatus> {
+        Ok(self.context.get_node_status(request.into_inner()).await?.into())
+    }
+
+    async fn read_replica(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadReply> {
+        match self.context.execute_admin_request(AdminRequest::ReadReplica(request.into_inner())).await? {
+            AdminReply::Read(reply) => Ok(reply.into()),
+            _ => Err(create_reply_type_error().into()),
+        }
+    }
+
+    async fn retire_replica(&self, request: Request<api::RetireReplicaRequest>) -> Reply<api::ReplicaStatus> {
+        self.change_replica(request.map(AdminRequest::RetireReplica)).await
+    }
+
+    async fn recover_replica(&self, request: Request<api::RecoverReplicaRequest>) -> Reply<api::ReplicaStatus> {
+        self.change_replica(request.map(AdminRequest::RecoverReplica)).await
+    }
+}
+
+impl AdminService {
+    async fn change_replica(&self, request: Request<AdminRequest>) -> Reply<api::ReplicaStatus> {
+        require_permission(&request, Permission::Administer)?;
+        match self.context.execute_admin_request(request.into_inner()).await? {
+            AdminReply::ReplicaStatus(status) => Ok(status.into()),
+            _ => Err(create_reply_type_error().into()),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! One `Batch` stream: admits its calls, passes them to the shard, and encodes the replies.
+
+use std::{pin::pin, sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use prost::Message;
+use slab::Slab;
+use tokio::sync::mpsc;
+use twinlog_proto::{
+    limits::MAX_MESSAGE_BYTES,
+    v1::{BatchReply, Call, CallReply, Error, call_reply},
+};
+use twinlog_shard::{ClientId, Input};
+
+use super::{
+    Caller,
+    decoding::{decode_call, estimate_call_bytes, split_batch},
+    framing::{MessageReader, encode_message},
+};
+use crate::{
+    budget::Charge,
+    context::{NodeContext, create_stopped_error, create_stopping_error},
+    event::Event,
+    forwarding::{copy_for_forwarding, is_forwardable},
+    metrics::CallKind,
+};
+
+/// The session yields the thread after it has decoded this many bytes of one message.
+const DECODE_QUANTUM_BYTES: usize = 256 << 10;
+/// The most that the tag and length of one `CallReply` add to a `BatchReply`.
+const REPLY_FRAMING_BYTES: usize = 5;
+/// An upper bound on the encoding of the reply to a write, apart from its balances.
+const WRITE_REPLY_BYTES: usize = 96;
+
+struct PendingCall {
+    /// The client's ID of the call. The shard sees the slab index instead, which is unique.
+    id: u64,
+    kind: CallKind,
+    charged_bytes: usize,
+    arrival_time: Instant,
+    forwardable_copy: Option<Box<Call>>,
+}
+
+/// The state of one `Batch` stream.
+pub(super) struct BatchSession {
+    context: Arc<NodeContext>,
+    caller: Caller,
+    client_id: ClientId,
+    pending_calls: Slab<PendingCall>,
+    /// The sum of the `charged_bytes` of `pending_calls`.
+    pending_charge: Charge,
+    forwarded_calls: FuturesUnordered<BoxFuture<'static, (usize, call_reply::Result)>>,
+    unsent: BatchReply,
+    unsent_bytes: usize,
+    /// Bounded by the caller's budget, to which each message is charged.
+    output: mpsc::UnboundedSender<Result<Bytes, Error>>,
+}
+
+impl BatchSession {
+    pub fn new(context: Arc<NodeContext>, caller: Caller, output: mpsc::UnboundedSender<Result<Bytes, Error>>) -> Self {
+        Self {
+            client_id: context.allocate_client_id(),
+            pending_charge: caller.budget.force_charge(0),
+            context,
+            caller,
+            pending_calls: Slab::new(),
+            forwarded_calls: FuturesUnordered::new(),
+            unsent: BatchReply::default(),
+            unsent_bytes: 0,
+            output,
+        }
+    }
+
+    /// Runs until the requests end and every call has its reply. It outlives a disconnected client, so that the
+    /// calls that the shard still holds stay charged to that client.
+    pub async fn run(mut self, reader: MessageReader) {
+        let (replies, mut shard_replies) = mpsc::unbounded_channel();
+        self.context.events.send_event(Event::OpenStream { client_id: self.client_id, replies });
+        let mut messages = pin!(futures::stream::unfold(reader, |mut reader| async {
+            reader.read_message().await.transpose().map(|message| (message, reader))
+        }));
+        let mut draining = pin!(self.context.draining.clone().cancelled_owned());
+        let mut end_status = None;
+        while end_status.is_none() || !self.pending_calls.is_empty() {
+            tokio::select! {
+                biased;
+                replies = shard_replies.recv() => match replies {
+                    Some(replies) => replies.into_iter().for_each(|reply| self.handle_shard_reply(reply)),
+                    None => return drop(self.output.send(Err(create_stopped_error()))),
+                },
+                Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result),
+                message = messages.next(), if end_status.is_none() => end_status = match message {
+                    Some(Ok(message)) => self.submit_calls(message).await.err().map(Err),
+                    Some(Err(error)) => Some(Err(error)),
+                    None => Some(Ok(())),
+                },
+                () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
+            }
+            self.send_replies();
+        }
+        if let Some(Err(error)) = end_status {
+            let _disconnected = self.output.send(Err(error));
+        }
+        self.context.events.send_event(Event::CloseStream { client_id: self.client_id });
+    }
+
+    async fn submit_calls(&mut self, message: Bytes) -> Result<(), Error> {
+        let arrival_time = Instant::now();
+        let mut encoded_calls = split_batch(&message)?.into_iter();
+        loop {
+            let mut calls = Vec::with_capacity(encoded_calls.len());
+            let result = self.admit_calls(&mut encoded_calls, arrival_time, &mut calls);
+            if !calls.is_empty() {
+                self.context.events.send_event(Event::Input(Input::Calls { client_id: self.client_id, calls }));
+            }
+            if result.is_err() || encoded_calls.len() == 0 {
+                return result;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Decodes up to [`DECODE_QUANTUM_BYTES`] of `encoded_calls`, and appends the admitted ones to `calls`.
+    fn admit_calls(
+        &mut self,
+        encoded_calls: &mut impl Iterator<Item = Bytes>,
+        arrival_time: Instant,
+        calls: &mut Vec<Call>,
+    ) -> Result<(), Error> {
+        let mut decoded_bytes = 0;
+        while decoded_bytes < DECODE_QUANTUM_BYTES
+            && let Some(encoded_call) = encoded_calls.next()
+        {
+            let encoded_bytes = encoded_call.len();
+            decoded_bytes += encoded_bytes;
+            let mut call = decode_call(encoded_call)?;
+            let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
+            match self.caller.admit_call(&self.context, &call, charged_bytes) {
+                Ok(kind) => {
+                    self.pending_charge.add_bytes(charged_bytes);
+                    let forwardable_copy = copy_for_forwarding(&call).map(Box::new);
+                    let pending = PendingCall { id: call.id, kind, charged_bytes, arrival_time, forwardable_copy };
+                    call.id = self.pending_calls.insert(pending) as u64;
+                    calls.push(call);
+                }
+                Err(error) => self.queue_reply(call.id, call_reply::Result::Error(error)),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_shard_reply(&mut self, reply: CallReply) {
+        let index = reply.id as usize;
+        let (Some(pending), Some(result)) = (self.pending_calls.get_mut(index), reply.result) else { return };
+        match pending.forwardable_copy.take_if(|_| is_forwardable(&result)) {
+            Some(call) => {
+                let (context, arrival_time) = (self.context.clone(), pending.arrival_time);
+                self.forwarded_calls
+                    .push(Box::pin(async move { (index, context.forwarder.forward_call(*call, arrival_time).await) }));
+            }
+            None => self.complete_call(index, result),
+        }
+    }
+
+    fn complete_call(&mut self, index: usize, result: call_reply::Result) {
+        let pending = self.pending_calls.remove(index);
+        self.pending_charge.release_bytes(pending.charged_bytes);
+        let result = self.caller.admit_reply(result);
+        self.context.metrics.record_call(pending.kind, pending.arrival_time.elapsed(), &result);
+        self.queue_reply(pending.id, result);
+    }
+
+    fn queue_reply(&mut self, id: u64, result: call_reply::Result) {
+        let reply = CallReply { id, result: Some(result) };
+        let reply_bytes = match &reply.result {
+            Some(call_reply::Result::Append(append)) if append.balances.is_empty() => WRITE_REPLY_BYTES,
+            _ => REPLY_FRAMING_BYTES + reply.encoded_len(),
+        };
+        if self.unsent_bytes + reply_bytes > MAX_MESSAGE_BYTES {
+            self.send_replies();
+        }
+        self.unsent_bytes += reply_bytes;
+        self.unsent.replies.push(reply);
+    }
+
+    fn send_replies(&mut self) {
+        if !self.unsent.replies.is_empty() {
+            let _disconnected = self.output.send(Ok(encode_message(&self.unsent, &self.caller.budget)));
+            self.unsent.replies.clear();
+            self.unsent_bytes = 0;
+        }
+    }
+}

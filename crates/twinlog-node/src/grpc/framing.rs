@@ -1,0 +1,194 @@
+//! gRPC's message framing over HTTP/2 bodies, with every buffered byte charged to a [`Budget`].
+//!
+//! The `Log` service does not use tonic's codec, which reserves the announced size of each message unchecked and
+//! keeps its largest buffer for the life of a stream (journal/client-limits.md).
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::{Stream, StreamExt};
+use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use prost::Message;
+use tonic::{Status, body::Body};
+use twinlog_proto::{
+    limits::{MAX_CALL_TIMEOUT_MS, MAX_MESSAGE_BYTES},
+    v1::{Error, ErrorCode},
+};
+
+use crate::budget::{Budget, Charge};
+
+/// A compression flag and a big-endian length.
+const PREFIX_BYTES: usize = 5;
+/// How often a reader checks whether its budget has room again.
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
+/// The shard expires calls every 50 ms.
+const DEADLINE_MARGIN_MS: u64 = 70;
+
+/// Splits a request body into messages.
+pub(super) struct MessageReader {
+    body: Body,
+    unread_bytes: Bytes,
+    budget: Arc<Budget>,
+}
+
+impl MessageReader {
+    pub fn new(body: Body, budget: Arc<Budget>) -> Self {
+        Self { body, unread_bytes: Bytes::new(), budget }
+    }
+
+    /// Returns the next message, or `None` at the end of the body. While the budget has no room for the message,
+    /// this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
+    pub async fn read_message(&mut self) -> Result<Option<Bytes>, Error> {
+        if !self.fill_buffer().await? {
+            return Ok(None);
+        }
+        let mut prefix = self.read_bytes(PREFIX_BYTES).await?;
+        if prefix.get_u8() != 0 {
+            return Err(Error::invalid_argument("the message is compressed, and the node accepts no compression"));
+        }
+        let message_bytes = prefix.get_u32() as usize;
+        if message_bytes > MAX_MESSAGE_BYTES {
+            let message = format!("the message has {message_bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+            return Err(Error::invalid_argument(message));
+        }
+        let _charge = loop {
+            match self.budget.try_charge(message_bytes) {
+                Ok(charge) => break charge,
+                Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
+            }
+        };
+        self.read_bytes(message_bytes).await.map(Some)
+    }
+
+    async fn read_bytes(&mut self, byte_count: usize) -> Result<Bytes, Error> {
+        if self.unread_bytes.len() >= byte_count {
+            return Ok(self.unread_bytes.split_to(byte_count));
+        }
+        let mut bytes = BytesMut::with_capacity(byte_count);
+        while bytes.len() < byte_count {
+            if !self.fill_buffer().await? {
+                let message = format!("the request ended after {} of {byte_count} bytes", bytes.len());
+                return Err(Error::invalid_argument(message));
+            }
+            bytes.put((&mut self.unread_bytes).take(byte_count - bytes.len()));
+        }
+        Ok(bytes.freeze())
+    }
+
+    /// Waits until `unread_bytes` is not empty. Returns false at the end of the body.
+    async fn fill_buffer(&mut self) -> Result<bool, Error> {
+        while self.unread_bytes.is_empty() {
+            let Some(frame) = self.body.frame().await else { return Ok(false) };
+            let frame = frame.map_err(|status| Error::not_applied(ErrorCode::Unavailable, status.message()))?;
+            self.unread_bytes = frame.into_data().unwrap_or_default();
+        }
+        Ok(true)
+    }
+}
+
+struct ChargedBuffer {
+    bytes: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for ChargedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Encodes `message` with its prefix. The bytes count toward `budget` until they are written to the socket.
+pub(super) fn encode_message(message: &impl Message, budget: &Arc<Budget>) -> Bytes {
+    let message_bytes = message.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + message_bytes);
+    bytes.put_u8(0);
+    bytes.put_u32(message_bytes as u32);
+    message.encode_raw(&mut bytes);
+    Bytes::from_owner(ChargedBuffer { _charge: budget.force_charge(bytes.len()), bytes })
+}
+
+/// Returns a response that carries `messages`. The first error ends it, and becomes its status.
+pub(super) fn create_response(messages: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> Response<Body> {
+    let frames = futures::stream::unfold(Some(messages.boxed()), |messages| async {
+        let mut messages = messages?;
+        let status = match messages.next().await {
+            Some(Ok(bytes)) => return Some((Frame::data(bytes), Some(messages))),
+            Some(Err(error)) => error.into(),
+            None => Status::ok(""),
+        };
+        let mut trailers = HeaderMap::new();
+        if let Err(status) = status.add_header(&mut trailers) {
+            tracing::error!(%status, "cannot encode a gRPC status");
+        }
+        Some((Frame::trailers(trailers), None))
+    });
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+}
+
+/// Returns the `timeout_ms` for a unary call, from its `grpc-timeout` header. 0 selects the default.
+pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> u32 {
+    let parse_header = || {
+        let text = headers.get("grpc-timeout")?.to_str().ok()?;
+        let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+        let value = u64::from(digits.parse::<u32>().ok()?);
+        match unit {
+            "H" => Some(value * 3_600_000),
+            "M" => Some(value * 60_000),
+            "S" => Some(value * 1000),
+            "m" => Some(value),
+            "u" => Some(value / 1000),
+            "n" => Some(value / 1_000_000),
+            _ => None,
+        }
+    };
+    parse_header().map_or(0, |timeout_ms| {
+        (timeout_ms - DEADLINE_MARGIN_MS.min(timeout_ms / 4)).clamp(1, MAX_CALL_TIMEOUT_MS.into()) as u32
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_reader(chunks: &[&'static [u8]], budget_bytes: usize) -> MessageReader {
+        let frames = chunks.iter().map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from_static(chunk))));
+        let body = Body::new(StreamBody::new(futures::stream::iter(frames.collect::<Vec<_>>())));
+        MessageReader::new(body, Budget::new("test", budget_bytes, None))
+    }
+
+    #[tokio::test]
+    async fn messages_are_reassembled_across_chunks() {
+        let mut reader = create_reader(&[b"\0\0", b"\0\0\x03a", b"", b"bc\0\0\0\0\0\0\0\0\0\x01d"], 100);
+        for expected in ["abc", "", "d"] {
+            assert_eq!(reader.read_message().await.unwrap().unwrap(), expected);
+        }
+        assert_eq!(reader.read_message().await.unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn malformed_prefix_is_refused_with_its_cause() {
+        let cases: [(&[u8], &str); 3] = [
+            (b"\x01\0\0\0\0", "compressed"),
+            (b"\0\xff\xff\xff\xff", "4294967295 bytes, and the limit is 4194304"),
+            (b"\0\0\0\0\x09abc", "ended after 3 of 9 bytes"),
+        ];
+        for (bytes, expected) in cases {
+            let error = create_reader(&[bytes], 100).read_message().await.unwrap_err();
+            assert!(error.message.contains(expected) && error.is_not_applied(), "{error}");
+        }
+    }
+
+    #[test]
+    fn grpc_timeout_is_converted_with_a_margin() {
+        let cases = [("2S", 1930), ("40m", 30), ("1n", 1), ("99999999H", 60_000), ("", 0), ("5x", 0), ("-1S", 0)];
+        for (header, expected) in cases {
+            let headers = HeaderMap::from_iter([("grpc-timeout".parse().unwrap(), HeaderValue::from_static(header))]);
+            assert_eq!(parse_timeout_ms(&headers), expected, "{header}");
+        }
+    }
+}

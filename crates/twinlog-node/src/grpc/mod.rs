@@ -1,0 +1,74 @@
+//! The gRPC server: `Log`, `Admin`, health and reflection.
+
+mod admin_service;
+mod batch;
+mod caller;
+mod decoding;
+mod framing;
+mod log_service;
+mod subscription;
+
+use std::sync::Arc;
+
+use tonic::{server::NamedService, service::interceptor::InterceptedService};
+use tonic_health::{
+    ServingStatus,
+    pb::health_server::HealthServer,
+    server::{HealthReporter, HealthService},
+};
+use twinlog_net::{Listener, Permission, create_grpc_server, require_permission};
+use twinlog_proto::{FILE_DESCRIPTOR_SET, v1::admin_server::AdminServer};
+
+use self::{admin_service::AdminService, caller::Caller, log_service::LogService};
+use crate::{NodeError, context::NodeContext};
+
+/// The largest request of the health and reflection services, which no budget covers.
+const MAX_AUXILIARY_MESSAGE_BYTES: usize = 1024;
+/// The largest request of the `Admin` service. The metadata takes about 25 bytes per group.
+const MAX_ADMIN_MESSAGE_BYTES: usize = 32 << 20;
+
+/// Serves clients until the node drains and their calls are complete.
+pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener) -> Result<(), NodeError> {
+    let create_error = |error: &dyn std::error::Error| NodeError::Fatal(format!("the gRPC server failed: {error}"));
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let reflection = configure_reflection().build_v1().map_err(|error| create_error(&error))?;
+    let alpha_reflection = configure_reflection().build_v1alpha().map_err(|error| create_error(&error))?;
+    let health_reporter = HealthReporter::new();
+    set_health_status(&health_reporter, &context).await;
+    let health = HealthServer::new(HealthService::from_health_reporter(health_reporter.clone()));
+    let admin = AdminServer::new(AdminService { context: context.clone() });
+    // The check precedes decoding, so a client cannot make the node buffer an operator's large message.
+    let admin = InterceptedService::new(admin.max_decoding_message_size(MAX_ADMIN_MESSAGE_BYTES), |request| {
+        require_permission(&request, Permission::Inspect).map(|()| request)
+    });
+    let server = create_grpc_server()
+        .add_service(LogService { context: context.clone() })
+        .add_service(admin)
+        .add_service(health.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
+        .add_service(reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
+        .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
+        .serve_with_incoming_shutdown(listener, context.draining.cancelled());
+    let (result, ()) = tokio::join!(server, report_health(&health_reporter, &context));
+    result.map_err(|error| create_error(&error))
+}
+
+/// Keeps the health status current until the node stops.
+async fn report_health(reporter: &HealthReporter, context: &NodeContext) {
+    let mut metadata = context.metadata.subscribe();
+    while !context.stopping.is_cancelled() {
+        set_health_status(reporter, context).await;
+        context.stopping.run_until_cancelled(metadata.changed()).await;
+    }
+    set_health_status(reporter, context).await;
+}
+
+async fn set_health_status(reporter: &HealthReporter, context: &NodeContext) {
+    let status = if context.check_readiness().is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
+    for service_name in ["", LogService::NAME] {
+        reporter.set_service_status(service_name, status).await;
+    }
+}

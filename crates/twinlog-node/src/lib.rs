@@ -1,0 +1,28 @@
+//! The node process. It drives one [`twinlog_shard::Shard`] with sockets, threads and gRPC services.
+//!
+//! The shard, the peer connections and the gRPC services share one thread, so a write crosses threads only to
+//! reach the WAL. Its path is `grpc::batch`, `event_loop`, the shard, then `peer::link` and `storage_workers` in
+//! parallel, and back.
+
+mod arguments;
+mod budget;
+mod config;
+mod context;
+mod controller;
+mod disk;
+mod error;
+mod event;
+mod event_loop;
+mod forwarding;
+mod grpc;
+mod metadata;
+mod metrics;
+mod monitoring;
+mod node;
+mod peer;
+mod storage_workers;
+
+pub use arguments::NodeArguments;
+pub use config::{ClientLimits, NodeConfig, StorageSettings};
+pub use error::NodeError;
+pub use node::Node;

@@ -1,0 +1,215 @@
+//! The node's durable copy of the cluster metadata, and the polling that keeps it current.
+
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use prost::Message;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
+use twinlog_storage::NodeFile;
+use twinlog_witness::Witness;
+
+use crate::NodeError;
+
+const METADATA_FORMAT_VERSION: u32 = 1;
+/// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
+const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The shortest time between two polls, however often the shard asks for one.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Publishes metadata only after it is durable.
+pub(crate) struct MetadataCache {
+    node_id: u32,
+    peer_address: String,
+    /// Its lock serializes updates.
+    node_file: Mutex<NodeFile>,
+    current: watch::Sender<Option<Arc<ClusterMetadata>>>,
+    refresh_request: Notify,
+    is_store_unreachable: AtomicBool,
+}
+
+impl MetadataCache {
+    /// Loads the metadata that `node_file` holds, if any.
+    pub fn load(node_file: NodeFile, info: &NodeInfo) -> Result<Self, NodeError> {
+        let metadata = node_file.get_metadata().map(|bytes| {
+            let metadata = ClusterMetadata::decode(bytes.clone()).map_err(|error| error.to_string())?;
+            validate_metadata(&metadata).map(|()| Arc::new(metadata))
+        });
+        let metadata = metadata.transpose().map_err(NodeError::InvalidCachedMetadata)?;
+        if let Some(descriptor) = metadata.as_ref().and_then(|metadata| metadata.find_node(info.node_id))
+            && (&descriptor.rack, &descriptor.client_address, &descriptor.peer_address)
+                != (&info.rack, &info.client_address, &info.peer_address)
+        {
+            tracing::warn!(
+                descriptor.rack,
+                descriptor.client_address,
+                descriptor.peer_address,
+                "the cluster metadata describes this node differently than its configuration"
+            );
+        }
+        Ok(Self {
+            node_id: info.node_id,
+            peer_address: info.peer_address.clone(),
+            node_file: Mutex::new(node_file),
+            current: watch::Sender::new(metadata),
+            refresh_request: Notify::new(),
+            is_store_unreachable: AtomicBool::new(false),
+        })
+    }
+
+    /// Returns the metadata, or `None` before the node has joined a cluster.
+    pub fn get_current(&self) -> Option<Arc<ClusterMetadata>> {
+        self.current.borrow().clone()
+    }
+
+    /// Returns a receiver of every later version.
+    pub fn subscribe(&self) -> watch::Receiver<Option<Arc<ClusterMetadata>>> {
+        self.current.subscribe()
+    }
+
+    /// Returns whether the latest poll of the store failed.
+    pub fn is_store_unreachable(&self) -> bool {
+        self.is_store_unreachable.load(Relaxed)
+    }
+
+    /// Makes [`Self::poll_store`] check the store now.
+    pub fn request_refresh(&self) {
+        self.refresh_request.notify_one();
+    }
+
+    /// Saves and publishes `metadata`, unless the current version is at least as new.
+    pub async fn adopt_metadata(self: &Arc<Self>, metadata: ClusterMetadata) -> Result<(), Error> {
+        let cache = self.clone();
+        let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata)).await;
+        result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
+    }
+
+    fn save_metadata(&self, metadata: ClusterMetadata) -> Result<(), Error> {
+        let mut node_file = self.node_file.lock().unwrap_or_else(PoisonError::into_inner);
+        validate_metadata(&metadata).map_err(Error::invalid_argument)?;
+        match self.get_current() {
+            None => self.check_membership(&metadata).map_err(Error::invalid_argument)?,
+            Some(current) if current.cluster_id == metadata.cluster_id && current.version >= metadata.version => {
+                return Ok(());
+            }
+            Some(current) => check_successor(&current, &metadata).map_err(Error::invalid_argument)?,
+        }
+        node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
+            Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))
+        })?;
+        let cluster_id = format_args!("{:016x}", metadata.cluster_id);
+        tracing::info!(cluster_id, version = metadata.version, "adopted cluster metadata");
+        self.current.send_replace(Some(Arc::new(metadata)));
+        Ok(())
+    }
+
+    /// A process that was given another node's ID by mistake must not join, or it would replace that node's replicas.
+    fn check_membership(&self, metadata: &ClusterMetadata) -> Result<(), String> {
+        let node_id = self.node_id;
+        let descriptor =
+            metadata.find_node(node_id).ok_or_else(|| format!("the metadata does not list node {node_id}"))?;
+        if descriptor.peer_address != self.peer_address {
+            return Err(format!(
+                "the metadata lists node {node_id} with peer_address {}, but this node's is {}",
+                descriptor.peer_address, self.peer_address
+            ));
+        }
+        Ok(())
+    }
+
+    /// Adopts newer metadata from the store, for ever. Operator commands push changes, so this only repairs misses.
+    pub async fn poll_store(self: Arc<Self>, witness: Witness, poll_interval: Duration) {
+        let mut last_error = None;
+        loop {
+            let error = self.refresh_from_store(&witness).await.err();
+            if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+                tracing::warn!(error, "cannot update the cluster metadata from the store");
+            }
+            last_error = error;
+            let interval = match self.get_current() {
+                Some(_) => poll_interval,
+                None => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),
+            };
+            let interval = interval.mul_f64(rand::random_range(0.5..1.5));
+            sleep(MIN_POLL_INTERVAL).await;
+            let _elapsed = timeout(interval.saturating_sub(MIN_POLL_INTERVAL), self.refresh_request.notified()).await;
+        }
+    }
+
+    async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
+        let summary = witness.get_metadata_summary().await;
+        self.is_store_unreachable.store(summary.is_err(), Relaxed);
+        match (self.get_current(), summary.map_err(|error| error.to_string())?) {
+            (None, None) => return Ok(()),
+            (Some(_), None) => return Err("the store holds no cluster metadata".into()),
+            (Some(current), Some(summary)) => {
+                check_cluster_id(current.cluster_id, summary.cluster_id)?;
+                if summary.version <= current.version {
+                    return Ok(());
+                }
+            }
+            (None, Some(_)) => {}
+        }
+        match witness.get_metadata().await.map_err(|error| error.to_string())? {
+            Some(stored) => self.adopt_metadata(stored.metadata).await.map_err(|error| error.message),
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_cluster_id(expected: u64, actual: u64) -> Result<(), String> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(format!("the metadata is of cluster {actual:016x}, but the data directory belongs to cluster {expected:016x}"))
+}
+
+fn check_successor(current: &ClusterMetadata, successor: &ClusterMetadata) -> Result<(), String> {
+    check_cluster_id(current.cluster_id, successor.cluster_id)?;
+    let (current_count, successor_count) = (current.groups.len(), successor.groups.len());
+    if successor_count < current_count {
+        return Err(format!("the metadata has {successor_count} groups, but the cluster has {current_count}"));
+    }
+    Ok(())
+}
+
+/// Checks the invariants on which the shard and the routing rely.
+fn validate_metadata(metadata: &ClusterMetadata) -> Result<(), String> {
+    if metadata.format_version != METADATA_FORMAT_VERSION {
+        return Err(format!("format_version is {}, expected {METADATA_FORMAT_VERSION}", metadata.format_version));
+    }
+    if metadata.cluster_id == 0 || metadata.version == 0 {
+        return Err("cluster_id and version must not be 0".into());
+    }
+    let mut node_ids = HashSet::new();
+    if let Some(node) = metadata.nodes.iter().find(|node| !node_ids.insert(node.node_id)) {
+        return Err(format!("node {} is listed twice", node.node_id));
+    }
+    for (group, placement) in metadata.groups.iter().enumerate() {
+        let (primary, secondary) = (placement.primary_node_id, placement.secondary_node_id);
+        if primary == secondary || !node_ids.contains(&primary) || !node_ids.contains(&secondary) {
+            return Err(format!(
+                "group {group} is placed on nodes {primary} and {secondary}, expected two listed nodes"
+            ));
+        }
+    }
+    let has_valid_ranges = metadata.hash_ranges.as_ref().is_some_and(|ranges| {
+        ranges.range_starts.first() == Some(&0)
+            && ranges.range_starts.is_sorted()
+            && ranges.range_starts.len() == ranges.range_groups.len()
+            && ranges.range_groups.iter().all(|group| (*group as usize) < metadata.groups.len())
+    });
+    if !has_valid_ranges {
+        return Err("hash_ranges must ascend from 0, and name one existing group for each range".into());
+    }
+    Ok(())
+}

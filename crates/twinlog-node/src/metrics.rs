@@ -1,0 +1,134 @@
+//! The metrics that the node records outside the shard, and the Prometheus encoding of all metrics.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    time::{Duration, SystemTime},
+};
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+use rustix::time::{ClockId, clock_gettime};
+use twinlog_proto::v1::{Error, GroupState, NodeStatus, ReplicaRole, ReplicaStatus, call_reply};
+
+/// The upper bounds of the latency buckets. One is the 10 ms of the service's target.
+const LATENCY_BUCKETS_S: [f64; 13] = [0.0005, 0.001, 0.002, 0.004, 0.007, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
+
+/// The method of a call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum CallKind {
+    Append,
+    Get,
+    Read,
+    Trim,
+}
+
+/// The label of each [`CallKind`], by discriminant.
+const CALL_KIND_NAMES: [&str; 4] = ["append", "get", "read", "trim"];
+
+type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
+
+/// The latency and the errors of client calls.
+pub(crate) struct CallMetrics {
+    latency_family: Family<Labels<1>, Histogram>,
+    /// The members of `latency_family` by [`CallKind`], which spares each call a lookup.
+    latencies: [Histogram; 4],
+    errors: Family<Labels<2>, Counter>,
+}
+
+impl Default for CallMetrics {
+    fn default() -> Self {
+        let latency_family = Family::<_, Histogram>::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_S));
+        let latencies = CALL_KIND_NAMES.map(|name| latency_family.get_or_create_owned(&[("method", name)]));
+        Self { latency_family, latencies, errors: Family::default() }
+    }
+}
+
+impl CallMetrics {
+    /// Records a call that was admitted.
+    pub fn record_call(&self, kind: CallKind, latency: Duration, result: &call_reply::Result) {
+        match result {
+            call_reply::Result::Error(error) => self.record_error(kind, error),
+            _ => self.latencies[kind as usize].observe(latency.as_secs_f64()),
+        }
+    }
+
+    /// Records a call that failed.
+    pub fn record_error(&self, kind: CallKind, error: &Error) {
+        let labels = [("method", CALL_KIND_NAMES[kind as usize]), ("code", error.code().get_short_name())];
+        self.errors.get_or_create(&labels).inc();
+    }
+
+    /// Returns these metrics and those of `status` in the OpenMetrics text format.
+    pub fn encode_with_status(&self, status: &NodeStatus) -> Result<String, std::fmt::Error> {
+        let mut registry = Registry::with_prefix("twinlog");
+        let latency_help = "The time from the arrival of a successful call to its reply";
+        registry.register("call_duration_seconds", latency_help, self.latency_family.clone());
+        registry.register("call_errors", "The calls that failed", self.errors.clone());
+        for (name, value) in &status.counters {
+            registry.register(name.trim_end_matches("_total"), name.replace('_', " "), ConstCounter::new(*value));
+        }
+        for (name, value) in status.gauges.iter().chain(&derive_gauges(status)) {
+            registry.register(name, name.replace('_', " "), ConstGauge::new(*value as f64));
+        }
+        let led_groups = Family::<Labels<1>, Gauge>::default();
+        for (state, name) in [
+            (GroupState::Paired, "paired"),
+            (GroupState::Solo, "solo"),
+            (GroupState::CatchingUp, "catching_up"),
+            (GroupState::Unavailable, "unavailable"),
+        ] {
+            let group_count = iterate_leaders(status).filter(|replica| replica.state() == state).count();
+            led_groups.get_or_create(&[("state", name)]).set(group_count as i64);
+        }
+        registry.register("led_groups", "The groups that this node leads, by state", led_groups);
+        let mut text = String::new();
+        encode(&mut text, &registry).map(|()| text)
+    }
+}
+
+fn iterate_leaders(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {
+    status.replicas.iter().filter(|replica| replica.role() == ReplicaRole::Leader)
+}
+
+/// Summarizes the replicas and peers of `status`, so that the number of series does not grow with them.
+fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
+    let count_replicas =
+        |predicate: fn(&&ReplicaStatus) -> bool| status.replicas.iter().filter(predicate).count() as u64;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let single_copy_start_times = iterate_leaders(status).map(|replica| replica.single_copy_since_ms);
+    let single_copy_ms = single_copy_start_times.filter(|time| *time > 0).min().map(|time| now_ms.saturating_sub(time));
+    let gauges = [
+        ("replicas", status.replicas.len() as u64),
+        ("replicas_unverified", count_replicas(|replica| replica.unverified)),
+        ("replicas_blocked", count_replicas(|replica| !replica.blocked_reason.is_empty())),
+        ("single_copy_age_seconds", single_copy_ms.unwrap_or(0) / 1000),
+        ("single_copy_bytes", iterate_leaders(status).map(|replica| replica.exposed_bytes).sum()),
+        ("peers_unhealthy", status.peers.iter().filter(|peer| !peer.healthy).count() as u64),
+        ("store_unreachable", status.store_unreachable.into()),
+        ("metadata_version", status.info.as_ref().map_or(0, |info| info.metadata_version)),
+    ];
+    let gauges = gauges.into_iter().filter(|(name, _)| !status.gauges.contains_key(*name));
+    gauges.map(|(name, value)| (name.to_owned(), value)).collect()
+}
+
+/// Adds the CPU time and, on Linux, the resident memory of this process to `status`.
+pub(crate) fn add_process_metrics(status: &mut NodeStatus) {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    status.counters.insert("process_cpu_us".into(), cpu_time.as_micros() as u64);
+    let process_status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    for (name, key) in [("process_rss_bytes", "VmRSS:"), ("process_peak_rss_bytes", "VmHWM:")] {
+        let value = process_status.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next());
+        if let Some(kibibytes) = value.and_then(|value| value.parse::<u64>().ok()) {
+            status.gauges.insert(name.into(), kibibytes * 1024);
+        }
+    }
+}

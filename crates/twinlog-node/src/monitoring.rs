@@ -1,0 +1,61 @@
+//! The HTTP endpoints `/metrics`, `/healthz` and `/readyz`. With TLS on, they accept a certificate of any role.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::State,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use http::{StatusCode, header::CONTENT_TYPE};
+use tokio::time::timeout;
+use twinlog_net::{Listener, create_grpc_server};
+use twinlog_proto::v1::{GetNodeStatusRequest, NodeStatus};
+
+use crate::context::NodeContext;
+
+const OPEN_METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The time within which a healthy event loop answers.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Selects no replica, because no group has this ID.
+const NO_GROUP: u32 = u32::MAX;
+
+type Failure = (StatusCode, String);
+
+/// Serves the endpoints until it is dropped.
+pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listener) {
+    let router = Router::new()
+        .route("/metrics", get(serve_metrics))
+        .route("/healthz", get(serve_health))
+        .route("/readyz", get(serve_readiness))
+        .with_state(context);
+    let server = create_grpc_server().accept_http1(true).concurrency_limit_per_connection(1);
+    if let Err(error) = server.serve_with_incoming(router, listener).await {
+        tracing::error!(%error, "the monitoring server failed");
+    }
+}
+
+async fn serve_metrics(State(context): State<Arc<NodeContext>>) -> Result<Response, Failure> {
+    let status = get_status(&context, Vec::new()).await?;
+    let text = context.metrics.encode_with_status(&status).map_err(create_failure)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text).into_response())
+}
+
+async fn serve_health(State(context): State<Arc<NodeContext>>) -> Result<&'static str, Failure> {
+    get_status(&context, vec![NO_GROUP]).await.map(|_| "healthy\n")
+}
+
+async fn serve_readiness(State(context): State<Arc<NodeContext>>) -> Result<&'static str, Failure> {
+    context.check_readiness().map(|()| "ready\n").map_err(|error| create_failure(error.message))
+}
+
+async fn get_status(context: &NodeContext, groups: Vec<u32>) -> Result<NodeStatus, Failure> {
+    let status = timeout(STATUS_TIMEOUT, context.get_node_status(GetNodeStatusRequest { groups })).await;
+    let status = status.map_err(|_| create_failure(format!("the shard did not answer within {STATUS_TIMEOUT:?}")))?;
+    status.map_err(|error| create_failure(error.message))
+}
+
+fn create_failure(reason: impl std::fmt::Display) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}

@@ -1,0 +1,250 @@
+//! Starts and stops a node.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use tokio::{
+    sync::{mpsc, watch},
+    task::{JoinError, JoinSet},
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+use twinlog_consensus::{BootId, NodeId, ProcessId, ReplicaId, StorageId};
+use twinlog_net::{ConnectionLimits, FaultInjector, Listener, Network, Role, parse_address};
+use twinlog_proto::v1::NodeInfo;
+use twinlog_shard::{Input, Shard, ShardSetup};
+use twinlog_storage::{DiskFaults, DiskStatus, OpenOptions, RecoveredReplica, Storage};
+use twinlog_witness::Witness;
+
+use crate::{
+    NodeConfig, NodeError,
+    budget::ClientBudgets,
+    config::convert_to_bytes,
+    context::NodeContext,
+    controller::start_controller,
+    disk::{follow_disk_faults, open_storage},
+    event::{Event, EventSender},
+    event_loop::{Clock, EventLoop},
+    forwarding::Forwarder,
+    grpc::serve_clients,
+    metadata::MetadataCache,
+    metrics::CallMetrics,
+    monitoring::serve_monitoring,
+    peer::{PeerIdentity, PeerTransport},
+};
+
+/// How long a stopping node waits for the calls in progress, after it has handed over its groups.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const MONITORING_LIMITS: ConnectionLimits = ConnectionLimits { max_connections: 256, max_connections_per_address: 32 };
+
+/// A running node. Its tasks belong on a current-thread Tokio runtime. Dropping it stops it without a hand-over.
+pub struct Node {
+    context: Arc<NodeContext>,
+    metrics_address: Option<SocketAddr>,
+    shard_task: AbortOnDropHandle<Result<(), NodeError>>,
+    server_task: AbortOnDropHandle<Result<(), NodeError>>,
+    _auxiliary_tasks: JoinSet<()>,
+}
+
+impl Node {
+    /// Recovers or formats the data directory, and starts to listen.
+    pub async fn start(config: NodeConfig) -> Result<Self, NodeError> {
+        let node_id = NodeId(config.validate()?);
+        let faults = FaultInjector::from_file(config.fault_file.as_deref())?;
+        let network = Network::new(&config.tls)?.with_faults(faults.clone()).with_insecure(config.insecure);
+        network.check_own_role(Role::Node)?;
+        let witness = config.witness.connect(&network)?;
+        let client_listen_address = config.client_listen_address.as_ref().unwrap_or(&config.client_address);
+        let peer_listen_address = config.peer_listen_address.as_ref().unwrap_or(&config.peer_address);
+        for address in [client_listen_address, peer_listen_address].into_iter().chain(&config.metrics_address) {
+            network.check_listen_address(address).await?;
+        }
+
+        let mut auxiliary_tasks = JoinSet::new();
+        let disk_faults = faults.is_enabled().then(Arc::<DiskFaults>::default);
+        if let Some(disk_faults) = &disk_faults {
+            auxiliary_tasks.spawn(follow_disk_faults(faults.subscribe(), disk_faults.clone()));
+        }
+        let boot_id = BootId(rand::random());
+        let options = OpenOptions { node_id, boot_id, random_seed: rand::random() };
+        let storage_config = config.clone();
+        let recovery_task = tokio::task::spawn_blocking(move || open_storage(&storage_config, options, disk_faults));
+        let (storage, recovery) = convert_task_result(recovery_task.await)?;
+
+        // Listening starts after recovery, so that peers and clients are refused until the node can answer.
+        let client_listener = network.listen(client_listen_address, config.limits.get_connection_limits()).await?;
+        let peer_listener = network.listen(peer_listen_address, ConnectionLimits::default()).await?;
+        let info = NodeInfo {
+            node_id: node_id.0,
+            rack: config.rack.clone(),
+            client_address: resolve_port(&config.client_address, &client_listener)?,
+            peer_address: resolve_port(&config.peer_address, &peer_listener)?,
+            storage_id: recovery.storage_id.0,
+            boot_id: boot_id.0,
+            ..NodeInfo::default()
+        };
+        let metadata = Arc::new(MetadataCache::load(recovery.node_file, &info)?);
+        let (events, event_receiver) = EventSender::create_channel();
+        let context = Arc::new(create_context(&config, info, events, metadata.clone(), &network));
+        let mut metrics_address = None;
+        if let Some(address) = &config.metrics_address {
+            let listener = network.listen(address, MONITORING_LIMITS).await?;
+            metrics_address = Some(listener.get_local_address());
+            auxiliary_tasks.spawn(serve_monitoring(context.clone(), listener));
+        }
+        tracing::info!(
+            node_id = node_id.0,
+            client_address = context.info.client_address,
+            peer_address = context.info.peer_address,
+            replica_count = recovery.replicas.len(),
+            disk_status = ?recovery.disk_status,
+            is_initialized = metadata.get_current().is_some(),
+            "the node has started"
+        );
+        auxiliary_tasks.spawn(metadata.poll_store(witness.clone(), config.metadata_poll_interval));
+        let launcher = ShardLauncher {
+            config,
+            context: context.clone(),
+            network,
+            witness,
+            storage,
+            replicas: recovery.replicas,
+            disk_status: recovery.disk_status,
+            peer_listener,
+        };
+        Ok(Self {
+            shard_task: AbortOnDropHandle::new(tokio::spawn(launcher.run_shard(event_receiver))),
+            server_task: AbortOnDropHandle::new(tokio::spawn(serve_clients(context.clone(), client_listener))),
+            context,
+            metrics_address,
+            _auxiliary_tasks: auxiliary_tasks,
+        })
+    }
+
+    /// Returns the node's identity and addresses.
+    pub fn get_info(&self) -> NodeInfo {
+        self.context.get_node_info()
+    }
+
+    /// Returns the bound address of the monitoring endpoints, if they are on.
+    pub fn get_metrics_address(&self) -> Option<SocketAddr> {
+        self.metrics_address
+    }
+
+    /// Runs until the node fails, or until `stop` completes and the node has stopped gracefully (R15).
+    pub async fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), NodeError> {
+        let context = &self.context;
+        let hand_over_groups = async {
+            stop.await;
+            tracing::info!("stopping gracefully");
+            context.stopping.cancel();
+            match context.metadata.get_current() {
+                Some(_) => context.events.send_event(Event::Input(Input::BeginShutdown)),
+                None => context.draining.cancel(),
+            }
+            context.draining.cancelled().await;
+        };
+        tokio::select! {
+            biased;
+            () = hand_over_groups => {}
+            result = &mut self.shard_task => return convert_task_result(result),
+            result = &mut self.server_task => return convert_task_result(result),
+        }
+        match timeout(DRAIN_TIMEOUT, &mut self.server_task).await {
+            Ok(result) => convert_task_result(result)?,
+            Err(_) => tracing::warn!("closing client connections that are still open after {DRAIN_TIMEOUT:?}"),
+        }
+        tracing::info!("the node has stopped");
+        Ok(())
+    }
+}
+
+fn create_context(
+    config: &NodeConfig,
+    info: NodeInfo,
+    events: EventSender,
+    metadata: Arc<MetadataCache>,
+    network: &Network,
+) -> NodeContext {
+    let [node_limit_bytes, address_limit_bytes] =
+        [config.limits.max_buffer_mb, config.limits.max_buffer_per_address_mb]
+            .map(|mebibytes| convert_to_bytes(mebibytes) as usize);
+    NodeContext {
+        info,
+        events,
+        forwarder: Forwarder::new(network.clone(), metadata.clone()),
+        metadata,
+        budgets: ClientBudgets::new(node_limit_bytes, address_limit_bytes),
+        metrics: CallMetrics::default(),
+        stopping: Default::default(),
+        draining: Default::default(),
+        next_stream_id: Default::default(),
+    }
+}
+
+/// Returns `address`, with the port of `listener` in place of port 0.
+fn resolve_port(address: &str, listener: &Listener) -> Result<String, NodeError> {
+    match (parse_address(address)?, address.rsplit_once(':')) {
+        ((_, 0), Some((host, _))) => Ok(format!("{host}:{}", listener.get_local_address().port())),
+        _ => Ok(address.into()),
+    }
+}
+
+fn convert_task_result<T>(result: Result<Result<T, NodeError>, JoinError>) -> Result<T, NodeError> {
+    result.map_err(|error| NodeError::Fatal(error.to_string()))?
+}
+
+/// What the shard needs apart from the cluster metadata.
+struct ShardLauncher {
+    config: NodeConfig,
+    context: Arc<NodeContext>,
+    network: Network,
+    witness: Witness,
+    storage: Storage,
+    replicas: Vec<RecoveredReplica>,
+    disk_status: DiskStatus,
+    peer_listener: Listener,
+}
+
+impl ShardLauncher {
+    /// Waits for the cluster metadata, then creates the shard and runs it.
+    async fn run_shard(self, event_receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
+        let mut metadata_updates = self.context.metadata.subscribe();
+        let first_metadata =
+            metadata_updates.wait_for(Option::is_some).await.ok().and_then(|metadata| metadata.clone());
+        let Some(metadata) = first_metadata else { return Ok(()) };
+        let events = self.context.events.clone();
+        let (node_id, boot_id) = (NodeId(self.context.info.node_id), BootId(self.context.info.boot_id));
+        let identity = PeerIdentity {
+            cluster_id: metadata.cluster_id,
+            node_id,
+            storage_id: StorageId(self.context.info.storage_id),
+            boot_id,
+        };
+        let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
+        let _controller = start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver)
+            .map_err(NodeError::SpawnThread)?;
+        let peers = PeerTransport::new(self.network, identity, self.peer_listener, events.clone());
+        let _metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
+            while metadata_updates.changed().await.is_ok() {
+                if let Some(metadata) = metadata_updates.borrow_and_update().clone() {
+                    controller_metadata.send_replace(metadata.clone());
+                    events.send_event(Event::Input(Input::Metadata(metadata)));
+                }
+            }
+        }));
+        let clock = Clock::new();
+        let setup = ShardSetup {
+            scheduler_config: self.config.witness.get_scheduler_config(),
+            probe_config: self.config.witness.get_probe_config(),
+            config: self.config.shard,
+            process_id: ProcessId { replica_id: ReplicaId { node_id, storage_id: identity.storage_id }, boot_id },
+            random_seed: rand::random(),
+            metadata,
+            storage: self.storage,
+            replicas: self.replicas,
+            disk_status: self.disk_status,
+        };
+        let shard = Shard::new(setup, clock.read_time());
+        EventLoop::new(shard, clock, self.context, peers, self.witness).run(event_receiver).await
+    }
+}

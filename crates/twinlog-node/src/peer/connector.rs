@@ -1,0 +1,122 @@
+//! Dials and accepts peer connections, and runs their handshakes.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use futures::StreamExt;
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use twinlog_consensus::NodeId;
+use twinlog_net::{Connection, Listener, Network, Permission, ServerIdentity};
+use twinlog_shard::Lane;
+
+use super::{
+    PeerEvent,
+    handshake::{HandshakeError, Hello, PeerIdentity, accept_handshake, initiate_handshake},
+};
+use crate::event::{Event, EventSender};
+
+/// Covers one retransmission of the SYN. A longer wait would follow the kernel's exponential backoff.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(2);
+/// A restarted peer dials by itself, so this delay is not part of its recovery time.
+const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
+/// The acceptor logs at most one failed handshake in this time.
+const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A connection that completed its handshake.
+pub(crate) struct PeerConnection {
+    pub(super) connection: Connection,
+    pub(super) peer: Hello,
+    pub(super) handshake_start_time: Instant,
+}
+
+/// What the dialing and accepting tasks share.
+#[derive(Clone)]
+pub(super) struct Connector {
+    pub network: Network,
+    pub identity: PeerIdentity,
+    pub events: EventSender,
+}
+
+impl Connector {
+    /// Dials `address` until a handshake with `node_id` succeeds.
+    pub async fn dial_peer(self, node_id: NodeId, lane: Lane, address: String) {
+        let mut redial_delay = MIN_REDIAL_DELAY;
+        let mut last_message = String::new();
+        loop {
+            let error = match self.connect_once(node_id, lane, &address).await {
+                Ok(connection) => return self.report_connection(connection),
+                Err(error) => error,
+            };
+            // Both lanes fail alike, so one of them reports.
+            if lane == Lane::Replication {
+                if matches!(&error, HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused) {
+                    self.events.send_event(Event::Peer(PeerEvent::ConnectionRefused { node_id }));
+                }
+                if error.to_string() != last_message && !is_disconnection(&error) {
+                    last_message = error.to_string();
+                    tracing::warn!(peer = node_id.0, address, %error, "cannot connect to the peer");
+                }
+            }
+            sleep(redial_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            redial_delay = (redial_delay * 2).min(MAX_REDIAL_DELAY);
+        }
+    }
+
+    async fn connect_once(&self, node_id: NodeId, lane: Lane, address: &str) -> Result<PeerConnection, HandshakeError> {
+        let handshake_start_time = Instant::now();
+        let connect = self.network.connect(address, ServerIdentity::Node);
+        let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
+        let handshake = initiate_handshake(&mut connection, Hello { identity: self.identity, lane }, node_id);
+        let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
+        Ok(PeerConnection { connection, peer, handshake_start_time })
+    }
+
+    /// Accepts connections from any node of the cluster.
+    pub async fn accept_peers(self, mut listener: Listener) {
+        let mut handshakes = JoinSet::new();
+        let mut next_log_time = Instant::now();
+        loop {
+            tokio::select! {
+                Some(Ok(connection)) = listener.next() => {
+                    let remote_address = connection.get_info().remote_address;
+                    let handshake = Self::accept_once(connection, self.identity);
+                    handshakes.spawn(async move { (remote_address, handshake.await) });
+                }
+                Some(Ok((remote_address, result))) = handshakes.join_next() => match result {
+                    Ok(connection) => self.report_connection(connection),
+                    Err(error) if is_disconnection(&error) || Instant::now() < next_log_time => {}
+                    Err(error) => {
+                        next_log_time = Instant::now() + REJECTION_LOG_INTERVAL;
+                        tracing::warn!(%remote_address, %error, "rejected a peer connection");
+                    }
+                },
+                else => return,
+            }
+        }
+    }
+
+    async fn accept_once(mut connection: Connection, identity: PeerIdentity) -> Result<PeerConnection, HandshakeError> {
+        let handshake_start_time = Instant::now();
+        connection.get_info().check_permission(Permission::Replicate).map_err(io::Error::other)?;
+        let handshake = accept_handshake(&mut connection, identity);
+        let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
+        Ok(PeerConnection { connection, peer, handshake_start_time })
+    }
+
+    fn report_connection(&self, connection: PeerConnection) {
+        self.events.send_event(Event::Peer(PeerEvent::Connected(Box::new(connection))));
+    }
+}
+
+/// Returns whether the remote closed the connection, which is normal when both nodes dial at once.
+fn is_disconnection(error: &HandshakeError) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error, HandshakeError::Io(error) if matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe))
+}

@@ -1,0 +1,155 @@
+//! The peer transport: one connection per peer node and lane, replaced whenever it ends.
+
+mod connector;
+mod handshake;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use twinlog_consensus::NodeId;
+use twinlog_net::{Listener, Network};
+use twinlog_shard::{Input, Lane, LinkId};
+
+pub(crate) use self::handshake::PeerIdentity;
+use self::{
+    connector::{Connector, PeerConnection},
+    handshake::is_arbiter,
+    link::LinkTask,
+};
+use crate::event::EventSender;
+
+/// A report from one of the transport's tasks.
+pub(crate) enum PeerEvent {
+    Connected(Box<PeerConnection>),
+    ConnectionRefused { node_id: NodeId },
+    LinkEnded { link_id: LinkId, reason: String },
+}
+
+/// A peer node and a lane. Each has at most one link.
+type Route = (NodeId, Lane);
+
+struct Link {
+    route: Route,
+    adoption_time: Instant,
+    outgoing_frames: mpsc::UnboundedSender<Bytes>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Owns the peer connections of a node. Dropping it closes them and the listener.
+pub(crate) struct PeerTransport {
+    connector: Connector,
+    /// The nodes that this node dials.
+    peer_addresses: BTreeMap<NodeId, String>,
+    links: HashMap<LinkId, Link, foldhash::fast::FixedState>,
+    link_ids: BTreeMap<Route, LinkId>,
+    dial_tasks: BTreeMap<Route, AbortOnDropHandle<()>>,
+    next_link_id: u64,
+    _accept_task: AbortOnDropHandle<()>,
+}
+
+impl PeerTransport {
+    /// Starts to accept connections on `listener`.
+    pub fn new(network: Network, identity: PeerIdentity, listener: Listener, events: EventSender) -> Self {
+        let connector = Connector { network, identity, events };
+        Self {
+            _accept_task: AbortOnDropHandle::new(tokio::spawn(connector.clone().accept_peers(listener))),
+            connector,
+            peer_addresses: BTreeMap::new(),
+            links: HashMap::default(),
+            link_ids: BTreeMap::new(),
+            dial_tasks: BTreeMap::new(),
+            next_link_id: 1,
+        }
+    }
+
+    /// Sets the nodes to which both lanes are kept connected. Links to other nodes stay until they end, because
+    /// those nodes may need them.
+    pub fn set_peers(&mut self, peer_addresses: BTreeMap<NodeId, String>) {
+        self.dial_tasks.retain(|(node_id, _), _| peer_addresses.get(node_id) == self.peer_addresses.get(node_id));
+        self.peer_addresses = peer_addresses;
+        for node_id in self.peer_addresses.keys().copied().collect::<Vec<_>>() {
+            self.start_dialing((node_id, Lane::Replication));
+            self.start_dialing((node_id, Lane::Bulk));
+        }
+    }
+
+    /// Queues `frame`, or drops it if its link has ended.
+    pub fn send_frame(&self, link_id: LinkId, frame: Bytes) {
+        if let Some(link) = self.links.get(&link_id) {
+            let _ended = link.outgoing_frames.send(frame);
+        }
+    }
+
+    /// Closes a link and dials its replacement. Returns false if it was already closed.
+    pub fn close_link(&mut self, link_id: LinkId, reason: &str) -> bool {
+        let Some(Link { route, .. }) = self.links.remove(&link_id) else { return false };
+        if route.1 == Lane::Replication {
+            tracing::info!(peer = route.0.0, reason, "the peer link ended");
+        }
+        self.link_ids.remove(&route);
+        self.start_dialing(route);
+        true
+    }
+
+    /// Applies `event`, and returns what the shard must learn from it.
+    pub fn handle_event(&mut self, event: PeerEvent) -> Option<Input> {
+        match event {
+            PeerEvent::Connected(connection) => self.adopt_connection(*connection),
+            PeerEvent::ConnectionRefused { node_id } => {
+                let is_current = !self.link_ids.contains_key(&(node_id, Lane::Replication));
+                is_current.then_some(Input::ConnectionRefused { node_id })
+            }
+            PeerEvent::LinkEnded { link_id, reason } => {
+                self.close_link(link_id, &reason).then_some(Input::LinkClosed { link_id })
+            }
+        }
+    }
+
+    fn start_dialing(&mut self, route: Route) {
+        let Some(address) = self.peer_addresses.get(&route.0) else { return };
+        if !self.link_ids.contains_key(&route) {
+            self.dial_tasks.entry(route).or_insert_with(|| {
+                AbortOnDropHandle::new(tokio::spawn(self.connector.clone().dial_peer(
+                    route.0,
+                    route.1,
+                    address.clone(),
+                )))
+            });
+        }
+    }
+
+    fn adopt_connection(&mut self, candidate: PeerConnection) -> Option<Input> {
+        let PeerIdentity { node_id, storage_id, boot_id, .. } = candidate.peer.identity;
+        let lane = candidate.peer.lane;
+        let route = (node_id, lane);
+        let is_arbiter = is_arbiter(self.connector.identity.node_id, node_id);
+        if let Some(current_id) = self.link_ids.get(&route) {
+            // Both nodes dialed at once, and the first connection wins. A later dial means that the peer lost it.
+            if is_arbiter && self.links[current_id].adoption_time >= candidate.handshake_start_time {
+                return None;
+            }
+            self.links.remove(current_id);
+        }
+        self.dial_tasks.remove(&route);
+
+        let link_id = LinkId(self.next_link_id);
+        self.next_link_id += 1;
+        let (sender, outgoing_frames) = mpsc::unbounded_channel();
+        let task = LinkTask { link_id, lane, is_arbiter, outgoing_frames, events: self.connector.events.clone() };
+        let task = AbortOnDropHandle::new(tokio::spawn(task.run(candidate.connection)));
+        self.links.insert(link_id, Link { route, adoption_time: Instant::now(), outgoing_frames: sender, _task: task });
+        self.link_ids.insert(route, link_id);
+        if lane == Lane::Replication {
+            tracing::info!(peer = node_id.0, "the peer link is established");
+        }
+        Some(Input::LinkEstablished { link_id, node_id, lane, storage_id, boot_id })
+    }
+}

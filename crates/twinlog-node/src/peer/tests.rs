@@ -1,0 +1,178 @@
+//! Tests of the peer transport on loopback sockets, without a shard.
+
+use std::time::Duration;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use twinlog_consensus::{BootId, StorageId};
+use twinlog_net::ConnectionLimits;
+use twinlog_shard::MAX_FRAME_BYTES;
+
+use super::{
+    handshake::{HandshakeError, Hello, accept_handshake, initiate_handshake},
+    *,
+};
+use crate::event::Event;
+
+fn create_identity(node_id: u32) -> PeerIdentity {
+    PeerIdentity { cluster_id: 7, node_id: NodeId(node_id), storage_id: StorageId(8), boot_id: BootId(9) }
+}
+
+fn create_hello(node_id: u32) -> Hello {
+    Hello { identity: create_identity(node_id), lane: Lane::Replication }
+}
+
+struct TestPeer {
+    transport: PeerTransport,
+    events: mpsc::UnboundedReceiver<Event>,
+    node_id: NodeId,
+    address: String,
+}
+
+impl TestPeer {
+    async fn start(node_id: u32) -> Self {
+        let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
+        let address = listener.get_local_address().to_string();
+        let (sender, events) = EventSender::create_channel();
+        let transport = PeerTransport::new(Network::default(), create_identity(node_id), listener, sender);
+        Self { transport, events, node_id: NodeId(node_id), address }
+    }
+
+    fn dial_peer(&mut self, peer: &Self) {
+        self.transport.set_peers([(peer.node_id, peer.address.clone())].into());
+    }
+
+    async fn receive_input(&mut self) -> Input {
+        loop {
+            let input = match self.events.recv().await.unwrap() {
+                Event::Peer(event) => self.transport.handle_event(event),
+                Event::Input(input) => Some(input),
+                _ => unreachable!("the transport sends no other event"),
+            };
+            if let Some(input) = input {
+                return input;
+            }
+        }
+    }
+
+    /// Connects to this peer as `node_id` with a plain socket, and returns the socket and its link.
+    async fn accept_socket(&mut self, node_id: u32) -> (TcpStream, LinkId) {
+        let mut socket = TcpStream::connect(&self.address).await.unwrap();
+        let handshake = initiate_handshake(&mut socket, create_hello(node_id), self.node_id);
+        let (result, input) = tokio::join!(handshake, self.receive_input());
+        let (Ok(_), Input::LinkEstablished { link_id, .. }) = (result, input) else { panic!("no link") };
+        (socket, link_id)
+    }
+}
+
+/// Runs both peers until each has sent a frame on both lanes and the other has received it on its current link.
+async fn exchange_frames(peers: &mut [TestPeer; 2]) {
+    let mut receiving_links = [Vec::new(), Vec::new()];
+    let is_complete = |peers: &[TestPeer; 2], receiving_links: &[Vec<LinkId>; 2]| {
+        peers.iter().zip(receiving_links).all(|(peer, link_ids)| {
+            peer.transport.link_ids.values().filter(|link_id| link_ids.contains(link_id)).count() == 2
+        })
+    };
+    while !is_complete(peers, &receiving_links) {
+        let [first, second] = &mut *peers;
+        let (index, input) = tokio::select! {
+            input = first.receive_input() => (0, input),
+            input = second.receive_input() => (1, input),
+        };
+        match input {
+            Input::LinkEstablished { link_id, .. } => peers[index].transport.send_frame(link_id, "frame".into()),
+            Input::Frame { link_id, frame } => {
+                assert_eq!(frame, "frame");
+                receiving_links[index].push(link_id);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn links_are_established_whichever_node_dials() {
+    for (first_dials, second_dials) in [(true, false), (false, true), (true, true)].repeat(20) {
+        let (mut first, mut second) = (TestPeer::start(1).await, TestPeer::start(2).await);
+        if first_dials {
+            first.dial_peer(&second);
+        }
+        if second_dials {
+            second.dial_peer(&first);
+        }
+        let mut peers = [first, second];
+        exchange_frames(&mut peers).await;
+        for closing_index in [0, 1] {
+            let transport = &mut peers[closing_index].transport;
+            for link_id in transport.link_ids.values().copied().collect::<Vec<_>>() {
+                assert!(transport.close_link(link_id, "test"));
+            }
+            exchange_frames(&mut peers).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn stopped_peer_is_reported_as_refused() {
+    let mut peers = [TestPeer::start(1).await, TestPeer::start(2).await];
+    let [first, second] = &mut peers;
+    second.dial_peer(first);
+    exchange_frames(&mut peers).await;
+    let [first, mut second] = peers;
+    drop(first);
+    while !matches!(second.receive_input().await, Input::ConnectionRefused { node_id: NodeId(1) }) {}
+    assert!(!second.transport.link_ids.contains_key(&(NodeId(1), Lane::Replication)));
+}
+
+#[tokio::test]
+async fn oversized_length_prefix_closes_the_link() {
+    let mut peer = TestPeer::start(1).await;
+    let (mut socket, expected_link_id) = peer.accept_socket(2).await;
+    socket.write_u32(MAX_FRAME_BYTES as u32 + 1).await.unwrap();
+    assert!(matches!(peer.receive_input().await, Input::LinkClosed { link_id } if link_id == expected_link_id));
+    assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn abandoned_or_malformed_handshake_does_not_replace_a_link() {
+    let mut peer = TestPeer::start(1).await;
+    let (_socket, link_id) = peer.accept_socket(2).await;
+    for bytes in [encode_hello(create_hello(2)).await, b"GET / HTTP/1.1\r\n\r\n".to_vec()] {
+        TcpStream::connect(&peer.address).await.unwrap().write_all(&bytes).await.unwrap();
+    }
+    assert!(timeout(Duration::from_millis(100), peer.receive_input()).await.is_err());
+    assert!(peer.transport.links.contains_key(&link_id));
+}
+
+/// Returns the bytes with which a dialer starts its handshake.
+async fn encode_hello(hello: Hello) -> Vec<u8> {
+    let mut stream = tokio::io::join(tokio::io::empty(), Vec::new());
+    initiate_handshake(&mut stream, hello, NodeId(0)).await.unwrap_err();
+    stream.into_inner().1
+}
+
+#[tokio::test]
+async fn invalid_hello_is_refused_with_its_cause() {
+    let valid_bytes = encode_hello(create_hello(2)).await;
+    let cases = [
+        (0, b'X', "does not speak the peer protocol"),
+        (11, 9, "transport version is 9, expected 1"),
+        (15, 99, "frame format version is 99"),
+        (23, 6, "cluster 0000000000000006, expected 0000000000000007"),
+        (27, 1, "own node_id 1"),
+        (44, 2, "invalid handshake byte 0x02"),
+    ];
+    for (index, byte, expected) in cases {
+        let mut bytes = valid_bytes.clone();
+        bytes[index] = byte;
+        let mut stream = tokio::io::join(&bytes[..], Vec::new());
+        let message = accept_handshake(&mut stream, create_identity(1)).await.unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let mut stream = tokio::io::join(&valid_bytes[..], Vec::new());
+    let result = initiate_handshake(&mut stream, create_hello(1), NodeId(3)).await;
+    assert!(matches!(result, Err(HandshakeError::WrongNode { actual: NodeId(2), expected: NodeId(3) })));
+}

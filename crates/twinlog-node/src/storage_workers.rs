@@ -1,0 +1,115 @@
+//! The threads that run storage jobs. A lane starts a thread only when all of its threads are busy.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    thread,
+};
+
+use twinlog_shard::Input;
+use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, Lane};
+
+use crate::event::{Event, EventSender};
+
+const READ_THREAD_COUNT: usize = 4;
+
+/// One thread pool per lane. Dropping it ends each thread after its current job.
+pub(crate) struct StorageWorkers {
+    wal: ThreadPool,
+    read: ThreadPool,
+    background: ThreadPool,
+}
+
+impl StorageWorkers {
+    pub fn new(events: &EventSender) -> Self {
+        let create_pool = |thread_name, max_thread_count| ThreadPool {
+            thread_name,
+            unstarted_thread_count: max_thread_count,
+            shared: Arc::new(SharedQueue {
+                state: Mutex::default(),
+                job_available: Condvar::new(),
+                events: events.clone(),
+            }),
+        };
+        Self {
+            wal: create_pool("wal", 1),
+            read: create_pool("read", READ_THREAD_COUNT),
+            background: create_pool("background", BACKGROUND_THREAD_COUNT),
+        }
+    }
+
+    /// Queues `job`. Its result returns as an event. Fails if a needed thread cannot be started.
+    pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
+        match job.get_lane() {
+            Lane::Wal => self.wal.submit_job(job),
+            Lane::Read => self.read.submit_job(job),
+            Lane::Background => self.background.submit_job(job),
+        }
+    }
+}
+
+struct ThreadPool {
+    thread_name: &'static str,
+    unstarted_thread_count: usize,
+    shared: Arc<SharedQueue>,
+}
+
+struct SharedQueue {
+    state: Mutex<QueueState>,
+    job_available: Condvar,
+    events: EventSender,
+}
+
+#[derive(Default)]
+struct QueueState {
+    /// Storage bounds the jobs in flight in each lane.
+    jobs: VecDeque<Job>,
+    idle_thread_count: usize,
+    is_closed: bool,
+}
+
+impl ThreadPool {
+    fn submit_job(&mut self, job: Job) -> io::Result<()> {
+        let mut state = self.shared.lock_state();
+        state.jobs.push_back(job);
+        let has_idle_thread = state.jobs.len() <= state.idle_thread_count;
+        drop(state);
+        if has_idle_thread {
+            self.shared.job_available.notify_one();
+        } else if self.unstarted_thread_count > 0 {
+            self.unstarted_thread_count -= 1;
+            let shared = self.shared.clone();
+            thread::Builder::new().name(self.thread_name.into()).spawn(move || shared.run_jobs())?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        self.shared.lock_state().is_closed = true;
+        self.shared.job_available.notify_all();
+    }
+}
+
+impl SharedQueue {
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn run_jobs(&self) {
+        while let Some(job) = self.wait_for_job() {
+            self.events.send_event(Event::Input(Input::StorageJobCompleted(job.run())));
+        }
+    }
+
+    fn wait_for_job(&self) -> Option<Job> {
+        let mut state = self.lock_state();
+        state.idle_thread_count += 1;
+        let wait_result = self.job_available.wait_while(state, |state| state.jobs.is_empty() && !state.is_closed);
+        let mut state = wait_result.unwrap_or_else(PoisonError::into_inner);
+        state.idle_thread_count -= 1;
+        if state.is_closed { None } else { state.jobs.pop_front() }
+    }
+}

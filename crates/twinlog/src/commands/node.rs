@@ -1,0 +1,19 @@
+//! `twinlog node`.
+
+use twinlog_net::{initialize_logging, listen_for_termination, raise_open_file_limit};
+use twinlog_node::Node;
+pub use twinlog_node::NodeArguments as Arguments;
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = arguments.load_config()?;
+    initialize_logging(&config.log)?;
+    raise_open_file_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
+        let termination = listen_for_termination()?;
+        Node::start(config).await?.run_until(termination).await
+    });
+    // A blocking task on a stalled disk must not keep the process alive.
+    runtime.shutdown_background();
+    Ok(result?)
+}
