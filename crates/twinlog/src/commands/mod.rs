@@ -3,6 +3,7 @@
 
 mod cluster;
 mod data;
+mod node;
 mod tls;
 mod witness;
 
