@@ -1,0 +1,142 @@
+//! The client's connections, tasks and public API, against mock nodes on loopback.
+
+mod server;
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::oneshot;
+use twinlog_client::*;
+
+use server::MockCluster;
+
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn create_config() -> ClientConfig {
+    ClientConfig { timeout: LONG_TIMEOUT, hedge_delay: Duration::from_millis(20), ..Default::default() }
+}
+
+fn create_append(number: u64) -> AppendRequest {
+    AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("", number.to_string())]) }
+}
+
+/// Appends `numbers` concurrently, and checks that each gets its own value as its offset.
+async fn append_numbers(client: &Client, numbers: std::ops::Range<u64>) {
+    let submit_number = |number| {
+        let (sender, receiver) = oneshot::channel();
+        client.submit(create_append(number), LONG_TIMEOUT, |result| sender.send(result).unwrap());
+        receiver
+    };
+    let results = try_join_all(numbers.clone().map(submit_number)).await.unwrap();
+    let offsets = results.into_iter().map(|result| AppendReply::try_from(result).unwrap().first_offset);
+    assert_eq!(offsets.collect::<Vec<_>>(), numbers.collect::<Vec<_>>());
+}
+
+/// Returns a socket that reserves a port and refuses connections, and its address.
+fn reserve_closed_port() -> (TcpSocket, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    (socket, address)
+}
+
+#[tokio::test]
+async fn ready_calls_share_a_batch() {
+    let cluster = MockCluster::start().await;
+    append_numbers(&cluster.connect_client(create_config()).await, 0..500).await;
+    assert!(cluster.lock_state().batch_count < 10);
+}
+
+#[tokio::test]
+async fn connect_skips_closed_and_silent_endpoints() {
+    let cluster = MockCluster::start().await;
+    let (_socket, closed_address) = reserve_closed_port();
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoints = [closed_address, silent_listener.local_addr().unwrap().to_string(), cluster.get_address()];
+    let client = Client::connect(&endpoints, create_config()).await.unwrap();
+    assert_eq!(client.get_metadata().nodes.len(), 2);
+}
+
+#[tokio::test]
+async fn connect_error_names_each_endpoint_and_its_cause() {
+    let (_socket, address) = reserve_closed_port();
+    let error = Client::connect(&[&address, "no-port"], create_config()).await.unwrap_err();
+    for expected_text in ["not applied", &address, "refused", "no-port", "the port is missing"] {
+        assert!(error.to_string().contains(expected_text), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn lost_replies_cause_no_duplicates() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    cluster.lock_state().resets_next_stream = true;
+    append_numbers(&client, 0..100).await;
+    assert_eq!(cluster.lock_state().records.len(), 100);
+}
+
+#[tokio::test]
+async fn client_follows_the_leader_to_a_node_that_was_added_later() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    cluster.add_node().await;
+    cluster.lock_state().leader_node_id = 2;
+    assert_eq!(client.append(create_append(0)).await.unwrap().header.unwrap().leader_node_id, 2);
+}
+
+#[tokio::test]
+async fn subscription_crosses_a_silent_failover_and_ends_at_a_new_generation() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    append_numbers(&client, 0..20).await;
+    let mut subscription = client.subscribe(SubscribeRequest { from_offset: 3, ..Default::default() });
+    let mut records = subscription.receive_records().await.unwrap().unwrap().records;
+    cluster.lock_state().silent_nodes.insert(0);
+    cluster.lock_state().leader_node_id = 1;
+    append_numbers(&client, 20..40).await;
+    while records.len() < 37 {
+        records.extend(subscription.receive_records().await.unwrap().unwrap().records);
+    }
+    assert_eq!(records, cluster.lock_state().records[3..]);
+
+    cluster.lock_state().generation = 2;
+    assert_eq!(subscription.receive_records().await.unwrap().unwrap_err().code(), ErrorCode::GenerationMismatch);
+    assert_eq!(subscription.receive_records().await, None);
+}
+
+#[tokio::test]
+async fn memory_limit_refuses_submit_and_delays_async_calls() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(ClientConfig { max_pending_bytes: 1, ..create_config() }).await;
+    client.submit(create_append(0), LONG_TIMEOUT, drop);
+    let (sender, mut receiver) = oneshot::channel();
+    client.submit(create_append(1), LONG_TIMEOUT, |result| sender.send(result).unwrap());
+    let error = AppendReply::try_from(receiver.try_recv().unwrap()).unwrap_err();
+    assert_eq!((error.code(), error.outcome()), (ErrorCode::Overloaded, Outcome::NotApplied));
+
+    let results = join_all((1..20).map(|number| client.append(create_append(number)))).await;
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(cluster.lock_state().records.len(), 20);
+}
+
+#[tokio::test]
+async fn silent_cluster_causes_a_timeout_with_an_unknown_outcome() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    append_numbers(&client, 0..1).await;
+    cluster.lock_state().silent_nodes.extend([0, 1]);
+    let result = client.execute(create_append(1), Duration::from_millis(500)).await;
+    let error = AppendReply::try_from(result).unwrap_err();
+    assert_eq!((error.code(), error.outcome()), (ErrorCode::DeadlineExceeded, Outcome::Unknown));
+}
+
+#[tokio::test]
+async fn dropping_the_client_fails_its_pending_calls() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    let (sender, mut receiver) = oneshot::channel();
+    client.submit(create_append(0), Duration::MAX, |result| sender.send(result).unwrap());
+    drop(client);
+    assert!(AppendReply::try_from(receiver.try_recv().unwrap()).unwrap_err().is_not_applied());
+}
