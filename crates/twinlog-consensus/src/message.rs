@@ -1,6 +1,11 @@
 //! Messages between the replicas of a group.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{SeqAccess, Visitor},
+};
 
 use crate::{BootId, Entries, Generation, LogIndex, LogPosition, StoreId, Term};
 
@@ -62,7 +67,31 @@ pub struct Append {
     pub commit_index: LogIndex,
     /// The latest round of read confirmation that the leader has started (R8).
     pub read_round: u64,
+    #[serde(deserialize_with = "deserialize_entries")]
     pub entries: Entries,
+}
+
+/// Decodes entries one by one. The `Deserialize` of `SmallVec` would reserve memory for the announced length.
+fn deserialize_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error> {
+    struct EntriesVisitor;
+
+    impl<'de> Visitor<'de> for EntriesVisitor {
+        type Value = Entries;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a sequence of log entries")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Entries, A::Error> {
+            let mut entries = Entries::new();
+            while let Some(entry) = sequence.next_element()? {
+                entries.push(entry);
+            }
+            Ok(entries)
+        }
+    }
+
+    deserializer.deserialize_seq(EntriesVisitor)
 }
 
 /// A follower's cumulative progress in the message's term.

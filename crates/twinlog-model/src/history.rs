@@ -65,7 +65,7 @@ impl History {
     }
 
     /// A forced recovery gives up whatever the kept replica's `disk` lacks.
-    pub fn record_generation(&mut self, generation: Generation, disk: &Disk) {
+    fn record_generation(&mut self, generation: Generation, disk: &Disk) {
         if generation > self.generation {
             self.generation = generation;
             let kept_count = self.committed.iter().take_while(|(position, _)| disk.contains(*position)).count();

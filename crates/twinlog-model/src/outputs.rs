@@ -143,9 +143,10 @@ impl World {
             let is_new = commit_index > node.applied_index;
             self.check_copies(index, Some(commit_index).filter(|_| is_new), two_copy_index)?;
         }
-        let (generation, term) = (replica.get_generation(), replica.get_epoch().term);
-        self.get_history_mut().record_generation(generation, &node.disk);
-        self.get_history_mut().record_commit(term, &node.disk, commit_index)?;
+        if commit_index > node.applied_index {
+            let term = replica.get_epoch().term;
+            self.get_history_mut().record_commit(term, &node.disk, commit_index)?;
+        }
         self.get_node_mut(index).applied_index = commit_index;
         Ok(())
     }

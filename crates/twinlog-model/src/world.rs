@@ -34,7 +34,7 @@ pub struct World {
 }
 
 impl World {
-    /// Returns a new group on nodes 0 and 1, without a leader. Any further nodes are empty.
+    /// Returns a new group on nodes 0 and 1, which have read the register but have no leader. Any further nodes are empty.
     pub fn new(node_count: usize, delivery: Delivery) -> Self {
         let nodes: Vec<_> = (0..node_count).map(|index| Arc::new(Node::new(index, StoreId(0)))).collect();
         let pair = Pair::new(nodes[0].get_replica_id(), nodes[1].get_replica_id());
@@ -52,8 +52,9 @@ impl World {
         };
         for node in 0..2 {
             let created = world.start_replica(node, |context, config| Replica::new_member(context, config, pair));
-            created.and_then(|()| world.flush(node)).expect("a new member breaks no property");
+            created.expect("a new member breaks no property");
         }
+        world.settle(|_, _| true).expect("a new group breaks no property");
         world
     }
 

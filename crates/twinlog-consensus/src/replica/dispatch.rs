@@ -27,9 +27,7 @@ impl Replica {
             self.stop(context, StopReason::Superseded { generation: message.generation });
         }
         if message.body == MessageBody::Unavailable {
-            if message.generation == self.hard_state.generation {
-                self.handle_unavailable(context, sender_id);
-            }
+            self.handle_unavailable(context, sender_id);
         } else if self.is_suspended() || self.must_read_register() || message.generation < self.hard_state.generation {
             self.witness.deferred_sender = Some(sender_id).filter(|_| self.must_read_register());
             self.send_message(context, sender_id, MessageBody::Unavailable);
@@ -92,7 +90,7 @@ impl Replica {
 
     fn handle_not_leading(&mut self, context: &mut Context, sender: ReplicaId) {
         // The term does not matter: a former leader on an old disk has a lower one.
-        self.following.forget_leader(sender);
+        self.following.doubt_leader(sender);
         self.synchronize_follower(context, sender);
         if self.get_peer() == Some(sender) {
             self.request_peer_vote(context);
@@ -100,7 +98,7 @@ impl Replica {
     }
 
     fn handle_unavailable(&mut self, context: &mut Context, sender: ReplicaId) {
-        self.following.forget_leader(sender);
+        self.following.doubt_leader(sender);
         // If the message is out of date, the reply restores the progress.
         if self.get_follower_progress(sender).is_some() {
             self.synchronize_follower(context, sender);
@@ -137,7 +135,7 @@ impl Replica {
             self.synchronize_follower(context, remote);
         } else {
             // The leader may have restarted on a disk that does not know this replica, so it has to confirm its role.
-            self.following.forget_leader(remote);
+            self.following.doubt_leader(remote);
             if self.campaign.is_some() && self.get_peer() == Some(remote) {
                 self.resume_campaign_with_peer(context);
             } else if !self.must_read_register() {

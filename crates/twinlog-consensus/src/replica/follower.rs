@@ -12,7 +12,10 @@ const MAX_REPORTED_RUN_COUNT: usize = 16;
 /// What a follower has learned in its current term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Following {
+    /// The leader of the term, which receives the acknowledgements.
     pub leader: Option<ReplicaId>,
+    /// `leader` may have stopped leading since its last message.
+    pub is_leader_in_doubt: bool,
     /// The log is known to equal the leader's up to this index.
     pub matched_index: LogIndex,
     pub verification_target: Option<LogPosition>,
@@ -25,8 +28,8 @@ pub(super) struct Following {
 }
 
 impl Following {
-    pub fn forget_leader(&mut self, replica_id: ReplicaId) {
-        self.leader.take_if(|leader| *leader == replica_id);
+    pub fn doubt_leader(&mut self, replica_id: ReplicaId) {
+        self.is_leader_in_doubt |= self.leader == Some(replica_id);
     }
 }
 
@@ -34,12 +37,13 @@ impl Replica {
     /// Records a message from the leader of the current term.
     pub(super) fn follow_leader(&mut self, leader: ReplicaId, is_term_new: bool) {
         self.following.leader = Some(leader);
+        self.following.is_leader_in_doubt = false;
         self.campaign.take_if(|campaign| is_term_new || !campaign.is_replacing_failed_leader());
     }
 
     /// Returns whether `append` comes from the known leader, continues the log and starts no epoch.
     pub(super) fn is_routine_append(&self, sender: ReplicaId, append: &Append) -> bool {
-        self.following.leader == Some(sender)
+        self.get_leader() == Some(sender)
             && append.previous == self.log.get_last_position()
             && append.entries.last().is_none_or(|entry| entry.epoch == append.previous.epoch)
     }

@@ -64,15 +64,18 @@ pub struct Replica {
 
 impl Replica {
     /// Creates a member of a new group, whose register is [`Register::new_initial`]. Outputs its first hard state.
+    ///
+    /// It starts unverified, because a disk that was rolled back to before the group's creation looks new too (R10).
     pub fn new_member(context: &mut Context, config: ReplicaConfig, pair: Pair) -> Self {
         let register = Register::new_initial(config.store_id, pair);
         let hard_state = HardState {
             initial_pair: Some(pair),
             newest_register: Some((config.store_id, register.get_rank())),
-            ..HardState::new(register.generation, Verification::Verified)
+            ..HardState::new(register.generation, Verification::Unverified)
         };
         let mut replica = Self::new(config, config.process_id.boot_id.0, hard_state, LogSummary::default());
         replica.save_hard_state(context);
+        replica.run_enabled_actions(context);
         replica
     }
 

@@ -6,7 +6,7 @@ use crate::{Ballot, Context, LogPosition, MessageBody, ProcessId, ReplicaId, Ver
 impl Replica {
     /// Answers a pre-vote. Terms play no part: the candidate adopts the reply's term, and then picks a higher one.
     pub(super) fn handle_pre_vote(&mut self, context: &mut Context, candidate: ReplicaId, last_position: LogPosition) {
-        self.following.forget_leader(candidate);
+        self.following.doubt_leader(candidate);
         let mut decision = self.judge_candidate(candidate, last_position);
         let is_tied = decision == VoteDecision::Granted && last_position == self.log.get_last_position();
         let has_priority = |phase| phase == Phase::Vote || self.get_replica_id() < candidate;
