@@ -89,6 +89,8 @@ impl NodeContext {
         }
         add_process_metrics(&mut status);
         status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
+        let group_count = self.metadata.get_current().map_or(0, |metadata| metadata.groups.len());
+        status.gauges.insert("cluster_groups".into(), group_count as u64);
         let store_unreachable = self.metadata.is_store_unreachable();
         Ok(NodeStatus { info: Some(self.get_node_info()), store_unreachable, ..status })
     }

@@ -1,0 +1,66 @@
+# Prometheus alert rules for the scrape job "twinlog". docs/runbook.md has the procedures.
+groups:
+  - name: twinlog
+    rules:
+      - alert: TwinlogNodeDown
+        expr: up{job="twinlog"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so its groups have one copy."
+
+      # A group without a leader is in no node's twinlog_led_groups.
+      - alert: TwinlogGroupsUnavailable
+        expr: max(twinlog_cluster_groups) - sum(twinlog_led_groups{state!="unavailable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no leader that commits. `twinlog cluster status` says why."
+
+      - alert: TwinlogSingleCopy
+        expr: max(twinlog_single_copy_age_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "Some group has had one copy for {{ $value }} s. Losing that disk loses acknowledged writes."
+
+      - alert: TwinlogWitnessUnreachable
+        expr: twinlog_store_unreachable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the witness store, so its groups cannot fail over."
+
+      - alert: TwinlogReplicasBlocked
+        expr: twinlog_replicas_blocked > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot lead. `twinlog cluster status` says why."
+
+      - alert: TwinlogSlowAppends
+        expr: >-
+          sum(rate(twinlog_call_duration_seconds_bucket{method="append",le="0.01"}[5m]))
+          / sum(rate(twinlog_call_duration_seconds_count{method="append"}[5m])) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of appends is above 10 ms."
+
+      - alert: TwinlogOverloaded
+        expr: rate(twinlog_call_errors_total{code="OVERLOADED"}[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses calls because of a limit on load or memory."
+
+      - alert: TwinlogDiskFull
+        expr: rate(twinlog_call_errors_total{code="DISK_FULL"}[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because its disk is full."
+
+      - alert: TwinlogFalseSuspicions
+        expr: increase(twinlog_false_peer_suspicions_total[1h]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repeatedly lost a running peer. Check the network and the peer's disk."

@@ -1,0 +1,14 @@
+# Scrapes the nodes with a read-only certificate, and loads the alert rules.
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: twinlog
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: /etc/prometheus/twinlog/ca.pem
+      cert_file: /etc/prometheus/twinlog/monitor.pem
+      key_file: /etc/prometheus/twinlog/monitor-key.pem
+      server_name: node.twinlog.internal
+    static_configs:
+      - targets: ["node-0.example.net:7402", "node-1.example.net:7402"]
