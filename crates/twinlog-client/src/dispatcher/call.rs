@@ -4,11 +4,11 @@ use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::Call;
 
 use super::Callback;
-use crate::{AppendRequest, Error, Outcome, Request};
+use crate::{AppendRequest, Error, ErrorCode, Outcome, Request};
 
 /// A node gives up on a call up to this much earlier than the client, so that its error arrives in
 /// time. That error can say "not applied" where a local timeout must say "unknown".
-pub const REPLY_MARGIN_MS: u64 = 50;
+const REPLY_MARGIN_MS: u64 = 50;
 
 /// Increases in submission order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +41,8 @@ pub struct Attempt {
     pub node_id: u32,
     /// The group's round when the attempt started.
     pub round: u32,
+    /// The time at which the node gives up, if the attempt was sent with all of the call's remaining time.
+    pub node_deadline_ms: Option<u64>,
     /// An earlier sequence has failed since, so this attempt will get `SEQUENCE_GAP`.
     pub follows_gap: bool,
 }
@@ -119,7 +121,7 @@ impl PendingCall {
     pub fn start_attempt(&mut self, call_id: CallId, node_id: u32, round: u32) -> AttemptId {
         self.attempt_count = self.attempt_count.wrapping_add(1);
         let id = AttemptId(call_id.0 << u8::BITS | u64::from(self.attempt_count));
-        self.attempt = Some(Attempt { id, node_id, round, follows_gap: false });
+        self.attempt = Some(Attempt { id, node_id, round, node_deadline_ms: None, follows_gap: false });
         id
     }
 
@@ -129,13 +131,22 @@ impl PendingCall {
         let timeout_ms = remaining_ms - (remaining_ms / 10).min(REPLY_MARGIN_MS);
         self.message.id = attempt_id.0;
         self.message.timeout_ms = timeout_ms.clamp(1, MAX_CALL_TIMEOUT_MS.into()) as u32;
+        if let Some(attempt) = &mut self.attempt {
+            attempt.node_deadline_ms = (timeout_ms <= MAX_CALL_TIMEOUT_MS.into()).then_some(now_ms + timeout_ms);
+        }
         self.unresolved_attempt_count += u32::from(self.get_request_mut().is_write());
         &self.message
     }
 
     /// Records the error with which a node answered any one attempt.
-    pub fn record_attempt_error(&mut self, error: &Error) {
-        if error.is_not_applied() {
+    pub fn record_attempt_error(&mut self, error: &Error, is_current_attempt: bool) {
+        // A leader calls an expired producer's request unknown because of earlier attempts. For its own
+        // producer the client has counted those, unless a forwarding node has made some.
+        let is_expiry_refusal = error.code() == ErrorCode::ProducerExpired
+            && self.assigned_sequence.is_some()
+            && is_current_attempt
+            && self.get_request_mut().get_no_forward();
+        if error.is_not_applied() || is_expiry_refusal {
             self.unresolved_attempt_count = self.unresolved_attempt_count.saturating_sub(1);
         }
     }

@@ -257,7 +257,7 @@ impl Dispatcher {
         let (kind, attempt) = (call.kind, call.attempt);
         let mut message = format!("no result within {} ms", call.timeout_ms);
         if let Some(attempt) = attempt {
-            message += &format!(": node {} has not answered", attempt.node_id);
+            message += &format!(" from node {}", attempt.node_id);
         }
         if let CallKind::Routed(group) = kind {
             let last_failure = self.groups[group as usize].last_failure.as_deref();

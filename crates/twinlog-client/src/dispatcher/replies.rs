@@ -3,7 +3,7 @@
 use twinlog_proto::v1::CallReply;
 
 use super::Dispatcher;
-use super::call::{AttemptId, CallId, CallKind, PendingCall, REPLY_MARGIN_MS};
+use super::call::{AttemptId, CallId, CallKind, PendingCall};
 use super::group::Window;
 use crate::{CallResult, Error, ErrorCode, ReplyHeader};
 
@@ -23,12 +23,12 @@ enum Recovery {
 }
 
 /// Returns `None` if `error` is the result of the call.
-fn choose_recovery(call: &PendingCall, error: &Error, now_ms: u64) -> Option<Recovery> {
+fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
     let has_assigned_sequence = call.assigned_sequence.is_some();
     let recovery = match error.code() {
         // The group exists in the client's metadata, so a node that does not know it is out of date.
         ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::UnknownGroup => Recovery::FindLeader,
-        ErrorCode::DeadlineExceeded if call.deadline_ms > now_ms + 2 * REPLY_MARGIN_MS => Recovery::FindLeader,
+        ErrorCode::DeadlineExceeded => Recovery::FindLeader,
         ErrorCode::Overloaded => Recovery::ReduceLoad,
         ErrorCode::TooManyUnconfirmed if has_assigned_sequence => Recovery::ReduceLoad,
         ErrorCode::SequenceGap if has_assigned_sequence => Recovery::Resend,
@@ -39,6 +39,10 @@ fn choose_recovery(call: &PendingCall, error: &Error, now_ms: u64) -> Option<Rec
         _ => return None,
     };
     call.can_resend().then_some(recovery)
+}
+
+fn describe_failure(error: &Error) -> String {
+    format!("{} ({})", error.message, error.code().get_short_name())
 }
 
 impl Dispatcher {
@@ -63,12 +67,9 @@ impl Dispatcher {
     fn handle_final_result(&mut self, node_id: u32, call_id: CallId, result: CallResult) {
         let Some(kind) = self.calls.get(&call_id).map(|call| call.kind) else { return };
         let header = result.get_header();
-        let is_timeout = matches!(&result, CallResult::Error(error) if error.code() == ErrorCode::DeadlineExceeded);
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
-        if is_timeout {
-            self.send_probe(group);
-        } else if let Some(header) = header {
+        if let Some(header) = header {
             self.record_leader_answer(group, node_id, &header);
         }
         self.send_waiting_calls(group);
@@ -99,11 +100,17 @@ impl Dispatcher {
         }
         let call_id = attempt_id.get_call_id();
         let Some(call) = self.calls.get_mut(&call_id) else { return };
-        call.record_attempt_error(&error);
-        let Some(attempt) = call.attempt.filter(|_| call.is_current_attempt(attempt_id, node_id)) else { return };
-        let (CallKind::Routed(group), Some(recovery)) = (call.kind, choose_recovery(call, &error, self.now_ms)) else {
+        let is_current_attempt = call.is_current_attempt(attempt_id, node_id);
+        call.record_attempt_error(&error, is_current_attempt);
+        let Some(attempt) = call.attempt.filter(|_| is_current_attempt) else { return };
+        let (CallKind::Routed(group), Some(recovery)) = (call.kind, choose_recovery(call, &error)) else {
             return self.handle_final_result(node_id, call_id, CallResult::Error(error));
         };
+        // A retry in the last milliseconds would only turn "not applied" into "unknown".
+        if attempt.node_deadline_ms.is_some_and(|deadline_ms| self.now_ms >= deadline_ms) {
+            self.groups[group as usize].last_failure = Some(describe_failure(&error));
+            return self.expire_call(call_id);
+        }
         let state = &mut self.groups[group as usize];
         let assigned_sequence = call.assigned_sequence;
         state.requeue_call(call_id, call);
@@ -122,7 +129,7 @@ impl Dispatcher {
 
     /// Reacts to the first failure of a round.
     fn recover_group(&mut self, group: u32, recovery: Recovery, error: Error) {
-        self.record_failure(group, format!("{} ({})", error.message, error.code().get_short_name()));
+        self.record_failure(group, describe_failure(&error));
         let state = &mut self.groups[group as usize];
         let (failure_count, target_node_id) = (state.failure_count, state.target_node_id);
         let mut needs_backoff = failure_count > 1;

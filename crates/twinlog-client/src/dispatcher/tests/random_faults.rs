@@ -35,7 +35,7 @@ impl ModelGroup {
         let producer = self.producers.entry(append.producer_id.clone()).or_default();
         let confirmed_sequence = producer.confirmed_sequence.max(append.confirmed_sequence);
         if producer.is_expired {
-            return refuse(ErrorCode::ProducerExpired);
+            return CallResult::Error(Error::outcome_unknown(ErrorCode::ProducerExpired, "model"));
         } else if append.sequence <= confirmed_sequence {
             return CallResult::Error(Error::outcome_unknown(ErrorCode::ResultDiscarded, "model"));
         } else if !producer.offsets.contains_key(&append.sequence) {

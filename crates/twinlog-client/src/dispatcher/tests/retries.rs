@@ -56,6 +56,16 @@ fn timeout_is_unknown_only_for_a_write_that_was_sent() {
 }
 
 #[test]
+fn refusal_at_the_deadline_of_the_node_is_not_retried() {
+    let mut client = TestClient::new();
+    let index = client.submit(create_append(0));
+    let call = client.receive_one_call(NODE_A);
+    client.advance_time(call.timeout_ms.into());
+    client.send_reply(NODE_A, &call, create_refusal(ErrorCode::Unavailable));
+    client.assert_error(index, ErrorCode::DeadlineExceeded, Outcome::NotApplied);
+}
+
+#[test]
 fn append_without_a_producer_is_not_resent_after_an_unknown_attempt() {
     let mut client = TestClient::with_config(&ClientConfig { assign_producer: false, ..Default::default() });
     let index = client.submit(create_append(0));
@@ -128,7 +138,11 @@ fn expiry_moves_only_calls_without_an_unknown_attempt_to_a_new_producer() {
     client.submit_appends(2);
     for call in client.receive_calls(NODE_B) {
         assert_eq!(client.receive_calls(NODE_B), []);
-        client.send_reply(NODE_B, &call, create_refusal(ErrorCode::ProducerExpired));
+        client.send_reply(
+            NODE_B,
+            &call,
+            CallResult::Error(Error::outcome_unknown(ErrorCode::ProducerExpired, "expired")),
+        );
     }
     client.assert_error(unknown_index, ErrorCode::ProducerExpired, Outcome::Unknown);
     client.advance_time(10);
