@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, LogIndex, Pair, RegisterRank, StoreId, Term, Vote};
+use crate::{Generation, LogIndex, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
 
 /// What a replica keeps on disk beside its log. Storage treats the serialized form as opaque.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,19 @@ pub struct HardState {
 }
 
 impl HardState {
+    /// Returns the state from which a member of a new group is recovered, with an empty log.
+    ///
+    /// It is unverified, because a disk that was rolled back to before the group's creation looks new too (R10).
+    pub fn new_member(pair: Pair) -> Self {
+        Self { initial_pair: Some(pair), ..Self::new(Generation(1), Verification::Unverified) }
+    }
+
+    /// Returns a substitute for the lost hard state of the replica that has `log`. That replica is old (R10.1).
+    pub fn new_old(log: &LogSummary) -> Self {
+        let generation = log.get_last_epoch_start().map_or(Generation(1), |start| start.generation);
+        Self { term: log.get_last_position().epoch.term, ..Self::new(generation, Verification::Old) }
+    }
+
     pub(crate) fn new(generation: Generation, verification: Verification) -> Self {
         Self {
             generation,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{
-    Generation, LogIndex, Message, MessageBody, MonotonicTime, Pair, RecoveredState, Register, RegisterReply,
-    RegisterRequest, Replica, ReplicaId, StoreId, Term, Verification,
+    Generation, HardState, LogIndex, Message, MessageBody, MonotonicTime, Pair, RecoveredState, Register,
+    RegisterReply, RegisterRequest, Replica, ReplicaId, StoreId, Term, Verification,
 };
 
 use crate::{
@@ -51,8 +51,8 @@ impl World {
             served_read_count: Unhashed(0),
         };
         for node in 0..2 {
-            let created = world.start_replica(node, |context, config| Replica::new_member(context, config, pair));
-            created.expect("a new member breaks no property");
+            world.get_node_mut(node).disk.hard_state = Some(HardState::new_member(pair));
+            world.recover_replica(node, Verification::Verified).expect("a new member breaks no property");
         }
         world.settle(|_, _| true).expect("a new group breaks no property");
         world
@@ -356,12 +356,18 @@ impl World {
         // A crash keeps the highest applied index that storage can keep, and a reboot the lowest.
         node.applied_index =
             if kind == RestartKind::Crash { node.applied_index.max(compacted_index) } else { compacted_index };
-        let Some(hard_state) = node.disk.hard_state.clone() else { return Ok(()) };
+
         let disk_verification = match kind {
             RestartKind::Crash => Verification::Verified,
             RestartKind::Reboot | RestartKind::OldDisk => Verification::Unverified,
             RestartKind::DetectedOldDisk => Verification::Old,
         };
+        self.recover_replica(index, disk_verification)
+    }
+
+    fn recover_replica(&mut self, index: NodeIndex, disk_verification: Verification) -> Result<(), String> {
+        let node = &self.nodes[index];
+        let Some(hard_state) = node.disk.hard_state.clone() else { return Ok(()) };
         let log = node.disk.summary.clone();
         let state = RecoveredState { hard_state, log, commit_index: node.applied_index, disk_verification };
         self.start_replica(index, |context, config| Replica::recover(context, config, state))?;

@@ -6,15 +6,15 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use twinlog_consensus::{
-    Generation, GroupId, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId, StorageId,
-    Verification,
+    Generation, GroupId, HardState, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId,
+    StorageId, Verification,
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
 use twinlog_witness::{ProbeConfig, ProbeScheduler, RegisterScheduler, SchedulerConfig};
 
 use crate::group::Group;
-use crate::hard_state::{create_initial_hard_state, decode_hard_state, encode_hard_state};
+use crate::hard_state::{decode_hard_state, encode_hard_state};
 use crate::host::Host;
 use crate::shutdown::Lifecycle;
 use crate::{Now, Shard, ShardConfig};
@@ -120,7 +120,7 @@ impl Shard {
                 get_initial_replica(placement.primary_node_id).zip(get_initial_replica(placement.secondary_node_id));
             let pair = members.map(|(primary, secondary)| Pair::new(primary, secondary));
             let Some(pair) = pair.filter(|pair| pair.contains(self.host.process_id.replica_id)) else { continue };
-            let mut hard_state = create_initial_hard_state(pair);
+            let mut hard_state = HardState::new_member(pair);
             if disk_status == DiskStatus::Old {
                 hard_state.verification = Verification::Old;
             }

@@ -62,16 +62,9 @@ impl Campaign {
         }
     }
 
-    /// Asks the witness again after a change that can overturn its refusal.
-    pub fn reconsider_witness_refusal(&mut self) {
-        if self.witness_use == WitnessUse::Refused {
-            self.witness_use = WitnessUse::Enabled;
-        }
-    }
-
     /// Returns whether the campaign must go on although the leader sends messages, as one with a stalled disk does.
     pub fn is_replacing_failed_leader(&self) -> bool {
-        self.peer_health == PeerHealth::Failed && self.phase != Phase::Vote && self.witness_use != WitnessUse::Refused
+        self.peer_health == PeerHealth::Failed && self.phase != Phase::Vote
     }
 }
 
@@ -113,6 +106,14 @@ impl Replica {
     /// Lets a campaign go on at the witness, starting with a read.
     pub(super) fn enable_witness_vote(&mut self) {
         if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.witness_use == WitnessUse::Unneeded) {
+            campaign.witness_use = WitnessUse::Enabled;
+            self.witness.is_observation_current = false;
+        }
+    }
+
+    /// Reads the register again after a change that can overturn its refusal.
+    pub(super) fn reconsider_witness_refusal(&mut self) {
+        if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.witness_use == WitnessUse::Refused) {
             campaign.witness_use = WitnessUse::Enabled;
             self.witness.is_observation_current = false;
         }

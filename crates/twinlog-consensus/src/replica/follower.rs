@@ -84,6 +84,9 @@ impl Replica {
             if first_new.index <= self.log.get_last_index() {
                 self.write_truncation(context, predecessor.index);
             }
+            if last.epoch != predecessor.epoch {
+                self.reconsider_witness_refusal();
+            }
             entries.drain(..present_count);
             self.write_entries(context, entries);
         } else if present_count > 0 {

@@ -22,8 +22,8 @@ use self::{
     durability::DiskState, election::Campaign, follower::Following, leader::Leadership, register_calls::WitnessState,
 };
 use crate::{
-    Ballot, Context, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output, Pair, ProcessId,
-    Register, ReplicaId, StopReason, StoreId, Term, Verification,
+    Ballot, Context, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output, ProcessId,
+    ReplicaId, StopReason, StoreId, Term, Verification,
 };
 pub use election::PeerHealth;
 pub use restart::RecoveredState;
@@ -63,22 +63,6 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Creates a member of a new group, whose register is [`Register::new_initial`]. Outputs its first hard state.
-    ///
-    /// It starts unverified, because a disk that was rolled back to before the group's creation looks new too (R10).
-    pub fn new_member(context: &mut Context, config: ReplicaConfig, pair: Pair) -> Self {
-        let register = Register::new_initial(config.store_id, pair);
-        let hard_state = HardState {
-            initial_pair: Some(pair),
-            newest_register: Some((config.store_id, register.get_rank())),
-            ..HardState::new(register.generation, Verification::Unverified)
-        };
-        let mut replica = Self::new(config, config.process_id.boot_id.0, hard_state, LogSummary::default());
-        replica.save_hard_state(context);
-        replica.run_enabled_actions(context);
-        replica
-    }
-
     fn new(config: ReplicaConfig, nonce: u64, hard_state: HardState, log: LogSummary) -> Self {
         Self {
             config,

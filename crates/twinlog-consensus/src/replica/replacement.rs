@@ -43,9 +43,12 @@ impl Replica {
         if self.get_learner() != Some(learner) || !self.is_learner_ready() {
             return Err(RequestError::FollowerNotReady { replica_id: learner });
         }
-        match self.get_leadership()?.mode {
+        let leadership = self.get_leadership()?;
+        match leadership.mode {
             CommitMode::Solo => self.promote_learner(context),
-            CommitMode::Paired => self.start_subterm(context, CommitMode::Moving),
+            CommitMode::Paired if leadership.is_register_paired => self.start_subterm(context, CommitMode::Moving),
+            // After a failed attempt, R7's write shows that the witness is back before commits are held again.
+            CommitMode::Paired => return Err(RequestError::NotPaired { group_state: self.get_group_state() }),
             CommitMode::Moving => {}
             CommitMode::Fencing => return Err(RequestError::FenceInProgress),
         }

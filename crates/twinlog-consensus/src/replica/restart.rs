@@ -105,9 +105,7 @@ impl Replica {
         if self.disk.durable_index >= target.index && self.is_entry_present(target) {
             self.following.verification_target = None;
             self.mark_verified(context);
-            if let Some(campaign) = &mut self.campaign {
-                campaign.reconsider_witness_refusal();
-            }
+            self.reconsider_witness_refusal();
             self.send_message(context, leader, MessageBody::Verified);
         }
     }

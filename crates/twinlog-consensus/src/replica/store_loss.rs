@@ -18,9 +18,7 @@ impl Replica {
                 leadership.is_register_paired = false;
                 leadership.rebuild_epoch = None;
             }
-            if let Some(campaign) = &mut replica.campaign {
-                campaign.reconsider_witness_refusal();
-            }
+            replica.reconsider_witness_refusal();
             replica.retry_contested_campaign(context);
             replica.request_synchronization(context);
         });

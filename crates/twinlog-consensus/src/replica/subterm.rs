@@ -19,7 +19,7 @@ impl Replica {
     ///
     /// For the peer this is R7. It works in `Fencing` mode too, and cancels a move. For the learner this is R11: in
     /// `Solo` mode the learner replaces the peer at once. In `Paired` mode the leader goes through `Moving`, and
-    /// returns to its old peer if the witness fails. In `Fencing` mode it is refused.
+    /// returns to its old peer if the witness fails. It is refused in `Fencing` mode, and while R7's write is due.
     pub fn pair_with(&mut self, context: &mut Context, follower: ReplicaId) -> Result<(), RequestError> {
         let leadership = self.get_leadership()?;
         let is_peer = leadership.is_peer(follower);
