@@ -14,10 +14,7 @@ use tokio::{
 };
 use twinlog_proto::v1::{ClusterMetadata, NodeState};
 
-use crate::{
-    ClusterEditor, ClusterError, MoveGoal, MoveLimits,
-    placement::{list_node_ids, split_into_racks},
-};
+use crate::{ClusterEditor, ClusterError, MoveGoal, MoveLimits, placement::split_into_racks};
 
 /// The number of nodes of each rack that run the controller.
 const CONTROLLERS_PER_RACK: usize = 2;
@@ -82,7 +79,7 @@ async fn run_round(
     metadata: &ClusterMetadata,
     detector: &mut DeadNodeDetector,
 ) -> Result<(), ClusterError> {
-    let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(list_node_ids).collect();
+    let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).collect();
     let mut racks = split_into_racks(&metadata.nodes)?;
     racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
     if !racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id)) {

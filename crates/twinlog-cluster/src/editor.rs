@@ -7,7 +7,7 @@ use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{
     AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports,
-    admin_client::find_newest_node, placement::list_node_ids, plan_moves,
+    admin_client::find_newest_node, plan_moves,
 };
 
 const MAX_EDIT_ATTEMPTS: usize = 20;
@@ -105,7 +105,7 @@ impl ClusterEditor {
         let affects_all_nodes = previous.nodes != metadata.nodes || previous.retention != metadata.retention;
         let changed_groups = previous.groups.iter().zip(&metadata.groups).filter(|(old, new)| old != new);
         let affected_node_ids: BTreeSet<u32> =
-            changed_groups.flat_map(|(old, new)| list_node_ids(old).chain(list_node_ids(new))).collect();
+            changed_groups.flat_map(|(old, new)| old.list_node_ids().chain(new.list_node_ids())).collect();
         // A node that is new or has a new address has no report. Any other silent node would only delay the edit.
         let is_selected = |node_id| {
             let is_silent = reports.get(&node_id).is_some_and(Result::is_err)
@@ -113,6 +113,11 @@ impl ClusterEditor {
                     == metadata.find_node(node_id).map(|node| &node.client_address);
             !is_silent && (affects_all_nodes || affected_node_ids.contains(&node_id))
         };
+        self.distribute_metadata(metadata, is_selected).await;
+    }
+
+    /// Sends the stored `metadata` to the selected nodes, and logs each that it does not reach.
+    pub async fn distribute_metadata(&self, metadata: &ClusterMetadata, is_selected: impl Fn(u32) -> bool) {
         for error in self.admin.distribute_metadata(metadata, is_selected).await {
             tracing::warn!(%error, version = metadata.version, "a node will read the new metadata from the store");
         }

@@ -1,5 +1,9 @@
 //! The errors of operator procedures.
 
+use std::time::Duration;
+
+use twinlog_proto::v1::ClusterMetadata;
+
 /// Why a procedure was refused or did not complete. A procedure can be run again after any of them.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
@@ -50,4 +54,29 @@ pub enum ClusterError {
     LastNodeOfRack { node_id: u32, rack: String },
     #[error("{group_count} groups still have a replica on node {node_id}; drain it first")]
     NodeNotEmpty { node_id: u32, group_count: usize },
+    #[error("group {group} does not exist; the cluster has {group_count} groups, numbered from 0")]
+    UnknownGroup { group: u32, group_count: usize },
+    #[error("group {group} is available on node {leader_node_id}, so it needs no forced recovery")]
+    GroupAvailable { group: u32, leader_node_id: u32 },
+    #[error("node {node_id} has no replica of group {group} to keep")]
+    NoReplica { group: u32, node_id: u32 },
+    #[error(
+        "node {node_id} does not answer, and may still lead group {group}; start it so that its replica can be \
+         retired, or stop it for good and attest that with --stopped-node {node_id}"
+    )]
+    ReplicaNotRetired { group: u32, node_id: u32 },
+    #[error("node {node_id} is attested to be stopped, but it answers")]
+    NodeNotStopped { node_id: u32 },
+    #[error("group {group} has no leader of a new generation after {timeout:?}; see `twinlog cluster status`")]
+    RecoveryTimeout { group: u32, timeout: Duration },
+}
+
+impl ClusterError {
+    pub(crate) fn new_store_initialized(stored_metadata: &ClusterMetadata) -> Self {
+        Self::StoreInitialized {
+            cluster_id: stored_metadata.cluster_id,
+            node_count: stored_metadata.nodes.len(),
+            group_count: stored_metadata.groups.len(),
+        }
+    }
 }

@@ -87,11 +87,7 @@ async fn initialize_store(
     let stored_metadata = stored.ok_or(ClusterError::StoreEmpty)?.metadata;
     metadata.cluster_id = stored_metadata.cluster_id;
     if stored_metadata != metadata {
-        return Err(ClusterError::StoreInitialized {
-            cluster_id: stored_metadata.cluster_id,
-            node_count: stored_metadata.nodes.len(),
-            group_count: stored_metadata.groups.len(),
-        });
+        return Err(ClusterError::new_store_initialized(&stored_metadata));
     }
     Ok(metadata)
 }

@@ -11,7 +11,9 @@ mod init;
 mod membership;
 mod move_planner;
 mod placement;
+mod recovery;
 mod status;
+mod store_rebuild;
 
 pub use admin_client::AdminClient;
 pub use controller::{ControllerConfig, run_controller};
@@ -21,6 +23,8 @@ pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initi
 pub use membership::MetadataChange;
 pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, plan_moves};
 pub use placement::create_placement;
+pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
 pub use status::{
     ClusterStatus, GroupCounts, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup, summarize_reports,
 };
+pub use store_rebuild::build_rebuilt_metadata;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
 
-use crate::{ClusterError, placement::list_node_ids};
+use crate::ClusterError;
 
 /// One edit of the metadata. Applying it twice has the same result as applying it once.
 #[derive(Clone, Debug)]
@@ -83,7 +83,7 @@ fn remove_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), Clust
         return Ok(());
     }
     check_other_active_node(metadata, node_id)?;
-    let group_count = metadata.groups.iter().filter(|group| list_node_ids(group).any(|id| id == node_id)).count();
+    let group_count = metadata.groups.iter().filter(|group| group.list_node_ids().any(|id| id == node_id)).count();
     if group_count > 0 {
         return Err(ClusterError::NodeNotEmpty { node_id, group_count });
     }

@@ -52,11 +52,6 @@ pub fn create_placement(nodes: &[NodeDescriptor], group_count: u32) -> Result<Ve
     Ok(groups)
 }
 
-/// Returns the nodes that `placement` names, the leaving node included.
-pub(crate) fn list_node_ids(placement: &GroupPlacement) -> impl Iterator<Item = u32> + use<> {
-    [placement.primary_node_id, placement.secondary_node_id].into_iter().chain(placement.leaving_node_id)
-}
-
 fn swap_leader(placement: &mut GroupPlacement) {
     std::mem::swap(&mut placement.primary_node_id, &mut placement.secondary_node_id);
 }

@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
 
-use crate::placement::list_node_ids;
-
 /// The status of each node by node ID, or the reason why the node did not answer.
 pub type NodeReports = BTreeMap<u32, Result<NodeStatus, String>>;
 
@@ -237,7 +235,7 @@ fn explain_unavailable_group(
     replicas: &GroupReplicas,
 ) -> UnavailableGroup {
     let placement = &metadata.groups[group as usize];
-    let node_ids: BTreeSet<u32> = list_node_ids(placement).chain(replicas.keys().copied()).collect();
+    let node_ids: BTreeSet<u32> = placement.list_node_ids().chain(replicas.keys().copied()).collect();
     let is_reachable = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_reachable);
     let describe_node = |node_id: &u32| match replicas.get(node_id) {
         None if is_reachable(node_id) => format!("node {node_id} has no replica"),

@@ -2,6 +2,8 @@
 
 mod init;
 mod moves;
+mod rebuild_store;
+mod recover;
 mod retention;
 mod status;
 
@@ -30,6 +32,8 @@ enum Command {
     Retention(retention::Arguments),
     #[command(flatten)]
     Move(moves::Command),
+    Recover(recover::Arguments),
+    RebuildStore(rebuild_store::Arguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -43,6 +47,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Status(arguments) => status::run(arguments, output).await,
             Command::Retention(arguments) => retention::run(arguments, output).await,
             Command::Move(command) => moves::run(command, output).await,
+            Command::Recover(arguments) => recover::run(arguments, output).await,
+            Command::RebuildStore(arguments) => rebuild_store::run(arguments, output).await,
         }
     })
 }

@@ -114,7 +114,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     wait_for_moves(&editor, &procedure.goal, options, move_count).await?;
     let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
-    editor.admin.distribute_metadata(&metadata, |_| true).await;
+    editor.distribute_metadata(&metadata, |_| true).await;
     if output.json {
         print_json(&json!({ "move_count": move_count, "metadata_version": metadata.version }))
     } else {

@@ -1,0 +1,101 @@
+//! `twinlog cluster recover`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde_json::json;
+use twinlog_cluster::{
+    AdminClient, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery, summarize_reports,
+};
+
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::output::{print_json, print_line};
+
+/// Force unavailable groups to continue from one replica. This can lose acknowledged writes
+///
+/// Each group gets a new generation. The other replica is retired, and its data stays on its disk.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The groups to recover
+    #[arg(
+        long = "group",
+        value_name = "GROUP,...",
+        value_delimiter = ',',
+        required_unless_present = "all_unavailable"
+    )]
+    groups: Vec<u32>,
+    /// Recover every unavailable group that has a replica on the kept node
+    #[arg(long, conflicts_with = "groups")]
+    all_unavailable: bool,
+    /// The node whose replica is kept
+    #[arg(long, value_name = "NODE")]
+    keep_node: u32,
+    /// Attest that this node is stopped and never starts again on its current disk
+    #[arg(long = "stopped-node", value_name = "NODE,...", value_delimiter = ',')]
+    stopped_nodes: Vec<u32>,
+    /// Print what may be lost, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Confirm the possible loss that --dry-run prints
+    #[arg(long, required_unless_present = "dry_run")]
+    accept_data_loss: bool,
+    /// How long to wait for the recovered groups to elect their leaders
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
+    let admin = AdminClient::new(arguments.cluster.create_network()?);
+    let (metadata, reports) = admin.inspect_cluster(&arguments.cluster.resolve_endpoints()?).await?;
+    let keep_node_id = arguments.keep_node;
+    let mut groups = arguments.groups;
+    if arguments.all_unavailable {
+        let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
+        groups = summarize_reports(&metadata, &reports).unavailable_groups.iter().map(|group| group.group).collect();
+        groups.retain(|group| kept_replicas.clone().any(|replica| replica.group == *group));
+    }
+    groups.sort_unstable();
+    groups.dedup();
+    let request =
+        RecoveryRequest { groups, keep_node_id, stopped_node_ids: arguments.stopped_nodes.into_iter().collect() };
+    let plans = plan_recovery(&metadata, &reports, &request)?;
+    ensure!(!plans.is_empty(), "node {keep_node_id} has no replica of an unavailable group");
+    if !output.json {
+        plans.iter().try_for_each(print_plan)?;
+    }
+    if !arguments.dry_run {
+        execute_recovery(&admin, &metadata, keep_node_id, &plans, arguments.timeout).await?;
+    }
+    if output.json {
+        print_json(&json!({ "dry_run": arguments.dry_run, "groups": plans }))
+    } else if arguments.dry_run {
+        print_line("dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss")
+    } else {
+        print_line(format_args!("recovered {} groups from node {keep_node_id}", plans.len()))
+    }
+}
+
+fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
+    let describe = |replica: &ReplicaExtent| {
+        let ReplicaExtent { node_id, generation, term, last_index, end_offset } = replica;
+        format!(
+            "node {node_id}: generation {generation}, term {term}, last index {last_index}, end offset {end_offset}"
+        )
+    };
+    print_line(format_args!("group {}: new generation {}", plan.group, plan.new_generation))?;
+    let kept =
+        plan.kept_replica.as_ref().map_or_else(|| "an empty log, because no replica is left".to_owned(), describe);
+    print_line(format_args!("  keep     {kept}"))?;
+    plan.retired_replicas
+        .iter()
+        .try_for_each(|replica| print_line(format_args!("  retire   {}", describe(replica))))?;
+    for node_id in &plan.stopped_node_ids {
+        print_line(format_args!("  stopped  node {node_id}: its log is unknown"))?;
+    }
+    let first_offset = plan.kept_replica.map_or(0, |replica| replica.end_offset);
+    print_line(format_args!(
+        "  at risk  acknowledged records from offset {first_offset} on; their offsets can be reused"
+    ))
+}
