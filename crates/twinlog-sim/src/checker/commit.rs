@@ -1,0 +1,229 @@
+//! Checks what replicas append and commit: promises 1, 2 and 5, and the log's side of R16.
+
+use std::collections::{BTreeMap, btree_map};
+
+use smallvec::SmallVec;
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
+use twinlog_proto::v1::call::Request;
+use twinlog_storage::{Command, GroupLog, ProducerId, Storage, WriteSequence};
+
+use super::{Checker, EntryId, GroupModel, History, Operation, Proposal};
+use crate::{
+    Violation,
+    violation::{require, violation},
+};
+
+/// What the checker has seen of the logs of one process.
+#[derive(Default)]
+pub(crate) struct NodeView {
+    /// The last entry and the last applied entry of each group.
+    positions: BTreeMap<GroupId, (Option<EntryId>, Option<EntryId>)>,
+    /// Entries that are not durable while the durable sequence is at most the given one.
+    unflushed_entries: Vec<(GroupId, EntryId, WriteSequence)>,
+    /// The last sequence at the previous observation. What the first observation finds was recovered.
+    previous_sequence: Option<WriteSequence>,
+}
+
+impl Checker {
+    /// Checks the logs of a node. Call it after the process starts and after each of its steps: an
+    /// entry then stays unapplied for at least one call, because its commit needs a flush.
+    pub fn observe_storage(
+        &mut self,
+        node_id: NodeId,
+        view: &mut NodeView,
+        storage: &Storage,
+        group_ids: impl Iterator<Item = GroupId>,
+    ) -> Result<(), Violation> {
+        let durable_sequence = storage.get_durable_sequence();
+        for (group_id, entry_id, _) in view.unflushed_entries.extract_if(.., |(.., bound)| *bound < durable_sequence) {
+            self.groups[group_id.0 as usize].mark_durable(entry_id, node_id);
+        }
+        for group_id in group_ids {
+            if let Some(log) = storage.get_log(group_id) {
+                self.observe_log(node_id, view, group_id, log).map_err(|Violation { property, message }| {
+                    Violation { property, message: format!("group {group_id} on node {node_id}: {message}") }
+                })?;
+            }
+        }
+        view.previous_sequence = Some(storage.get_last_sequence());
+        Ok(())
+    }
+
+    fn observe_log(
+        &mut self,
+        node_id: NodeId,
+        view: &mut NodeView,
+        group_id: GroupId,
+        log: &GroupLog,
+    ) -> Result<(), Violation> {
+        let group = &mut self.groups[group_id.0 as usize];
+        let find_id = |index| EntryId::find(log.get_summary(), index);
+        let (last_id, applied_id) = (find_id(log.get_last_index()), find_id(log.get_applied_index()));
+        let (seen_last_id, seen_applied_id) =
+            view.positions.insert(group_id, (last_id, applied_id)).unwrap_or_default();
+        if last_id != seen_last_id {
+            // If the log still holds the entry that was its last one, only later entries are new.
+            let seen_index =
+                seen_last_id.filter(|id| find_id(id.index) == Some(*id)).map_or(LogIndex(0), |id| id.index);
+            for entry in log.get_unapplied_entries().filter(|entry| entry.index > seen_index) {
+                let entry_id = find_id(entry.index).ok_or_else(|| violation!(Stability, "{entry:?} has no run"))?;
+                group.add_proposal(entry_id, find_id(entry.index.get_previous()), entry)?;
+                match view.previous_sequence {
+                    Some(bound) => view.unflushed_entries.push((group_id, entry_id, bound)),
+                    None => group.mark_durable(entry_id, node_id),
+                }
+            }
+        }
+        match applied_id {
+            Some(entry_id) if applied_id != seen_applied_id => {
+                group.check_commit(entry_id, node_id, &mut self.operations)?;
+                // A snapshot makes entries durable that this node never appended.
+                group.mark_durable(entry_id, node_id);
+                group.check_applied_state(entry_id, log)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl GroupModel {
+    fn add_proposal(
+        &mut self,
+        entry_id: EntryId,
+        previous_id: Option<EntryId>,
+        entry: &Entry,
+    ) -> Result<(), Violation> {
+        match self.proposals.entry(entry_id) {
+            btree_map::Entry::Vacant(slot) => {
+                slot.insert(Proposal { entry: entry.clone(), previous_id, durable_node_ids: SmallVec::new() });
+            }
+            btree_map::Entry::Occupied(slot) => {
+                let known = slot.get();
+                let is_equal = known.entry == *entry && known.previous_id == previous_id;
+                require!(is_equal, CommitOrder, "two different entries or predecessors exist for {entry_id:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the entry and its predecessors are durable on `node_id`.
+    fn mark_durable(&mut self, entry_id: EntryId, node_id: NodeId) {
+        let mut next_id = Some(entry_id);
+        while let Some(proposal) = next_id.and_then(|entry_id| self.proposals.get_mut(&entry_id))
+            && !proposal.durable_node_ids.contains(&node_id)
+        {
+            proposal.durable_node_ids.push(node_id);
+            next_id = proposal.previous_id;
+        }
+    }
+
+    /// Checks that `node_id` may apply the log up to `entry_id`, and extends the history if it is the first.
+    fn check_commit(
+        &mut self,
+        entry_id: EntryId,
+        node_id: NodeId,
+        operations: &mut [Operation],
+    ) -> Result<(), Violation> {
+        let generation = entry_id.generation;
+        if self.histories.range(generation..).any(|(_, history)| history.contains(entry_id)) {
+            return Ok(());
+        }
+        let newest_generation = self.get_newest_history().0;
+        require!(
+            (newest_generation..=self.max_allowed_generation).contains(&generation),
+            CommitOrder,
+            "{entry_id:?} commits while generation {newest_generation} is current"
+        );
+        let proposal =
+            self.proposals.get(&entry_id).ok_or_else(|| violation!(Durability, "{entry_id:?} commits unflushed"))?;
+        let copies = &proposal.durable_node_ids;
+        let is_fenced = self.fences.contains(&(node_id, generation, entry_id.epoch));
+        require!(
+            copies.contains(&node_id) && (copies.len() > 1 || is_fenced),
+            Durability,
+            "{entry_id:?} commits while it is durable on the nodes {copies:?}, with is_fenced {is_fenced}"
+        );
+
+        // A forced recovery starts an empty history, which the kept replica's whole log then fills.
+        let history = self.histories.entry(generation).or_default();
+        let mut new_entries = Vec::new();
+        let mut next_id = Some(entry_id);
+        while let Some(id) = next_id.filter(|id| id.index.0 as usize > history.entry_ids.len()) {
+            let proposal =
+                self.proposals.get(&id).ok_or_else(|| violation!(CommitOrder, "no replica appended {id:?}"))?;
+            new_entries.push((id, &proposal.entry));
+            next_id = proposal.previous_id;
+        }
+        let last_id = history.entry_ids.last().copied();
+        require!(
+            next_id == last_id,
+            CommitOrder,
+            "{entry_id:?} commits with {next_id:?}, but {last_id:?} is committed"
+        );
+        for (id, entry) in new_entries.into_iter().rev() {
+            history.entry_ids.push(id);
+            if let EntryPayload::Command(bytes) = &entry.payload {
+                let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
+                if id.generation == generation {
+                    check_append(history, &command, operations)?;
+                }
+                history.apply_command(id.index, command)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_applied_state(&self, entry_id: EntryId, log: &GroupLog) -> Result<(), Violation> {
+        let next_offset = log.get_state().get_next_offset();
+        for history in self.histories.values().filter(|history| history.contains(entry_id)) {
+            let is_next_applied = history.append_indexes.get(&next_offset).map(|index| *index <= entry_id.index);
+            let last_index = history.append_indexes.range(..next_offset).next_back().map(|(_, index)| *index);
+            require!(
+                !is_next_applied.unwrap_or(next_offset != history.get_end_offset())
+                    && last_index <= Some(entry_id.index),
+                CommitOrder,
+                "the state after {entry_id:?} has the wrong next_offset {next_offset}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `command`, if it is an append, is the one valid effect of a client's request.
+fn check_append(history: &History, command: &Command, operations: &mut [Operation]) -> Result<(), Violation> {
+    let Command::Append { records, .. } = *command else { return Ok(()) };
+    let offset = history.get_end_offset();
+    let operation_id = records.clone().next().and_then(|(_, record)| record.value.first_chunk().copied());
+    let operation = operation_id.and_then(|id| operations.get_mut(u64::from_le_bytes(id) as usize));
+    let Some(operation @ Operation { request: Request::Append(_), .. }) = operation else {
+        return Err(violation!(RequestOutcome, "no client sent the append at offset {offset}"));
+    };
+    let Request::Append(request) = &operation.request else { unreachable!("the pattern above matched an append") };
+    let earlier_offset = operation.committed_offset.replace(offset);
+    require!(earlier_offset.is_none(), RequestOutcome, "the append at offset {offset} repeats {earlier_offset:?}");
+    require!(
+        operation.possible_attempt_count > 0 && !operation.has_logged_refusal,
+        RequestOutcome,
+        "the append at offset {offset} was reported as not applied"
+    );
+    require!(
+        request.generation == history.entry_ids.last().map_or(0, |id| id.generation.0),
+        RequestOutcome,
+        "the append at offset {offset} is for generation {}",
+        request.generation
+    );
+    require!(
+        request.after_sequence <= request.confirmed_sequence
+            || history.has_outcome(ProducerId::from_name(&request.producer_id), request.after_sequence),
+        RequestOutcome,
+        "the append at offset {offset} precedes its after_sequence {}",
+        request.after_sequence
+    );
+    let expected = history.evaluate_append(request, offset);
+    let is_equal = expected.as_ref().is_ok_and(|expected| {
+        let expected_fields = expected.iter().map(|record| (&record.key[..], &record.value[..], record.tombstone));
+        expected_fields.eq(records.map(|(_, record)| (record.key, record.value, record.is_tombstone)))
+    });
+    require!(is_equal, RequestOutcome, "the append at offset {offset} differs from the expected {expected:?}");
+    Ok(())
+}

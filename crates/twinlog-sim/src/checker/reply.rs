@@ -1,0 +1,237 @@
+//! Checks each reply when a shard emits it: promises 1, 3 and 4, and the client's side of R16.
+
+use std::time::Duration;
+
+use twinlog_consensus::Generation;
+use twinlog_proto::v1::{
+    AppendReply, AppendRequest, Error, ErrorCode, GetReply, GetRequest, ReadReply, ReadRequest, call::Request,
+    call_reply::Result as CallResult,
+};
+use twinlog_storage::ProducerId;
+
+use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
+use crate::{
+    Violation,
+    violation::{require, violation},
+};
+
+/// A call that a shard has received, and what was committed at that time. Its reply must be at least as new.
+pub(crate) struct Attempt {
+    pub operation_id: OperationId,
+    pub arrival_time: Duration,
+    generation: Generation,
+    start_offset: u64,
+    end_offset: u64,
+}
+
+/// A process's latest evidence that it is not isolated.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Contact {
+    /// When the process sent the latest request that the store has answered.
+    pub witness_request_time: Duration,
+    /// When the process received its latest frame.
+    pub peer_frame_time: Duration,
+}
+
+impl Checker {
+    /// Records that an attempt of an operation reaches a shard now.
+    pub fn start_attempt(&mut self, operation_id: OperationId, now: Duration) -> Attempt {
+        let operation = &mut self.operations[operation_id];
+        let (generation, history) = self.groups[operation.group].get_newest_history();
+        let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
+        operation.possible_attempt_count += 1;
+        operation.first_end_offset.get_or_insert(end_offset);
+        Attempt { operation_id, arrival_time: now, generation, start_offset, end_offset }
+    }
+
+    /// Checks the reply to `attempt`. The storage of the answering node must have been observed first.
+    pub fn check_reply(&mut self, attempt: &Attempt, result: &CallResult, contact: Contact) -> Result<(), Violation> {
+        let operation = &mut self.operations[attempt.operation_id];
+        let group = &self.groups[operation.group];
+        let verdict = match result {
+            CallResult::Error(error) => check_error(group, operation, attempt, error),
+            _ => check_success(group, operation, attempt, result, contact),
+        };
+        verdict.map_err(|Violation { property, message }| {
+            let mut context = format!("{result:?} answers {:?}", operation.request);
+            context.truncate(context.floor_char_boundary(1500));
+            Violation { property, message: format!("group {}: {message}; {context}", operation.group) }
+        })
+    }
+}
+
+fn check_success(
+    group: &GroupModel,
+    operation: &Operation,
+    attempt: &Attempt,
+    result: &CallResult,
+    contact: Contact,
+) -> Result<(), Violation> {
+    let generation = Generation(result.get_header().map_or(0, |header| header.generation));
+    let history = group.histories.get(&generation).filter(|_| generation >= attempt.generation);
+    let history = history.ok_or_else(|| violation!(Linearizability, "generation {generation} is not current"))?;
+    let (min_start_offset, min_end_offset) =
+        if generation == attempt.generation { (attempt.start_offset, attempt.end_offset) } else { (0, 0) };
+    let check_end_offset = |end_offset: u64| {
+        let valid_range = min_end_offset..=history.get_end_offset();
+        require!(valid_range.contains(&end_offset), Linearizability, "end_offset is outside {valid_range:?}");
+        Ok(())
+    };
+    let has_witness_contact = contact.witness_request_time >= attempt.arrival_time;
+    let has_contact = has_witness_contact || contact.peer_frame_time >= attempt.arrival_time;
+    match (&operation.request, result) {
+        (Request::Append(request), CallResult::Append(reply)) => {
+            let is_connected = if reply.copies == 2 { has_contact } else { has_witness_contact };
+            require!(is_connected, Isolation, "the node had no contact since the write arrived");
+            check_append(group, history, request, reply)
+        }
+        (Request::Trim(request), CallResult::Trim(reply)) => {
+            require!(has_contact, Isolation, "the node had no contact since the trim arrived");
+            let valid_range = request.before_offset.max(min_start_offset)..=history.start_offset;
+            require!(
+                valid_range.contains(&reply.start_offset),
+                Linearizability,
+                "start_offset is outside {valid_range:?}"
+            );
+            Ok(())
+        }
+        (Request::Get(request), CallResult::Get(reply)) => {
+            check_end_offset(reply.end_offset)?;
+            check_get(history, request, reply)
+        }
+        (Request::Read(request), CallResult::Read(reply)) => {
+            check_end_offset(reply.end_offset)?;
+            let valid_range = min_start_offset..=history.start_offset;
+            require!(
+                valid_range.contains(&reply.start_offset),
+                Linearizability,
+                "start_offset is outside {valid_range:?}"
+            );
+            check_read(group, history, request, reply)
+        }
+        _ => Err(violation!(Linearizability, "the reply is of another kind than the request")),
+    }
+}
+
+/// Returns the number of nodes on which the record at `offset` is or was durable.
+fn count_copies(group: &GroupModel, history: &History, offset: u64) -> usize {
+    let index = history.append_indexes.range(..=offset).next_back().map(|(_, index)| index.0 as usize);
+    index
+        .and_then(|index| group.proposals.get(&history.entry_ids[index - 1]))
+        .map_or(0, |entry| entry.durable_node_ids.len())
+}
+
+fn check_append(
+    group: &GroupModel,
+    history: &History,
+    request: &AppendRequest,
+    reply: &AppendReply,
+) -> Result<(), Violation> {
+    let expected = history.evaluate_append(request, reply.first_offset).unwrap_or_default();
+    let committed = history.records.get(reply.first_offset as usize..).unwrap_or_default();
+    require!(
+        !expected.is_empty() && committed.starts_with(&expected),
+        Durability,
+        "the records are not committed there"
+    );
+    let changed_records = expected.iter().zip(&request.records).filter(|(_, record)| record.add.is_some());
+    let balances: Vec<_> = changed_records.filter_map(|(record, _)| record.parse_balance()).collect();
+    require!(reply.balances == balances, RequestOutcome, "the balances are {balances:?}");
+    let copy_count = count_copies(group, history, reply.first_offset) as u32;
+    let valid_range = request.min_copies.max(1)..=copy_count.min(2);
+    require!(valid_range.contains(&reply.copies), Durability, "copies is outside {valid_range:?}");
+    Ok(())
+}
+
+fn check_get(history: &History, request: &GetRequest, reply: &GetReply) -> Result<(), Violation> {
+    let expected: Vec<_> = request.keys.iter().map(|key| history.find_latest_record(key, reply.end_offset)).collect();
+    let is_equal = reply.results.iter().map(|result| result.record.as_ref()).eq(expected.iter().copied());
+    require!(is_equal, Linearizability, "the latest records at end_offset are {expected:?}");
+    Ok(())
+}
+
+fn check_read(
+    group: &GroupModel,
+    history: &History,
+    request: &ReadRequest,
+    reply: &ReadReply,
+) -> Result<(), Violation> {
+    let available = history.records.get(request.from_offset as usize..reply.end_offset as usize);
+    require!(
+        available.is_some_and(
+            |records| records.starts_with(&reply.records) && records.is_empty() == reply.records.is_empty()
+        ),
+        Linearizability,
+        "the records differ from the committed ones"
+    );
+    let is_within_limit = request.max_records == 0 || reply.records.len() <= request.max_records as usize;
+    require!(is_within_limit, Linearizability, "the reply exceeds max_records");
+    require!(
+        reply.two_copy_offset <= reply.end_offset
+            && reply.two_copy_offset.checked_sub(1).is_none_or(|offset| count_copies(group, history, offset) > 1),
+        Durability,
+        "a record below two_copy_offset has one copy"
+    );
+    Ok(())
+}
+
+fn check_error(
+    group: &GroupModel,
+    operation: &mut Operation,
+    attempt: &Attempt,
+    error: &Error,
+) -> Result<(), Violation> {
+    if error.is_not_applied() {
+        operation.possible_attempt_count -= 1;
+    }
+    operation.has_logged_refusal |= error.logged;
+    require!(
+        operation.committed_offset.is_none() || (operation.possible_attempt_count > 0 && !error.logged),
+        RequestOutcome,
+        "the request is committed at offset {:?}",
+        operation.committed_offset
+    );
+    let (generation, history) = group.get_newest_history();
+    let is_justified = match (error.code(), &operation.request) {
+        (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
+        (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
+        (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),
+        // A forced recovery during the call invalidates the bounds of the attempt.
+        _ if generation != attempt.generation => true,
+        (ErrorCode::ConditionFailed, Request::Append(request)) => {
+            is_refusal_justified(history, operation, attempt, request, error, Refusal::Condition(error.failed_index))
+        }
+        (ErrorCode::Overdraft, Request::Append(request)) => {
+            is_refusal_justified(history, operation, attempt, request, error, Refusal::Overdraft(error.failed_index))
+        }
+        (ErrorCode::ProducerExpired, Request::Append(request)) => {
+            history.is_expired(ProducerId::from_name(&request.producer_id))
+        }
+        (ErrorCode::ResultDiscarded, Request::Append(request)) => {
+            history.is_confirmed(ProducerId::from_name(&request.producer_id), request.sequence)
+        }
+        (ErrorCode::OffsetOutOfRange, Request::Read(request)) => {
+            !(history.start_offset..=attempt.end_offset).contains(&request.from_offset)
+        }
+        (ErrorCode::OffsetOutOfRange, Request::Trim(request)) => request.before_offset > attempt.end_offset,
+        _ => true,
+    };
+    require!(is_justified, RequestOutcome, "no committed state since the call arrived justifies the error");
+    Ok(())
+}
+
+fn is_refusal_justified(
+    history: &History,
+    operation: &Operation,
+    attempt: &Attempt,
+    request: &AppendRequest,
+    error: &Error,
+    refusal: Refusal,
+) -> bool {
+    let is_logged = history.has_outcome(ProducerId::from_name(&request.producer_id), request.sequence);
+    // A logged refusal can stem from an earlier attempt.
+    let min_end_offset = operation.first_end_offset.filter(|_| error.logged).unwrap_or(attempt.end_offset);
+    (request.producer_id.is_empty() || (error.logged && is_logged))
+        && (min_end_offset..=history.get_end_offset())
+            .any(|offset| history.evaluate_append(request, offset) == Err(refusal))
+}

@@ -1,0 +1,81 @@
+//! The parameters of a simulated cluster.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IndexedRandom};
+use twinlog_proto::v1::RetentionPolicy;
+use twinlog_shard::ShardConfig;
+use twinlog_storage::StorageConfig;
+
+/// The shape, the settings and the load of a simulated cluster.
+#[derive(Clone, Debug)]
+pub struct SimulationConfig {
+    pub seed: u64,
+    /// Even node IDs are in the first rack.
+    pub node_count: u32,
+    pub group_count: u32,
+    pub shard: ShardConfig,
+    pub storage: StorageConfig,
+    pub retention: RetentionPolicy,
+    pub client_count: usize,
+    /// New requests per second, over all clients.
+    pub request_rate: f64,
+    pub max_value_bytes: usize,
+    /// The typical one-way latency of the network. The tail reaches 20 times this value.
+    pub network_latency: Duration,
+    /// The typical duration of a storage job. The tail reaches 20 times this value.
+    pub disk_latency: Duration,
+    /// Whether the store returns the current value with a conflict, as etcd does and S3 does not.
+    pub returns_conflicting_value: bool,
+}
+
+impl SimulationConfig {
+    /// Returns a cluster with the default timeouts, and with tiny storage limits under a light load.
+    pub fn new(seed: u64, node_count: u32, group_count: u32) -> Self {
+        Self {
+            seed,
+            node_count,
+            group_count,
+            shard: ShardConfig { bulk_transfer_threshold_bytes: 2 << 10, ..ShardConfig::default() },
+            storage: StorageConfig::new_for_simulation(),
+            retention: RetentionPolicy::default(),
+            client_count: 3,
+            request_rate: 100.0,
+            max_value_bytes: 200,
+            network_latency: Duration::from_micros(300),
+            disk_latency: Duration::from_micros(500),
+            returns_conflicting_value: true,
+        }
+    }
+
+    /// Draws every parameter, so that each seed stresses another combination of limits.
+    pub(crate) fn draw(seed: u64, random: &mut impl Rng) -> Self {
+        let mut config = Self::new(seed, choose(random, &[2, 2, 3, 4, 4, 6]), choose(random, &[1, 1, 2, 3, 6]));
+        let shard = &mut config.shard;
+        shard.leader_return_delay = Duration::from_millis(choose(random, &[300, 1000, 5000]));
+        shard.max_rejoin_delay = Duration::from_millis(choose(random, &[100, 1000, 4000]));
+        shard.maintenance_interval = Duration::from_millis(choose(random, &[200, 1000]));
+        shard.producer_idle_timeout = Duration::from_millis(choose(random, &[150, 1000, 3_600_000]));
+        shard.max_producers_per_group = choose(random, &[2, 1024, 1024]);
+        shard.max_pending_call_bytes = choose(random, &[16 << 10, 64 << 20, 64 << 20]);
+        shard.replication_window_bytes = choose(random, &[2 << 10, 8 << 20]);
+        shard.catch_up_bytes_per_second = choose(random, &[64 << 10, 64 << 20]);
+        shard.bulk_transfer_threshold_bytes = choose(random, &[256, 4 << 10, 1 << 20]);
+        config.storage.checkpoint_bytes = choose(random, &[2 << 10, 8 << 10]);
+        config.storage.transfer_bytes_per_second = choose(random, &[128 << 10, 400 << 20]);
+        config.retention.max_bytes = choose(random, &[0, 0, 4 << 10]);
+        config.retention.max_age_ms = choose(random, &[0, 0, 0, 1000]);
+        config.client_count = choose(random, &[1, 3, 5]);
+        config.request_rate = choose(random, &[5.0, 30.0, 60.0, 150.0]);
+        config.max_value_bytes = choose(random, &[20, 200, 600]);
+        config.network_latency = Duration::from_micros(choose(random, &[50, 300, 2000]));
+        config.disk_latency = Duration::from_micros(choose(random, &[100, 1000, 4000]));
+        config.returns_conflicting_value = random.random();
+        config
+    }
+}
+
+/// Returns one of `values`, which must not be empty.
+pub(crate) fn choose<T: Copy>(random: &mut impl Rng, values: &[T]) -> T {
+    *values.choose(random).expect("values is not empty")
+}

@@ -1,0 +1,192 @@
+//! The end of a simulation: every group must commit again, on two identical copies.
+
+use std::time::Duration;
+
+use twinlog_cluster::MoveGoal;
+use twinlog_consensus::{GroupId, GroupState, Replica, ReplicaId, ReplicationSet, Role, StoreId, Verification};
+use twinlog_proto::{
+    limits::MAX_GET_KEYS,
+    v1::{AppendRequest, GetRequest, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult},
+};
+use twinlog_shard::{AdminReply, AdminRequest};
+
+use crate::{
+    Simulation, Target, Violation,
+    violation::{require, violation},
+};
+
+/// The bound on the time from the end of the faults until every group is paired on its placement.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The operator forces the recovery of a group that has lost storage and stays unavailable for this long.
+const RECOVERY_DELAY: Duration = Duration::from_secs(3);
+
+impl Simulation {
+    /// Ends all faults, and requires that every group becomes paired, commits, and has two correct copies.
+    ///
+    /// The operator rebuilds a lost store. It forces a recovery only where the faults have destroyed
+    /// the storage that the group needs (R10, R12, R13), or where it began one earlier.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        self.end_all_faults();
+        if self.operator.is_store_lost {
+            self.rebuild_store();
+        }
+        if self.get_metadata().version > 1 {
+            self.change_cluster(None, MoveGoal::default());
+        }
+        let deadline = self.now + CONVERGENCE_TIMEOUT;
+        while !self.try_run_until(RECOVERY_DELAY, |simulation| Ok(simulation.find_unsettled_group().is_none()))? {
+            if let Some(group) = self.find_unsettled_group().filter(|_| self.now >= deadline) {
+                let description = self.describe_group(group);
+                return Err(violation!(
+                    Liveness,
+                    "group {group} is not paired after {CONVERGENCE_TIMEOUT:?}: {description}"
+                ));
+            }
+            for group in 0..self.config.group_count {
+                if self.may_stay_unavailable(group) {
+                    self.recover_group(group, self.choose_kept_node(group))?;
+                }
+            }
+        }
+        self.set_request_rate(0.0);
+        (0..self.config.group_count).try_for_each(|group| self.verify_group(group))
+    }
+
+    /// Returns the replica of `group` on a node whose process runs.
+    pub fn get_replica(&self, node_id: u32, group: u32) -> Option<&Replica> {
+        self.get_process(node_id)?.shard.get_replica(GroupId(group))
+    }
+
+    fn list_replicas(&self, group: u32) -> impl Iterator<Item = (u32, &Replica)> {
+        (0..self.config.node_count).filter_map(move |node_id| Some((node_id, self.get_replica(node_id, group)?)))
+    }
+
+    /// Returns the nodes of the leader and the follower, if `group` is paired and both agree on that.
+    pub fn find_pair(&self, group: u32) -> Option<[u32; 2]> {
+        self.list_replicas(group).find_map(|(leader_node_id, leader)| {
+            let peer = leader.get_peer().filter(|_| leader.get_status().group_state == GroupState::Paired)?;
+            let follower = self.get_replica(peer.node_id.0, group).filter(|_| self.has_storage(peer))?;
+            let is_current = follower.get_epoch() == leader.get_epoch() && follower.get_status().role == Role::Follower;
+            is_current.then_some([leader_node_id, peer.node_id.0])
+        })
+    }
+
+    fn has_storage(&self, replica_id: ReplicaId) -> bool {
+        self.nodes[replica_id.node_id.0 as usize].storage_id == replica_id.storage_id
+    }
+
+    fn has_valid_register(&self, group: u32) -> bool {
+        self.get_register(group).is_some_and(|register| register.store_id == StoreId(self.get_metadata().store_id))
+    }
+
+    fn find_unsettled_group(&self) -> Option<u32> {
+        (0..self.config.group_count).find(|&group| {
+            let placement = self.get_metadata().groups[group as usize];
+            let is_settled = |pair: [u32; 2]| {
+                placement.list_node_ids().all(|node_id| pair.contains(&node_id))
+                    && self
+                        .list_replicas(group)
+                        .all(|(id, replica)| pair.contains(&id) || replica.get_status().role == Role::Stopped)
+            };
+            !(self.find_pair(group).is_some_and(is_settled) && self.has_valid_register(group))
+        })
+    }
+
+    /// Returns whether the protocol has no way to elect a leader of `group` without an operator.
+    fn may_stay_unavailable(&self, group: u32) -> bool {
+        let is_verified = |replica: &Replica| replica.get_status().verification == Verification::Verified;
+        let has_damage = (0..self.config.node_count).any(|node_id| self.is_damaged(node_id, group));
+        if self.operator.recovering_groups.contains(&group) {
+            return true;
+        }
+        let Some(register) = self.get_register(group).filter(|_| self.has_valid_register(group)) else {
+            // Without a register, only two verified members of one pair can elect a leader.
+            let pairs: Vec<_> = self.list_replicas(group).map(|(_, replica)| replica.get_status().pair).collect();
+            let is_intact = !has_damage && self.list_replicas(group).all(|(_, replica)| is_verified(replica));
+            return !(is_intact && pairs.len() == 2 && pairs[0] == pairs[1]);
+        };
+        let is_intact = |id: ReplicaId| self.has_storage(id) && !self.is_damaged(id.node_id.0, group);
+        let has_candidate = match register.replication_set {
+            ReplicationSet::Alone(survivor) => is_intact(survivor),
+            ReplicationSet::Both(pair) => (pair.get_members().into_iter())
+                .any(|member| is_intact(member) && self.get_replica(member.node_id.0, group).is_some_and(is_verified)),
+        };
+        has_damage && !has_candidate
+    }
+
+    /// Returns the node with the newest log among those without corruption.
+    fn choose_kept_node(&self, group: u32) -> u32 {
+        let get_rank = |&(node_id, replica): &(u32, &Replica)| {
+            (
+                !self.nodes[node_id as usize].is_corrupted,
+                replica.get_generation(),
+                replica.get_log().get_last_position(),
+            )
+        };
+        let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
+        self.list_replicas(group).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
+    }
+
+    fn describe_group(&self, group: u32) -> String {
+        let describe_replica = |(node_id, replica): (u32, &Replica)| {
+            let (last_index, commit_index) = (replica.get_log().get_last_index(), replica.get_commit_index());
+            format!("\n  node {node_id}: last {last_index}, commit {commit_index}, {:?}", replica.get_status())
+        };
+        let replicas: String = self.list_replicas(group).map(describe_replica).collect();
+        format!("{:?}\n  {:?}{replicas}", self.get_metadata().groups[group as usize], self.get_register(group))
+    }
+
+    /// Requires that `group` commits, returns every key, and has every retained record on both replicas.
+    fn verify_group(&mut self, group: u32) -> Result<(), Violation> {
+        let (generation, history) = self.checker.get_history(group as usize);
+        let append = AppendRequest::new([NewRecord::put("", "")]);
+        let mut requests = vec![Request::Append(AppendRequest {
+            group: Some(group),
+            generation: generation.0,
+            min_copies: 2,
+            ..append
+        })];
+        let keys: Vec<_> = history.list_keys().cloned().collect();
+        let create_get =
+            |keys: &[_]| Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true });
+        requests.extend(keys.chunks(MAX_GET_KEYS).map(create_get));
+        for request in requests {
+            self.run_until(&format!("group {group} serves {request:?}"), CONVERGENCE_TIMEOUT, |simulation| {
+                let result = simulation.execute_request(group, request.clone())?;
+                Ok(result.is_some_and(|result| !matches!(result, CallResult::Error(_))))
+            })?;
+        }
+        let end_offset = self.checker.get_history(group as usize).1.get_end_offset();
+        for rack in 0..2 {
+            let mut next_offset = 0;
+            self.run_until(
+                &format!("group {group} returns its log in rack {rack}"),
+                CONVERGENCE_TIMEOUT,
+                |simulation| {
+                    let mut node_ids = simulation.get_metadata().groups[group as usize].list_node_ids();
+                    if let Some(node_id) = node_ids.find(|node_id| Target::Rack(rack).contains(Target::Node(*node_id)))
+                    {
+                        next_offset = simulation.verify_records(node_id, group, next_offset)?;
+                    }
+                    Ok(next_offset >= end_offset)
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Compares the node's records from `from_offset` with the history, and returns the next offset to compare.
+    fn verify_records(&mut self, node_id: u32, group: u32, from_offset: u64) -> Result<u64, Violation> {
+        let from_offset = from_offset.max(self.checker.get_history(group as usize).1.start_offset);
+        let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
+        let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };
+        let expected =
+            self.checker.get_history(group as usize).1.records.get(from_offset as usize..).unwrap_or_default();
+        require!(
+            expected.starts_with(&reply.records),
+            CommitOrder,
+            "group {group} on node {node_id}: the records from offset {from_offset} differ from the committed ones"
+        );
+        Ok(from_offset + reply.records.len() as u64)
+    }
+}

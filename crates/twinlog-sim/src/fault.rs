@@ -1,0 +1,306 @@
+//! The faults, and their effects on nodes, disks and the store.
+
+use std::time::Duration;
+
+use rand::Rng;
+use twinlog_consensus::{GroupId, NodeId, Verification};
+use twinlog_shard::Input;
+use twinlog_storage::{DiskImage, FileSystem};
+
+use crate::{Simulation, Target, event::Event, store::StoreContents};
+
+/// The time after which a supervisor kills a process that does not stop by itself.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Identifies a fault that has started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultId(u64);
+
+/// A fault. A node that a fault has stopped restarts when the last such fault ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// Drops the traffic in both directions, without a reset.
+    Cut {
+        from: Target,
+        to: Target,
+    },
+    OneWayCut {
+        from: Target,
+        to: Target,
+    },
+    /// Adds `delay` and up to half as much jitter, in one direction.
+    Delay {
+        from: Target,
+        to: Target,
+        delay: Duration,
+    },
+    /// Resets the node's peer connections once.
+    ResetConnections {
+        node_id: u32,
+    },
+    /// SIGKILL. The disk and the restart marker stay.
+    Kill {
+        node_id: u32,
+    },
+    /// Loses or tears unflushed writes, deletes the restart marker, and closes no connection.
+    PowerLoss {
+        node_id: u32,
+    },
+    /// Ends the process after `operation_count` more file operations, within a job or a recovery.
+    CrashDuringIo {
+        node_id: u32,
+        operation_count: u64,
+        loses_power: bool,
+    },
+    /// SIGTERM.
+    Stop {
+        node_id: u32,
+    },
+    /// SIGSTOP.
+    Pause {
+        node_id: u32,
+    },
+    /// SIGKILL, and an empty disk.
+    Wipe {
+        node_id: u32,
+    },
+    /// SIGKILL, and the disk of [`Simulation::back_up_disk`], if there is one. In the cases that R10
+    /// cannot detect, the operator starts the node with the flag for an old disk.
+    Rollback {
+        node_id: u32,
+        reboots: bool,
+    },
+    /// Every job that flushes takes `delay` longer.
+    SlowDisk {
+        node_id: u32,
+        delay: Duration,
+    },
+    /// Leaves the disk `free_bytes` of space.
+    FullDisk {
+        node_id: u32,
+        free_bytes: u64,
+    },
+    /// The next flush discards its writes and fails with EIO.
+    FlushError {
+        node_id: u32,
+    },
+    /// Inverts one bit of a random file whose name contains `file_name_part`.
+    FlipBit {
+        node_id: u32,
+        file_name_part: &'static str,
+    },
+    /// Register calls are applied at once. Their replies are late, and lost with probability `reply_loss`.
+    WitnessDelay {
+        delay: Duration,
+        reply_loss: f64,
+    },
+    /// The store queues register calls above this rate.
+    WitnessLimit {
+        operations_per_second: u32,
+    },
+    /// The store loses all its data.
+    EmptyStore,
+    /// The store returns to the state of [`Simulation::back_up_store`].
+    RestoreStore,
+}
+
+impl Fault {
+    pub(crate) fn keeps_node_down(&self, id: u32) -> bool {
+        matches!(*self, Self::Kill { node_id } | Self::PowerLoss { node_id } | Self::Stop { node_id } | Self::Wipe { node_id }
+            | Self::Rollback { node_id, .. } if node_id == id)
+    }
+
+    fn get_name(&self) -> &'static str {
+        match self {
+            Self::Cut { .. } => "fault_cut",
+            Self::OneWayCut { .. } => "fault_one_way_cut",
+            Self::Delay { .. } => "fault_delay",
+            Self::ResetConnections { .. } => "fault_reset_connections",
+            Self::Kill { .. } => "fault_kill",
+            Self::PowerLoss { .. } => "fault_power_loss",
+            Self::CrashDuringIo { .. } => "fault_crash_during_io",
+            Self::Stop { .. } => "fault_stop",
+            Self::Pause { .. } => "fault_pause",
+            Self::Wipe { .. } => "fault_wipe",
+            Self::Rollback { .. } => "fault_rollback",
+            Self::SlowDisk { .. } => "fault_slow_disk",
+            Self::FullDisk { .. } => "fault_full_disk",
+            Self::FlushError { .. } => "fault_flush_error",
+            Self::FlipBit { .. } => "fault_flip_bit",
+            Self::WitnessDelay { .. } => "fault_witness_delay",
+            Self::WitnessLimit { .. } => "fault_witness_limit",
+            Self::EmptyStore => "fault_empty_store",
+            Self::RestoreStore => "fault_restore_store",
+        }
+    }
+}
+
+impl Simulation {
+    /// Starts `fault`, which ends by itself after `duration`.
+    pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
+        let fault_id = self.start_fault(fault);
+        self.schedule(duration, Event::EndFault(fault_id));
+    }
+
+    /// Starts `fault`, which lasts until [`Self::end_fault`].
+    pub fn start_fault(&mut self, fault: Fault) -> FaultId {
+        tracing::info!(time = ?self.now, ?fault, "a fault starts");
+        self.statistics.add_count(fault.get_name(), 1);
+        self.fault_count += 1;
+        let fault_id = FaultId(self.fault_count);
+        self.faults.insert(fault_id, fault);
+        match fault {
+            Fault::ResetConnections { node_id } => self.reset_connections(node_id),
+            Fault::Kill { node_id } => self.exit_process(node_id),
+            Fault::PowerLoss { node_id } => self.cut_power(node_id),
+            Fault::CrashDuringIo { node_id, operation_count, loses_power } => {
+                let node = &mut self.nodes[node_id as usize];
+                node.file_system.limit_operations(Some(operation_count));
+                node.loses_power_at_crash = loses_power;
+            }
+            Fault::Stop { node_id } => {
+                if let Some(key) = self.get_process(node_id).map(|process| process.key) {
+                    self.deliver_input(key, Input::BeginShutdown);
+                    self.schedule(STOP_TIMEOUT, Event::KillProcess(key));
+                }
+            }
+            Fault::Wipe { node_id } => self.wipe_disk(node_id),
+            Fault::Rollback { node_id, reboots } => self.roll_back_disk(node_id, reboots),
+            Fault::FullDisk { node_id, free_bytes } => {
+                let file_system = &self.nodes[node_id as usize].file_system;
+                file_system.set_capacity(Some(file_system.get_used_bytes() + free_bytes));
+            }
+            Fault::FlushError { node_id } => {
+                let node = &mut self.nodes[node_id as usize];
+                node.file_system.fail_next_flush();
+                node.flush_error_count += 1;
+            }
+            Fault::FlipBit { node_id, file_name_part } => self.flip_bit(node_id, file_name_part),
+            Fault::EmptyStore => {
+                let registers = vec![None; self.config.group_count as usize];
+                self.lose_store(StoreContents { registers, metadata_version: None });
+            }
+            Fault::RestoreStore => self.store.backup.clone().into_iter().for_each(|backup| self.lose_store(backup)),
+            _ => {}
+        }
+        fault_id
+    }
+
+    /// Ends a fault, unless it has ended already. Lost data stays lost.
+    pub fn end_fault(&mut self, fault_id: FaultId) {
+        let Some(fault) = self.faults.remove(&fault_id) else { return };
+        tracing::info!(time = ?self.now, ?fault, "a fault ends");
+        match fault {
+            Fault::Cut { .. } | Fault::OneWayCut { .. } => self.resume_traffic(),
+            Fault::Pause { node_id } => {
+                if let Some(key) = self.get_process(node_id).map(|process| process.key) {
+                    self.request_step(key, Duration::ZERO);
+                }
+            }
+            Fault::CrashDuringIo { node_id, .. } => self.nodes[node_id as usize].file_system.limit_operations(None),
+            Fault::FullDisk { node_id, .. } => self.nodes[node_id as usize].file_system.set_capacity(None),
+            Fault::Kill { node_id }
+            | Fault::PowerLoss { node_id }
+            | Fault::Stop { node_id }
+            | Fault::Wipe { node_id }
+            | Fault::Rollback { node_id, .. } => self.schedule_start(node_id),
+            _ => {}
+        }
+    }
+
+    /// Ends every fault.
+    pub fn end_all_faults(&mut self) {
+        while let Some((&fault_id, _)) = self.faults.first_key_value() {
+            self.end_fault(fault_id);
+        }
+    }
+
+    /// Copies the node's disk, for [`Fault::Rollback`].
+    pub fn back_up_disk(&mut self, node_id: u32) {
+        let node = &mut self.nodes[node_id as usize];
+        node.backup = Some(node.file_system.save_image());
+    }
+
+    fn lose_store(&mut self, contents: StoreContents) {
+        self.store.contents = contents;
+        self.operator.is_store_lost = true;
+    }
+
+    fn cut_power(&mut self, node_id: u32) {
+        self.nodes[node_id as usize].is_powered = false;
+        self.exit_process(node_id);
+        self.nodes[node_id as usize].file_system.lose_power(self.random.random());
+    }
+
+    /// Ends a process whose file operations [`Fault::CrashDuringIo`] has stopped.
+    pub(crate) fn complete_crash(&mut self, node_id: u32) {
+        self.statistics.add_count("crashes_during_io", 1);
+        if self.nodes[node_id as usize].loses_power_at_crash {
+            self.cut_power(node_id)
+        } else {
+            self.exit_process(node_id)
+        }
+    }
+
+    pub(crate) fn wipe_disk(&mut self, node_id: u32) {
+        self.replace_disk(node_id, DiskImage::default());
+        let node = &mut self.nodes[node_id as usize];
+        (node.backup, node.is_undetectably_old, node.is_formatted) = (None, false, false);
+    }
+
+    fn roll_back_disk(&mut self, node_id: u32, reboots: bool) {
+        let Some(image) = self.nodes[node_id as usize].backup.clone() else { return self.exit_process(node_id) };
+        let is_undetectable = (0..self.config.group_count).any(|group| {
+            self.store.may_name_alone(group as usize, NodeId(node_id))
+                || (0..self.config.node_count).any(|other_id| other_id != node_id && self.is_damaged(other_id, group))
+        });
+        self.nodes[node_id as usize].is_undetectably_old |= is_undetectable;
+        self.replace_disk(node_id, image);
+        if reboots {
+            self.cut_power(node_id);
+        }
+    }
+
+    fn replace_disk(&mut self, node_id: u32, image: DiskImage) {
+        self.exit_process(node_id);
+        let node = &mut self.nodes[node_id as usize];
+        node.file_system.restore_image(image);
+        node.damaged_groups.extend(node.hosted_groups.iter());
+    }
+
+    fn flip_bit(&mut self, node_id: u32, file_name_part: &str) {
+        let node = &mut self.nodes[node_id as usize];
+        let mut files = node.file_system.list_files().unwrap_or_default();
+        files.retain(|(name, size)| name.contains(file_name_part) && *size > 0);
+        if !files.is_empty() {
+            let (name, size) = &files[self.random.random_range(0..files.len())];
+            let position = self.random.random_range(0..*size) as usize;
+            tracing::info!(name, position, size, "a bit flips");
+            node.is_corrupted |= node.file_system.flip_bit(name, position);
+        }
+    }
+
+    /// Returns whether the node may lack entries of `group` that it has acknowledged.
+    pub(crate) fn is_damaged(&self, node_id: u32, group: u32) -> bool {
+        let node = &self.nodes[node_id as usize];
+        node.damaged_groups.contains(&GroupId(group))
+            || (node.is_corrupted && node.hosted_groups.contains(&GroupId(group)))
+    }
+
+    /// Forgets the damage that the node has repaired.
+    pub(crate) fn update_damaged_groups(&mut self, node_id: u32) {
+        let node = &mut self.nodes[node_id as usize];
+        let Some(shard) = node.process.as_ref().map(|process| &process.shard) else { return };
+        let storage = shard.get_storage();
+        // The replicas record that they are old with the first writes of the process.
+        node.is_undetectably_old &= storage.get_durable_sequence() < storage.get_last_sequence();
+        node.damaged_groups.retain(|&group_id| {
+            let entry_count = self.checker.get_history(group_id.0 as usize).1.entry_ids.len() as u64;
+            shard.get_replica(group_id).is_none_or(|replica| {
+                replica.get_commit_index().0 < entry_count.max(1)
+                    || replica.has_pending_writes()
+                    || replica.get_status().verification != Verification::Verified
+            })
+        });
+    }
+}

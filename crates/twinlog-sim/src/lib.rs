@@ -1,0 +1,28 @@
+//! Deterministic simulation of whole twinlog clusters.
+//!
+//! The real shard, consensus, storage and witness scheduler run on a simulated clock, network, store
+//! and disk. One thread executes one event at a time, and one seed determines every choice.
+//! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
+
+mod checker;
+mod client;
+mod config;
+mod convergence;
+mod event;
+mod fault;
+mod link;
+mod network;
+mod node;
+mod operator;
+mod schedule;
+mod simulation;
+mod store;
+mod violation;
+mod workload;
+
+pub use config::SimulationConfig;
+pub use fault::{Fault, FaultId};
+pub use network::Target;
+pub use schedule::{RunSummary, run_seed};
+pub use simulation::{Simulation, Statistics};
+pub use violation::{Property, Violation};

@@ -1,0 +1,96 @@
+//! Runs the random fault schedules of a range of seeds.
+
+use std::{
+    num::NonZeroUsize,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use tracing::Level;
+use twinlog_sim::{Statistics, run_seed};
+
+const PROGRESS_SEED_COUNT: u64 = 5000;
+
+/// Simulate twinlog clusters under random faults, and check every promise
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of seeds that run in parallel [default: the number of cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stop after this many failing seeds
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+    /// Print the events of one seed: info for faults, debug for replicas and registers, trace for calls
+    #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
+    log: Option<Level>,
+}
+
+#[derive(Default)]
+struct Totals {
+    seed_count: u64,
+    failure_count: u64,
+    simulated_time: Duration,
+    statistics: Statistics,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(level) = arguments.log {
+        tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_ansi(false).init();
+    }
+    let thread_count = arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let (start_time, started_count, totals) = (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
+    thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| run_seeds(&arguments, &started_count, &totals));
+        }
+    });
+    let Totals { seed_count, failure_count, simulated_time, statistics } =
+        totals.into_inner().expect("no thread panics while it holds the totals");
+    statistics.counts.iter().for_each(|(name, count)| println!("{name:<36} {count}"));
+    println!(
+        "{failure_count} of {seed_count} seeds failed; simulated {:.1} hours in {:.1} s",
+        simulated_time.as_secs_f64() / 3600.0,
+        start_time.elapsed().as_secs_f64()
+    );
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<Totals>) {
+    while let index = started_count.fetch_add(1, Ordering::Relaxed)
+        && index < arguments.count
+    {
+        let seed = arguments.seed.wrapping_add(index);
+        let result = run_seed(seed);
+        let mut totals = totals.lock().expect("no thread panics while it holds the totals");
+        totals.seed_count += 1;
+        match result {
+            Ok(summary) => {
+                totals.simulated_time += summary.simulated_time;
+                summary.statistics.counts.iter().for_each(|(name, count)| totals.statistics.add_count(name, *count));
+            }
+            Err(violation) => {
+                totals.failure_count += 1;
+                println!("seed {seed}: {violation}");
+            }
+        }
+        if totals.seed_count.is_multiple_of(PROGRESS_SEED_COUNT) {
+            eprintln!("{} of {} seeds done, {} failed", totals.seed_count, arguments.count, totals.failure_count);
+        }
+        if totals.failure_count >= arguments.max_failures {
+            return;
+        }
+    }
+}

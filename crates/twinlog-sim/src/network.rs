@@ -1,0 +1,84 @@
+//! The reachability and the latency between nodes, clients and the store.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::{Fault, Simulation, event::Event};
+
+/// One or more hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Node(u32),
+    /// Rack 0 holds the even node IDs, and rack 1 the odd ones.
+    Rack(u32),
+    AllNodes,
+    Witness,
+    Clients,
+}
+
+impl Target {
+    /// Returns whether this target includes `host`, which is one node, the witness or the clients.
+    pub(crate) fn contains(self, host: Self) -> bool {
+        match (self, host) {
+            (Self::Rack(rack), Self::Node(node_id)) => node_id % 2 == rack,
+            (Self::AllNodes, Self::Node(_)) => true,
+            _ => self == host,
+        }
+    }
+}
+
+impl Simulation {
+    /// Returns whether traffic from `sender` to `receiver` is dropped.
+    pub(crate) fn is_cut(&self, sender: Target, receiver: Target) -> bool {
+        self.faults.values().any(|fault| match *fault {
+            Fault::Cut { from, to } => {
+                (from.contains(sender) && to.contains(receiver)) || (to.contains(sender) && from.contains(receiver))
+            }
+            Fault::OneWayCut { from, to } => from.contains(sender) && to.contains(receiver),
+            _ => false,
+        })
+    }
+
+    /// Returns whether a request and its reply can travel between two hosts.
+    pub(crate) fn is_connected(&self, first: Target, second: Target) -> bool {
+        !self.is_cut(first, second) && !self.is_cut(second, first)
+    }
+
+    pub(crate) fn draw_network_latency(&mut self, sender: Target, receiver: Target) -> Duration {
+        let get_delay = |fault: &Fault| match *fault {
+            Fault::Delay { from, to, delay } if from.contains(sender) && to.contains(receiver) => delay,
+            _ => Duration::ZERO,
+        };
+        let delay: Duration = self.faults.values().map(get_delay).sum();
+        delay + self.draw_duration(delay / 2) + self.draw_latency(self.config.network_latency)
+    }
+
+    /// Sends a request or a reply. Across a cut it is lost, or arrives after the cut has ended.
+    pub(crate) fn send_message(&mut self, sender: Target, receiver: Target, event: Event) {
+        if !self.is_cut(sender, receiver) {
+            let latency = self.draw_network_latency(sender, receiver);
+            self.schedule(latency, event);
+        } else if self.random.random() {
+            self.stalled_messages.push((sender, receiver, event));
+        }
+    }
+
+    /// Lets the traffic flow that only an ended cut held back.
+    pub(crate) fn resume_traffic(&mut self) {
+        for (sender, receiver, event) in std::mem::take(&mut self.stalled_messages) {
+            if self.is_cut(sender, receiver) {
+                self.stalled_messages.push((sender, receiver, event));
+            } else {
+                let delay = self.draw_retransmission_delay();
+                self.schedule(delay, event);
+            }
+        }
+        self.resume_connections();
+    }
+
+    pub(crate) fn draw_retransmission_delay(&mut self) -> Duration {
+        let limit_ms = if self.random.random_ratio(1, 4) { 800 } else { 20 };
+        self.draw_duration(Duration::from_millis(limit_ms))
+    }
+}

@@ -1,0 +1,435 @@
+//! A simulated node: the driver around one real shard, in the role of `twinlog-node`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::Rng;
+use twinlog_consensus::{BootId, GroupId, MonotonicTime, NodeId, ProcessId, ReplicaId, Status, StorageId};
+use twinlog_proto::v1::CallReply;
+use twinlog_shard::{Input, Lane, Now, Output, Shard, ShardSetup};
+use twinlog_storage::{
+    DiskImage, DiskStatus, Job, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
+};
+use twinlog_witness::{ProbeConfig, SchedulerConfig};
+
+use crate::{
+    Fault, Simulation, Target, Violation,
+    checker::{Attempt, Contact, NodeView, OperationId},
+    event::{Event, ProcessKey},
+    link::ConnectionId,
+    store::StoreCall,
+    violation::{require, violation},
+};
+
+const METADATA_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The typical time from an input to the loop iteration that handles it.
+const WAKE_UP_LATENCY: Duration = Duration::from_micros(40);
+/// The longest pause before a supervisor restarts a process.
+const RESTART_DELAY: Duration = Duration::from_millis(150);
+/// A shard that needs more consecutive iterations without any input or any progress of time spins.
+const MAX_IDLE_STEP_COUNT: u32 = 10_000;
+const UNIX_START_MS: u64 = 1_800_000_000_000;
+
+/// A machine. It outlives its processes.
+pub(crate) struct Node {
+    pub file_system: Arc<SimulatedFileSystem>,
+    pub process: Option<Box<Process>>,
+    pub is_powered: bool,
+    pub storage_id: StorageId,
+    /// A copy of the disk, for a rollback.
+    pub backup: Option<DiskImage>,
+    /// Cleared from a wipe until a process has started.
+    pub is_formatted: bool,
+    /// Whether a crash in the middle of file operations is a power loss.
+    pub loses_power_at_crash: bool,
+    /// The injected flush errors for which no process has exited yet.
+    pub flush_error_count: u32,
+    /// The groups of which the node has or had a replica.
+    pub hosted_groups: BTreeSet<GroupId>,
+    /// Set once a bit of the disk was flipped. Any later start may find data missing.
+    pub is_corrupted: bool,
+    /// Set while a start without the restart marker needs the operator's word that the disk is old (R10).
+    pub is_undetectably_old: bool,
+    /// The groups that may have lost entries on this node, until they have caught up again.
+    pub damaged_groups: BTreeSet<GroupId>,
+    start_count: u32,
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        Self {
+            file_system: Arc::default(),
+            process: None,
+            is_powered: true,
+            storage_id: StorageId::default(),
+            backup: None,
+            is_formatted: true,
+            loses_power_at_crash: false,
+            flush_error_count: 0,
+            hosted_groups: BTreeSet::new(),
+            is_corrupted: false,
+            is_undetectably_old: false,
+            damaged_groups: BTreeSet::new(),
+            start_count: 0,
+        }
+    }
+}
+
+/// A running process.
+pub(crate) struct Process {
+    pub key: ProcessKey,
+    pub process_id: ProcessId,
+    pub shard: Shard,
+    pub peer_ids: Vec<NodeId>,
+    pub connection_ids: BTreeMap<(u32, Lane), ConnectionId>,
+    pub pending_dials: BTreeSet<(u32, Lane)>,
+    pub contact: Contact,
+    /// The calls that are in the inbox, by call ID.
+    pub queued_calls: BTreeMap<u64, OperationId>,
+    /// The calls that the shard has not answered, by call ID, each with the time by which it must.
+    attempts: BTreeMap<u64, (Attempt, Duration)>,
+    inbox: VecDeque<Input>,
+    node_file: NodeFile,
+    metadata_version: u64,
+    start_time: Duration,
+    clock_skew_ms: u64,
+    next_step_time: Option<Duration>,
+    idle_step_count: u32,
+    view: NodeView,
+    logged_statuses: BTreeMap<GroupId, Status>,
+}
+
+impl Simulation {
+    pub(crate) fn find_process(&mut self, key: ProcessKey) -> Option<&mut Process> {
+        self.nodes[key.node_id as usize].process.as_deref_mut().filter(|process| process.key == key)
+    }
+
+    pub(crate) fn get_process(&self, node_id: u32) -> Option<&Process> {
+        self.nodes[node_id as usize].process.as_deref()
+    }
+
+    pub(crate) fn is_paused(&self, node_id: u32) -> bool {
+        self.faults.values().any(|fault| *fault == Fault::Pause { node_id })
+    }
+
+    pub(crate) fn open_storage(&mut self, node_id: u32) -> Result<(Storage, Recovery, BootId), OpenError> {
+        let boot_id = BootId(self.random.random());
+        let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: self.random.random() };
+        let node = &mut self.nodes[node_id as usize];
+        let (storage, recovery) = Storage::open(node.file_system.clone(), self.config.storage.clone(), options)?;
+        node.storage_id = recovery.storage_id;
+        Ok((storage, recovery, boot_id))
+    }
+
+    pub(crate) fn schedule_start(&mut self, node_id: u32) {
+        let delay = self.draw_duration(RESTART_DELAY);
+        self.schedule(delay, Event::StartProcess { node_id });
+    }
+
+    pub(crate) fn start_process(&mut self, node_id: u32) -> Result<(), Violation> {
+        if self.get_process(node_id).is_some() || self.faults.values().any(|fault| fault.keeps_node_down(node_id)) {
+            return Ok(());
+        }
+        self.nodes[node_id as usize].is_powered = true;
+        let result = self.create_process(node_id);
+        let is_disk_full =
+            self.faults.values().any(|fault| matches!(fault, Fault::FullDisk { node_id: id, .. } if *id == node_id));
+        let node = &mut self.nodes[node_id as usize];
+        match result {
+            Ok(Some(process)) => {
+                let key = process.key;
+                node.process = Some(Box::new(process));
+                node.is_formatted = true;
+                self.observe_process(key)?;
+                self.request_step(key, Duration::ZERO);
+                let delay = self.draw_duration(METADATA_POLL_INTERVAL);
+                self.schedule(delay, Event::PollMetadata(key));
+                return Ok(());
+            }
+            Ok(None) => {}
+            Err(error) => {
+                tracing::info!(time = ?self.now, node_id, %error, "a process fails to start");
+                if node.file_system.is_operation_limit_reached() {
+                    self.complete_crash(node_id);
+                } else if node.flush_error_count > 0 {
+                    node.flush_error_count -= 1;
+                } else if node.is_formatted || !is_disk_full {
+                    // The operator empties a disk that is too corrupted to start from.
+                    require!(node.is_corrupted, Stability, "node {node_id} cannot start: {error}");
+                    self.wipe_disk(node_id);
+                }
+            }
+        }
+        self.exit_process(node_id);
+        Ok(())
+    }
+
+    /// Returns `None` if the node has no metadata and cannot get it now.
+    fn create_process(&mut self, node_id: u32) -> Result<Option<Process>, OpenError> {
+        let (storage, recovery, boot_id) = self.open_storage(node_id)?;
+        let Recovery { storage_id, mut disk_status, mut node_file, replicas } = recovery;
+        let cached_version = node_file.get_metadata().and_then(|bytes| bytes.first_chunk().copied());
+        let metadata_version = match cached_version {
+            Some(bytes) => u64::from_le_bytes(bytes),
+            None => {
+                let Some(version) = self.read_stored_metadata_version(node_id) else { return Ok(None) };
+                node_file.save_metadata(1, version.to_le_bytes().to_vec().into())?;
+                version
+            }
+        };
+        let node = &mut self.nodes[node_id as usize];
+        if node.is_undetectably_old && disk_status == DiskStatus::Unverified {
+            disk_status = DiskStatus::Old;
+        }
+        tracing::info!(time = ?self.now, node_id, ?disk_status, metadata_version, "a process starts");
+        node.start_count += 1;
+        let process_id = ProcessId { replica_id: ReplicaId { node_id: NodeId(node_id), storage_id }, boot_id };
+        let setup = ShardSetup {
+            config: self.config.shard.clone(),
+            scheduler_config: SchedulerConfig::default(),
+            probe_config: ProbeConfig::default(),
+            process_id,
+            random_seed: self.random.random(),
+            metadata: Arc::clone(&self.metadata_versions[&metadata_version]),
+            storage,
+            replicas,
+            disk_status,
+        };
+        let clock_skew_ms = self.random.random_range(0..300);
+        Ok(Some(Process {
+            key: ProcessKey { node_id, start_count: node.start_count },
+            process_id,
+            shard: Shard::new(setup, read_clocks(self.now, self.now, clock_skew_ms)),
+            peer_ids: Vec::new(),
+            connection_ids: BTreeMap::new(),
+            pending_dials: BTreeSet::new(),
+            contact: Contact::default(),
+            queued_calls: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            inbox: VecDeque::new(),
+            node_file,
+            metadata_version,
+            start_time: self.now,
+            clock_skew_ms,
+            next_step_time: None,
+            idle_step_count: 0,
+            view: NodeView::default(),
+            logged_statuses: BTreeMap::new(),
+        }))
+    }
+
+    pub(crate) fn kill_process(&mut self, key: ProcessKey) {
+        if self.find_process(key).is_some() {
+            self.exit_process(key.node_id);
+        }
+    }
+
+    /// Ends the node's process, if any. A supervisor starts another unless a fault prevents that.
+    pub(crate) fn exit_process(&mut self, node_id: u32) {
+        let node = &mut self.nodes[node_id as usize];
+        node.file_system.limit_operations(None);
+        if let Some(process) = node.process.take() {
+            tracing::info!(time = ?self.now, node_id, "a process exits");
+            process
+                .connection_ids
+                .into_values()
+                .for_each(|connection_id| self.close_connection(node_id, connection_id));
+        }
+        self.schedule_start(node_id);
+    }
+
+    pub(crate) fn deliver_input(&mut self, key: ProcessKey, input: Input) {
+        if let Some(process) = self.find_process(key) {
+            process.inbox.push_back(input);
+            let latency = self.draw_latency(WAKE_UP_LATENCY);
+            self.request_step(key, latency);
+        }
+    }
+
+    /// Makes the process run an iteration after `delay` at the latest.
+    pub(crate) fn request_step(&mut self, key: ProcessKey, delay: Duration) {
+        let time = self.now + delay;
+        if let Some(process) = self.find_process(key)
+            && process.next_step_time.is_none_or(|step_time| time < step_time)
+        {
+            process.next_step_time = Some(time);
+            self.events.push(time, Event::StepProcess(key));
+        }
+    }
+
+    pub(crate) fn handle_step_event(&mut self, key: ProcessKey) -> Result<(), Violation> {
+        let now = self.now;
+        let is_due = self.find_process(key).and_then(|process| process.next_step_time.take_if(|time| *time == now));
+        if is_due.is_none() || self.is_paused(key.node_id) {
+            return Ok(());
+        }
+        // A real loop can fire its timers before it has read every socket.
+        let input_limit = if self.random.random_ratio(1, 10) { self.random.random_range(0..3) } else { usize::MAX };
+        self.step_process(key, input_limit)
+    }
+
+    /// Runs one iteration of the shard's loop with up to `input_limit` inputs.
+    pub(crate) fn step_process(&mut self, key: ProcessKey, input_limit: usize) -> Result<(), Violation> {
+        let _span = tracing::info_span!("step", time = ?self.now, node = key.node_id).entered();
+        let Some(process) = self.nodes[key.node_id as usize].process.as_deref_mut() else { return Ok(()) };
+        let now = read_clocks(self.now, process.start_time, process.clock_skew_ms);
+        let input_count = process.inbox.len().min(input_limit);
+        for input in process.inbox.drain(..input_count) {
+            match &input {
+                Input::Frame { .. } => process.contact.peer_frame_time = self.now,
+                Input::Calls { calls, .. } => {
+                    for call in calls {
+                        let Some(operation_id) = process.queued_calls.remove(&call.id) else { continue };
+                        let timeout =
+                            Duration::from_millis(call.timeout_ms.into()) + self.config.shard.heartbeat_interval * 2;
+                        let attempt = self.checker.start_attempt(operation_id, self.now);
+                        process.attempts.insert(call.id, (attempt, self.now + timeout));
+                    }
+                }
+                _ => {}
+            }
+            process.shard.handle_input(now, input);
+        }
+        let mut outputs = Vec::new();
+        process.shard.poll_outputs(now, &mut outputs);
+        let mut delay = process.shard.get_next_deadline().duration_since(now.monotonic);
+        process.idle_step_count = if delay.is_zero() && input_count == 0 { process.idle_step_count + 1 } else { 0 };
+        require!(process.idle_step_count < MAX_IDLE_STEP_COUNT, Liveness, "the loop of node {} spins", key.node_id);
+        if !process.inbox.is_empty() {
+            delay = Duration::ZERO;
+        }
+        self.statistics.add_count("steps", 1);
+        self.request_step(key, delay + WAKE_UP_LATENCY);
+        self.observe_process(key)?;
+        for output in outputs {
+            self.perform_output(key, output)?;
+        }
+        let now = self.now;
+        let oldest_attempt = self.find_process(key).and_then(|process| process.attempts.first_key_value());
+        if let Some((call_id, _)) = oldest_attempt.filter(|(_, (_, deadline))| *deadline < now) {
+            return Err(violation!(Liveness, "node {} has not answered call {call_id} at its timeout", key.node_id));
+        }
+        Ok(())
+    }
+
+    fn observe_process(&mut self, key: ProcessKey) -> Result<(), Violation> {
+        let node = &mut self.nodes[key.node_id as usize];
+        let Some(Process { shard, view, logged_statuses, .. }) = node.process.as_deref_mut() else { return Ok(()) };
+        self.checker.observe_storage(NodeId(key.node_id), view, shard.get_storage(), shard.list_group_ids())?;
+        for group_id in shard.list_group_ids() {
+            let Some(replica) = shard.get_replica(group_id) else { continue };
+            node.hosted_groups.insert(group_id);
+            replica.validate().map_err(|cause| violation!(Stability, "group {group_id} on {key:?}: {cause}"))?;
+            if tracing::enabled!(tracing::Level::DEBUG) {
+                let status = replica.get_status();
+                if logged_statuses.insert(group_id, status.clone()).as_ref() != Some(&status) {
+                    let (last, commit) = (replica.get_log().get_last_index().0, replica.get_commit_index().0);
+                    tracing::debug!(group = group_id.0, last, commit, ?status, "a replica changes");
+                }
+            }
+        }
+        self.update_damaged_groups(key.node_id);
+        Ok(())
+    }
+
+    fn perform_output(&mut self, key: ProcessKey, output: Output) -> Result<(), Violation> {
+        let node_id = key.node_id;
+        let Some(process) = self.find_process(key) else { return Ok(()) };
+        match output {
+            Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
+            Output::SetPeers(peer_ids) => {
+                process.peer_ids.clone_from(&peer_ids);
+                for (peer_id, lane) in peer_ids.iter().flat_map(|id| [(id.0, Lane::Replication), (id.0, Lane::Bulk)]) {
+                    self.schedule_dial(key, peer_id, lane, Duration::ZERO);
+                }
+            }
+            Output::SendFrame { link_id, frame } => self.send_frame(node_id, link_id, frame),
+            Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
+            Output::StorageJob(job) => {
+                let get_delay = |fault: &Fault| match *fault {
+                    Fault::SlowDisk { node_id: slow_id, delay } if slow_id == node_id => delay,
+                    _ => Duration::ZERO,
+                };
+                let flushes = job.get_lane() != twinlog_storage::Lane::Read;
+                let delay: Duration = self.faults.values().filter(|_| flushes).map(get_delay).sum();
+                let latency = self.draw_latency(self.config.disk_latency);
+                self.schedule(delay + latency, Event::RunJob(key, job));
+            }
+            Output::RegisterBatch(batch) => self.send_store_call(key, StoreCall::Batch(batch)),
+            Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
+            Output::RefreshMetadata => self.refresh_metadata(node_id),
+            Output::AdminReply { request_id, reply } => self.operator.record_reply(request_id, reply),
+            Output::ShutdownCompleted => self.exit_process(node_id),
+            Output::Fatal(cause) => {
+                let flush_error_count = &mut self.nodes[node_id as usize].flush_error_count;
+                require!(*flush_error_count > 0, Stability, "node {node_id} exits: {cause}");
+                *flush_error_count -= 1;
+                self.exit_process(node_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn send_reply(&mut self, key: ProcessKey, CallReply { id, result }: CallReply) -> Result<(), Violation> {
+        let node_id = key.node_id;
+        let attempt =
+            self.find_process(key).and_then(|process| Some((process.attempts.remove(&id)?.0, process.contact)));
+        let (Some((attempt, contact)), Some(result)) = (attempt, result) else {
+            return Err(violation!(Stability, "node {node_id} answers call {id} twice or without a result"));
+        };
+        tracing::trace!(operation = attempt.operation_id, ?result, "a shard replies");
+        self.checker.check_reply(&attempt, &result, contact)?;
+        let event = Event::DeliverReply { operation_id: attempt.operation_id, node_id, result: Box::new(result) };
+        self.send_message(Target::Node(node_id), Target::Clients, event);
+        Ok(())
+    }
+
+    pub(crate) fn run_job(&mut self, key: ProcessKey, job: Job) {
+        if self.find_process(key).is_none() {
+            return;
+        }
+        self.statistics.add_count("storage_jobs", 1);
+        let result = job.run();
+        if self.nodes[key.node_id as usize].file_system.is_operation_limit_reached() {
+            return self.complete_crash(key.node_id);
+        }
+        let latency = self.draw_latency(self.config.disk_latency / 4);
+        self.schedule(latency, Event::DeliverInput(key, Input::StorageJobCompleted(result)));
+    }
+
+    fn read_stored_metadata_version(&self, node_id: u32) -> Option<u64> {
+        self.store.contents.metadata_version.filter(|_| self.is_connected(Target::Node(node_id), Target::Witness))
+    }
+
+    pub(crate) fn poll_metadata(&mut self, key: ProcessKey) {
+        if self.find_process(key).is_some() {
+            self.refresh_metadata(key.node_id);
+            self.schedule(METADATA_POLL_INTERVAL, Event::PollMetadata(key));
+        }
+    }
+
+    fn refresh_metadata(&mut self, node_id: u32) {
+        if let Some(version) = self.read_stored_metadata_version(node_id) {
+            self.send_message(Target::Witness, Target::Node(node_id), Event::DeliverMetadata { node_id, version });
+        }
+    }
+
+    pub(crate) fn deliver_metadata(&mut self, node_id: u32, version: u64) {
+        let Some(process) = self.nodes[node_id as usize].process.as_deref_mut() else { return };
+        if version > process.metadata_version
+            && process.node_file.save_metadata(1, version.to_le_bytes().to_vec().into()).is_ok()
+        {
+            process.metadata_version = version;
+            let key = process.key;
+            self.deliver_input(key, Input::Metadata(Arc::clone(&self.metadata_versions[&version])));
+        }
+    }
+}
+
+fn read_clocks(time: Duration, process_start_time: Duration, clock_skew_ms: u64) -> Now {
+    let monotonic = MonotonicTime::default() + (time - process_start_time);
+    Now { monotonic, unix_ms: UNIX_START_MS + clock_skew_ms + time.as_millis() as u64 }
+}

@@ -1,0 +1,265 @@
+//! Random fault schedules.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_proto::v1::NodeInfo;
+
+use crate::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, config::choose, violation::violation};
+
+/// The result of a seed without a violation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunSummary {
+    pub simulated_time: Duration,
+    pub statistics: Statistics,
+    /// A hash of every frame and its time, which differs between any two different runs.
+    pub digest: u64,
+}
+
+/// The kinds of steps in a schedule. Each seed uses a random subset, so that rare combinations of a
+/// few kinds occur often.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Cut,
+    Flap,
+    Delay,
+    ResetConnections,
+    Kill,
+    PowerLoss,
+    CrashDuringIo,
+    Stop,
+    Pause,
+    SlowDisk,
+    FullDisk,
+    FlushError,
+    WitnessDelay,
+    WitnessLimit,
+    Move,
+    Wipe,
+    Rollback,
+    FlipBit,
+    LoseStore,
+    Recover,
+}
+
+/// Each action with the percentage of the seeds that use it.
+const ACTION_PERCENTAGES: [(Action, u32); 20] = [
+    (Action::Cut, 80),
+    (Action::Flap, 20),
+    (Action::Delay, 30),
+    (Action::ResetConnections, 20),
+    (Action::Kill, 40),
+    (Action::PowerLoss, 40),
+    (Action::CrashDuringIo, 40),
+    (Action::Stop, 25),
+    (Action::Pause, 30),
+    (Action::SlowDisk, 25),
+    (Action::FullDisk, 15),
+    (Action::FlushError, 15),
+    (Action::WitnessDelay, 40),
+    (Action::WitnessLimit, 15),
+    (Action::Move, 35),
+    (Action::Wipe, 20),
+    (Action::Rollback, 25),
+    (Action::FlipBit, 15),
+    (Action::LoseStore, 10),
+    (Action::Recover, 10),
+];
+
+/// Runs the cluster and the fault schedule that `seed` determines. A panic is a violation too.
+pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_unwind(AssertUnwindSafe(|| run_schedule(seed))).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Err(violation!(Stability, "panic: {}", message.unwrap_or("no message")))
+    })
+}
+
+fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
+    // The schedule has its own generator, so that a change to the product leaves a seed's faults as they are.
+    let mut random = SmallRng::seed_from_u64(!seed);
+    let config = SimulationConfig::draw(seed, &mut random);
+    let actions = draw_actions(&mut random);
+    tracing::info!(?config, ?actions, "the simulation starts");
+    let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
+    let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
+    for _ in 0..schedule.random.random_range(3..20) {
+        schedule.wait()?;
+        let action = choose(&mut schedule.random, &actions);
+        schedule.perform_action(action)?;
+    }
+    schedule.wait()?;
+    let Schedule { mut simulation, mut random, .. } = schedule;
+    if random.random() {
+        simulation.set_request_rate(0.0);
+    }
+    simulation.finish()?;
+    let (simulated_time, digest) = (simulation.now, simulation.digest.digest());
+    Ok(RunSummary { simulated_time, statistics: simulation.take_statistics(), digest })
+}
+
+fn draw_actions(random: &mut SmallRng) -> Vec<Action> {
+    let mut actions: Vec<Action> = ACTION_PERCENTAGES
+        .iter()
+        .filter(|(_, percentage)| random.random_ratio(*percentage, 100))
+        .map(|(action, _)| *action)
+        .collect();
+    // Damaged data can be repaired only while the peer's copy survives.
+    if actions.contains(&Action::FlipBit) {
+        actions
+            .retain(|action| !matches!(action, Action::Wipe | Action::Rollback | Action::Recover | Action::LoseStore));
+    }
+    // A disk from before the loss of the store has no register to be checked against (R10.1).
+    if actions.contains(&Action::LoseStore) {
+        actions.retain(|action| *action != Action::Rollback);
+    }
+    actions.push(Action::Cut);
+    actions
+}
+
+struct Schedule {
+    simulation: Simulation,
+    random: SmallRng,
+    /// The typical pause between two actions, and the typical duration of a fault.
+    time_scale: Duration,
+}
+
+impl Schedule {
+    fn draw_duration(&mut self) -> Duration {
+        let limit = choose(&mut self.random, &[0.02, 1.0, 1.0, 3.0]);
+        self.time_scale.mul_f64(self.random.random_range(0.0..limit))
+    }
+
+    /// Waits for a random time, or until shortly after the next register write, where most races are.
+    fn wait(&mut self) -> Result<(), Violation> {
+        let deadline = self.simulation.now + self.draw_duration();
+        let (stops_at_write, latency_count) = (self.random.random_ratio(1, 3), self.random.random_range(0.0..4.0));
+        let write_count = self.simulation.store.write_count;
+        while self.simulation.run_next_event(deadline)? {
+            if stops_at_write && self.simulation.store.write_count > write_count {
+                return self.simulation.run_for(self.simulation.config.network_latency.mul_f64(latency_count));
+            }
+        }
+        Ok(())
+    }
+
+    fn draw_link(&mut self, node_id: u32) -> (Target, Target) {
+        let (node, rack, other_rack) =
+            (Target::Node(node_id), Target::Rack(node_id % 2), Target::Rack(1 - node_id % 2));
+        let links = [
+            (rack, other_rack),
+            (rack, other_rack),
+            (node, other_rack),
+            (node, other_rack),
+            (node, Target::Witness),
+            (rack, Target::Witness),
+            (Target::AllNodes, Target::Witness),
+            (rack, Target::Clients),
+        ];
+        let (first, second) = choose(&mut self.random, &links);
+        if self.random.random() { (first, second) } else { (second, first) }
+    }
+
+    fn perform_action(&mut self, action: Action) -> Result<(), Violation> {
+        let node_count = self.simulation.config.node_count;
+        let node_id = self.random.random_range(0..node_count);
+        let (from, to) = self.draw_link(node_id);
+        let duration = self.draw_duration() * 2;
+        let delay = Duration::from_millis(choose(&mut self.random, &[10, 100, 300, 1500]));
+        let fault = match action {
+            Action::Cut if self.random.random_ratio(1, 4) => Fault::OneWayCut { from, to },
+            Action::Cut => Fault::Cut { from, to },
+            Action::Flap => {
+                let period = Duration::from_millis(self.random.random_range(50..700));
+                for _ in 0..3 {
+                    self.simulation.inject_fault(Fault::Cut { from, to }, period);
+                    self.simulation.run_for(period * 2)?;
+                }
+                return Ok(());
+            }
+            Action::Delay => Fault::Delay { from, to, delay },
+            Action::ResetConnections => Fault::ResetConnections { node_id },
+            Action::Kill | Action::PowerLoss | Action::Stop => {
+                let target =
+                    choose(&mut self.random, &[from, Target::AllNodes, Target::Node(node_id), Target::Node(node_id)]);
+                for node_id in (0..node_count).filter(|id| *id == node_id || target.contains(Target::Node(*id))) {
+                    let fault = match action {
+                        Action::Kill => Fault::Kill { node_id },
+                        Action::PowerLoss => Fault::PowerLoss { node_id },
+                        _ => Fault::Stop { node_id },
+                    };
+                    let duration = self.draw_duration();
+                    self.simulation.inject_fault(fault, duration);
+                }
+                return Ok(());
+            }
+            Action::CrashDuringIo => {
+                let (operation_count, loses_power) = (self.random.random_range(0..30), self.random.random());
+                Fault::CrashDuringIo { node_id, operation_count, loses_power }
+            }
+            Action::Pause => Fault::Pause { node_id },
+            Action::SlowDisk => Fault::SlowDisk { node_id, delay },
+            Action::FullDisk => {
+                Fault::FullDisk { node_id, free_bytes: choose(&mut self.random, &[0, 4 << 10, 24 << 10]) }
+            }
+            Action::FlushError => Fault::FlushError { node_id },
+            Action::WitnessDelay => {
+                Fault::WitnessDelay { delay, reply_loss: choose(&mut self.random, &[0.0, 0.3, 1.0]) }
+            }
+            Action::WitnessLimit => Fault::WitnessLimit { operations_per_second: choose(&mut self.random, &[3, 20]) },
+            Action::Wipe => Fault::Wipe { node_id },
+            Action::Rollback => {
+                let (keeps_backup, reboots) = (self.random.random_ratio(1, 3), self.random.random());
+                if !keeps_backup || self.simulation.nodes[node_id as usize].backup.is_none() {
+                    self.simulation.back_up_disk(node_id);
+                    self.perform_action(Action::Cut)?;
+                    self.wait()?;
+                }
+                Fault::Rollback { node_id, reboots }
+            }
+            Action::FlipBit => {
+                // One node at most is ever corrupted, and only while its peers hold all its data.
+                let simulation = &self.simulation;
+                let node_id = (0..node_count).find(|id| simulation.nodes[*id as usize].is_corrupted).unwrap_or(node_id);
+                if !(0..simulation.config.group_count).all(|group| simulation.find_pair(group).is_some()) {
+                    return Ok(());
+                }
+                Fault::FlipBit { node_id, file_name_part: "" }
+            }
+            Action::LoseStore if self.simulation.operator.is_store_lost => {
+                self.simulation.rebuild_store();
+                return Ok(());
+            }
+            Action::LoseStore => Fault::EmptyStore,
+            Action::Move => {
+                self.move_replicas(node_id);
+                return Ok(());
+            }
+            Action::Recover => {
+                let group = self.random.random_range(0..self.simulation.config.group_count);
+                let placement = self.simulation.get_metadata().groups[group as usize];
+                let keep_node_id = choose(&mut self.random, &[placement.primary_node_id, placement.secondary_node_id]);
+                return self.simulation.recover_group(group, keep_node_id).map(drop);
+            }
+        };
+        self.simulation.inject_fault(fault, duration);
+        Ok(())
+    }
+
+    fn move_replicas(&mut self, node_id: u32) {
+        let info = NodeInfo { node_id, rack: format!("rack-{}", node_id % 2), ..NodeInfo::default() };
+        let (change, goal) = match self.random.random_range(0..4) {
+            0 | 1 => (Some(MetadataChange::DrainNode { node_id }), MoveGoal::default()),
+            2 => (Some(MetadataChange::AddNode(info)), MoveGoal { rebalance: true, ..MoveGoal::default() }),
+            _ => {
+                let is_down = |id: &u32| self.simulation.get_process(*id).is_none();
+                let dead_node_ids = (0..self.simulation.config.node_count).filter(is_down).collect();
+                (None, MoveGoal { dead_node_ids, rebalance: false })
+            }
+        };
+        self.simulation.change_cluster(change, goal);
+    }
+}

@@ -1,0 +1,189 @@
+//! The external store: linearizable registers behind a network, with delay, loss and a rate limit.
+
+use std::time::Duration;
+
+use rand::Rng;
+use twinlog_consensus::{
+    NodeId, Register, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet, VersionedRegister,
+};
+use twinlog_shard::Input;
+use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
+
+use crate::{
+    Fault, Simulation, Target,
+    event::{Event, ProcessKey},
+};
+
+/// The contents of the store. A clone is a backup.
+#[derive(Clone, Default)]
+pub(crate) struct StoreContents {
+    /// Indexed by group ID.
+    pub registers: Vec<Option<VersionedRegister>>,
+    pub metadata_version: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Store {
+    pub contents: StoreContents,
+    pub backup: Option<StoreContents>,
+    /// For each group, the fences that were sent, each with its node and the version that it expects.
+    sent_fences: Vec<Vec<(NodeId, RegisterVersion)>>,
+    pub write_count: u64,
+    /// The end of the work that a rate limit has queued.
+    busy_until: Duration,
+}
+
+pub(crate) struct StoreRequest {
+    process: ProcessKey,
+    request_time: Duration,
+    call: StoreCall,
+}
+
+pub(crate) enum StoreCall {
+    Batch(RegisterBatch),
+    Probe(ProbeId),
+}
+
+impl Store {
+    pub fn create_registers(&mut self, registers: impl Iterator<Item = Register>) {
+        self.contents.registers = registers.map(|register| Some(self.assign_version(register))).collect();
+        self.sent_fences = vec![Vec::new(); self.contents.registers.len()];
+    }
+
+    fn assign_version(&mut self, register: Register) -> VersionedRegister {
+        self.write_count += 1;
+        VersionedRegister { register, version: RegisterVersion(self.write_count.to_le_bytes().to_vec().into()) }
+    }
+
+    /// Returns whether the register, or a compare-and-swap that can still succeed, names `node_id` alone.
+    pub fn may_name_alone(&self, group: usize, node_id: NodeId) -> bool {
+        self.contents.registers[group].as_ref().is_some_and(|stored| {
+            get_lone_node(&stored.register) == Some(node_id)
+                || self.sent_fences[group].contains(&(node_id, stored.version.clone()))
+        })
+    }
+}
+
+fn get_lone_node(register: &Register) -> Option<NodeId> {
+    match register.replication_set {
+        ReplicationSet::Alone(replica_id) => Some(replica_id.node_id),
+        ReplicationSet::Both(_) => None,
+    }
+}
+
+impl Simulation {
+    /// Returns the stored register of `group`.
+    pub fn get_register(&self, group: u32) -> Option<&Register> {
+        self.store.contents.registers[group as usize].as_ref().map(|stored| &stored.register)
+    }
+
+    /// Saves a backup of the store, for [`Fault::RestoreStore`].
+    pub fn back_up_store(&mut self) {
+        self.store.backup = Some(self.store.contents.clone());
+    }
+
+    pub(crate) fn send_store_call(&mut self, process: ProcessKey, call: StoreCall) {
+        let host = Target::Node(process.node_id);
+        if let StoreCall::Batch(batch) = &call {
+            for (group_id, request) in &batch.calls {
+                if let RegisterRequest::CompareAndSwap { expected_version, register } = request {
+                    let fence = get_lone_node(register).map(|node_id| (node_id, expected_version.clone()));
+                    self.store.sent_fences[group_id.0 as usize].extend(fence);
+                }
+            }
+        }
+        // Across a cut a call either fails early or stays unanswered. In both cases it can still be applied.
+        if !self.is_connected(host, Target::Witness) && self.random.random() {
+            let failure = match &call {
+                StoreCall::Batch(batch) => {
+                    Input::RegisterBatchCompleted(BatchResult { id: batch.id, replies: Vec::new() })
+                }
+                StoreCall::Probe(probe_id) => Input::ProbeCompleted { probe_id: *probe_id, is_answered: false },
+            };
+            let delay = self.draw_retransmission_delay();
+            self.schedule(delay, Event::DeliverInput(process, failure));
+        }
+        let request = StoreRequest { process, request_time: self.now, call };
+        self.send_message(host, Target::Witness, Event::QueueStoreRequest(request));
+    }
+
+    pub(crate) fn queue_store_request(&mut self, request: StoreRequest) {
+        let rate_limit = self.faults.values().find_map(|fault| match fault {
+            Fault::WitnessLimit { operations_per_second } => Some(*operations_per_second),
+            _ => None,
+        });
+        match (&request.call, rate_limit) {
+            (StoreCall::Batch(batch), Some(operations_per_second)) => {
+                let duration = Duration::from_secs(batch.calls.len() as u64) / operations_per_second;
+                self.store.busy_until = self.store.busy_until.max(self.now) + duration;
+                self.events.push(self.store.busy_until, Event::ExecuteStoreRequest(request));
+            }
+            _ => self.execute_store_request(request),
+        }
+    }
+
+    pub(crate) fn execute_store_request(&mut self, StoreRequest { process, request_time, call }: StoreRequest) {
+        let (host, mut reply_delay) = (Target::Node(process.node_id), Duration::ZERO);
+        let input = match call {
+            StoreCall::Probe(probe_id) => {
+                self.statistics.add_count("witness_probes", 1);
+                Input::ProbeCompleted { probe_id, is_answered: true }
+            }
+            StoreCall::Batch(RegisterBatch { id, calls }) => {
+                let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {
+                    self.execute_register_request(group_id.0 as usize, request)
+                };
+                let replies = calls.into_iter().map(execute_call).collect();
+                let reply_fault = self.faults.values().find_map(|fault| match fault {
+                    Fault::WitnessDelay { delay, reply_loss } => Some((*delay, *reply_loss)),
+                    _ => None,
+                });
+                if let Some((delay, reply_loss)) = reply_fault {
+                    if self.random.random_bool(reply_loss) {
+                        return;
+                    }
+                    reply_delay = delay + self.draw_duration(delay / 10);
+                }
+                Input::RegisterBatchCompleted(BatchResult { id, replies })
+            }
+        };
+        let event = Event::DeliverStoreReply { process, request_time, input };
+        if reply_delay.is_zero() || self.is_cut(Target::Witness, host) {
+            self.send_message(Target::Witness, host, event);
+        } else {
+            self.schedule(reply_delay, event);
+        }
+    }
+
+    fn execute_register_request(&mut self, group: usize, request: RegisterRequest) -> RegisterReply {
+        self.statistics.add_count(if request == RegisterRequest::Read { "witness_reads" } else { "witness_cas" }, 1);
+        let register = match (request, &self.store.contents.registers[group]) {
+            (RegisterRequest::Create { register }, None) => register,
+            (_, None) => return RegisterReply::Missing,
+            (RegisterRequest::CompareAndSwap { expected_version, register }, Some(stored))
+                if expected_version == stored.version =>
+            {
+                register
+            }
+            (request, Some(stored)) if request == RegisterRequest::Read || self.config.returns_conflicting_value => {
+                return RegisterReply::Value(stored.clone());
+            }
+            (_, Some(_)) => return RegisterReply::Conflict,
+        };
+        tracing::debug!(time = ?self.now, group, ?register, "the store writes a register");
+        if let Some(node_id) = get_lone_node(&register) {
+            self.checker.record_fence(group, node_id, register.generation, register.last_epoch);
+        }
+        let stored = self.store.assign_version(register);
+        let version = stored.version.clone();
+        self.store.contents.registers[group] = Some(stored);
+        RegisterReply::Written(version)
+    }
+
+    pub(crate) fn deliver_store_reply(&mut self, process: ProcessKey, request_time: Duration, input: Input) {
+        if let Some(running) = self.find_process(process) {
+            running.contact.witness_request_time = running.contact.witness_request_time.max(request_time);
+            self.deliver_input(process, input);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Draws the requests of the clients.
+
+use bytes::Bytes;
+use rand::Rng;
+use twinlog_consensus::Generation;
+use twinlog_proto::v1::{AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, TrimRequest, call::Request};
+
+use crate::{checker::History, config::choose};
+
+/// Draws a request for `group`. It consults `history`, so that conditions and offsets are often just right or just wrong.
+pub(crate) fn draw_request(
+    random: &mut impl Rng,
+    group: u32,
+    (Generation(generation), history): (Generation, &History),
+    max_value_bytes: usize,
+) -> Request {
+    let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
+    match random.random_range(0..100) {
+        0..65 => Request::Append(AppendRequest {
+            group: Some(group),
+            generation,
+            ..draw_append(random, history, max_value_bytes)
+        }),
+        65..85 => {
+            let keys = (0..random.random_range(1..4)).map(|_| match random.random_ratio(1, 4) {
+                true => draw_balance_key(random),
+                false => draw_key(random),
+            });
+            Request::Get(GetRequest { group: Some(group), ..GetRequest::new(keys) })
+        }
+        85..99 => {
+            let any_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
+            Request::Read(ReadRequest {
+                group,
+                from_offset: choose(random, &[any_offset, any_offset, end_offset]),
+                max_records: choose(random, &[0, 1, 20]),
+                max_bytes: choose(random, &[0, 1, 1000]),
+                wait_ms: choose(random, &[0, 0, 100]),
+                generation: choose(random, &[0, generation]),
+                no_forward: true,
+            })
+        }
+        _ => {
+            let before_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
+            Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true })
+        }
+    }
+}
+
+fn draw_append(random: &mut impl Rng, history: &History, max_value_bytes: usize) -> AppendRequest {
+    let first_key = if random.random_ratio(1, 5) { Bytes::new() } else { draw_key(random) };
+    let mut request = AppendRequest::new([NewRecord::put(first_key, draw_value(random, max_value_bytes))]);
+    for _ in 0..choose(random, &[0, 0, 1, 3]) {
+        request.records.push(match random.random_range(0..4) {
+            0 => NewRecord::put(draw_key(random), draw_value(random, max_value_bytes)),
+            1 => NewRecord::delete(draw_key(random)),
+            _ => NewRecord::add_to_balance(
+                draw_balance_key(random),
+                random.random_range(-10..10),
+                choose(random, &[None, Some(0)]),
+            ),
+        });
+    }
+    let end_offset = history.get_end_offset();
+    for _ in 0..choose(random, &[0, 0, 0, 1, 1, 2]) {
+        let (key, read_offset) = (draw_key(random), end_offset.saturating_sub(choose(random, &[0, 0, 0, 5])));
+        request.conditions.push(match history.find_latest_record(&key, read_offset) {
+            _ if random.random_ratio(1, 6) => Condition::require_next_offset(read_offset + choose(random, &[0, 0, 1])),
+            Some(record) => Condition::require_version(key, record.offset),
+            None => Condition::require_absent(key),
+        });
+    }
+    request.min_copies = choose(random, &[0, 1, 1, 1, 2]);
+    request
+}
+
+/// Most keys are hot, so that requests conflict. The others are rarely in a cache.
+fn draw_key(random: &mut impl Rng) -> Bytes {
+    let key_count = choose(random, &[3, 3, 60]);
+    format!("key-{}", random.random_range(0..key_count)).into()
+}
+
+fn draw_balance_key(random: &mut impl Rng) -> Bytes {
+    format!("balance-{}", random.random_range(0..2)).into()
+}
+
+fn draw_value(random: &mut impl Rng, max_value_bytes: usize) -> Vec<u8> {
+    vec![random.random_range(b'a'..=b'z'); random.random_range(0..=max_value_bytes)]
+}
