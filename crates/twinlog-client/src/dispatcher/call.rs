@@ -8,7 +8,7 @@ use crate::{AppendRequest, Error, ErrorCode, Outcome, Request};
 
 /// A node gives up on a call up to this much earlier than the client, so that its error arrives in
 /// time. That error can say "not applied" where a local timeout must say "unknown".
-const REPLY_MARGIN_MS: u64 = 50;
+const REPLY_MARGIN_MS: u64 = 100;
 
 /// Increases in submission order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
