@@ -7,7 +7,7 @@
 //! use twinlog_client::{AppendRequest, Client, ClientConfig, Condition, GetRequest, NewRecord};
 //!
 //! # async fn run_example() -> Result<(), twinlog_client::Error> {
-//! let client = Client::connect(&["127.0.0.1:7100"], ClientConfig::default()).await?;
+//! let client = Client::connect(&["127.0.0.1:7400"], ClientConfig::default()).await?;
 //!
 //! // The key selects the group.
 //! let created = client.append(AppendRequest::new([NewRecord::put("order/17", "pending")])).await?;
