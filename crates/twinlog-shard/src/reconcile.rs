@@ -38,6 +38,8 @@ pub(crate) struct ReconcileState {
     /// The end of the current leadership transfer. It is kept until the successor is known.
     transfer_deadline: Option<MonotonicTime>,
     next_transfer_at: MonotonicTime,
+    /// The time at which a move whose fence has not succeeded is cancelled.
+    move_deadline: Option<MonotonicTime>,
 }
 
 impl ReconcileState {
@@ -164,6 +166,7 @@ impl Group {
         let peer = self.replica.get_peer();
         let is_peer_healthy = peer.is_some_and(|peer| host.peers.get_suspicion(peer) == Suspicion::None);
         self.fence_failed_peer(host);
+        self.cancel_stalled_move(host);
 
         let target_node_id = find_second_node(host, placement);
         let target = host.peers.get_healthy_replica(target_node_id);
@@ -193,6 +196,20 @@ impl Group {
         if self.replica.get_peer().is_none_or(has_failed) {
             host.counters.fences_started += 1;
             self.step(host, |replica, context| replica.fence_peer(context));
+        }
+    }
+
+    /// Returns to the old peer if the witness does not answer, because calls wait during a move (R11).
+    fn cancel_stalled_move(&mut self, host: &mut Host) {
+        let is_moving = self.replica.get_commit_mode() == Some(CommitMode::Moving);
+        let Some(peer) = self.replica.get_peer().filter(|_| is_moving) else {
+            self.reconcile.move_deadline = None;
+            return;
+        };
+        let timeout = host.config.fence_timeout + host.registers.get_round_trip() * 4;
+        if host.now.monotonic >= *self.reconcile.move_deadline.get_or_insert(host.now.monotonic + timeout) {
+            // If the peer is not ready, the next tick tries again.
+            self.step(host, |replica, context| replica.pair_with(context, peer)).ok();
         }
     }
 

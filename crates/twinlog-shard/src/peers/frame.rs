@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{EntryPayload, Generation, GroupId, Message, MessageBody};
+use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, Message, MessageBody};
 use twinlog_storage::{Command, DecodeError, compute_checksum};
 
 const REPORT_BYTES: usize = 25;
@@ -28,10 +28,11 @@ pub(crate) enum Item {
     RemovalQuery {
         group_id: GroupId,
     },
-    /// The sender leads the group in `generation`, with two copies on other nodes than the recipient.
+    /// The sender leads the group in `generation` and `epoch`, with two copies on other nodes than the recipient.
     RemovalApproval {
         group_id: GroupId,
         generation: Generation,
+        epoch: Epoch,
     },
 }
 
@@ -135,7 +136,7 @@ pub fn verify_frame(frame: &[u8]) -> Result<usize, FrameError> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use twinlog_consensus::{Append, Entry, Epoch, LogIndex, LogPosition, Term};
+    use twinlog_consensus::{Append, Entry, LogIndex, LogPosition, Term};
     use twinlog_storage::CommandEncoder;
 
     use super::*;

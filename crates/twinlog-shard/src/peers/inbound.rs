@@ -1,7 +1,7 @@
 //! Handles the frames that peers send.
 
 use bytes::Bytes;
-use twinlog_consensus::{Generation, GroupId, GroupState, Message, MessageBody, NodeId, ProcessId, Role};
+use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, Message, MessageBody, NodeId, ProcessId, Role};
 
 use super::frame::{FrameError, Item, decode_item, open_frame};
 use crate::{Lane, LinkId, Output, Shard};
@@ -44,7 +44,9 @@ impl Shard {
         match item {
             Item::Consensus { group_id, message } => self.handle_message(sender, group_id, message),
             Item::RemovalQuery { group_id } => self.answer_removal_query(sender.replica_id.node_id, group_id),
-            Item::RemovalApproval { group_id, generation } => self.handle_removal_approval(group_id, generation),
+            Item::RemovalApproval { group_id, generation, epoch } => {
+                self.handle_removal_approval(group_id, generation, epoch)
+            }
         }
     }
 
@@ -81,12 +83,18 @@ impl Shard {
             && status.group_state == GroupState::Paired
             && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
         {
-            self.host.peers.send_to_node(node_id, &Item::RemovalApproval { group_id, generation: status.generation });
+            self.host.peers.send_to_node(
+                node_id,
+                &Item::RemovalApproval { group_id, generation: status.generation, epoch: status.epoch },
+            );
         }
     }
 
-    fn handle_removal_approval(&mut self, group_id: GroupId, generation: Generation) {
-        let is_removable = self.groups.get(group_id).is_some_and(|group| group.replica.get_generation() <= generation);
+    /// Removes the replica, unless the approval comes from a leader that its own log shows to be outdated.
+    fn handle_removal_approval(&mut self, group_id: GroupId, generation: Generation, epoch: Epoch) {
+        let is_removable = self.groups.get(group_id).is_some_and(|group| {
+            (group.replica.get_generation(), group.replica.get_log().get_last_position().epoch) <= (generation, epoch)
+        });
         if is_removable && !self.host.is_placed_here(group_id) {
             self.remove_replica(group_id, generation);
         }
