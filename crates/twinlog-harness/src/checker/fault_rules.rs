@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{OperationRef, ViolationKind};
 use crate::{
-    history::{FaultRecord, GroupLog, History, Outcome, UnpairedGroup},
+    history::{FaultRecord, GroupLog, History, Outcome},
     workload::{Endpoint, FaultKind, WITNESS_PROCESS_COUNT},
 };
 
@@ -38,6 +38,26 @@ fn find_undetectable_rollbacks(history: &History, node_id: u32) -> impl Iterator
 /// Returns true if a replica of the group rebooted onto an old disk.
 pub(super) fn is_rollback_undetectable(history: &History, log: &GroupLog) -> bool {
     log.node_ids.iter().any(|node_id| find_undetectable_rollbacks(history, *node_id).next().is_some())
+}
+
+/// Returns true if the group is unpaired and R12 applies: the survivor's storage is gone or old, or the only replica
+/// left is unverified.
+pub fn accepts_unavailability(faults: &[FaultRecord], log: &GroupLog) -> bool {
+    // A fault after which every group was paired again cannot be the cause.
+    let get_faults = |node_id: u32| {
+        (faults.iter())
+            .filter(move |record| record.restored_us.is_none() && has_target(record, node_id))
+            .map(|record| &record.fault.spec)
+    };
+    let is_destroyed = |node_id: &u32| get_faults(*node_id).any(|spec| spec.kind.destroys_storage());
+    let is_rebooted = |node_id: &u32| get_faults(*node_id).any(|spec| spec.reboot);
+    log.unpaired.as_ref().is_some_and(|unpaired| match unpaired.survivor_node_id {
+        Some(node_id) => is_destroyed(&node_id),
+        None => {
+            log.node_ids.iter().any(is_destroyed)
+                && log.node_ids.iter().all(|node_id| is_destroyed(node_id) || is_rebooted(node_id))
+        }
+    })
 }
 
 fn has_target(record: &FaultRecord, node_id: u32) -> bool {
@@ -78,25 +98,6 @@ impl<'a> FaultRules<'a> {
                 && interval_us.end >= window.interval_us.start
                 && interval_us.start <= window.interval_us.end
         })
-    }
-
-    /// Returns true if R12 applies: the survivor's storage is gone or old, or the only replica left is unverified.
-    pub fn accepts_unavailability(&self, unpaired: &UnpairedGroup) -> bool {
-        // A fault after which every group was paired again cannot be the cause.
-        let get_faults = |node_id: u32| {
-            (self.history.faults.iter())
-                .filter(move |record| record.restored_us.is_none() && has_target(record, node_id))
-                .map(|record| &record.fault.spec)
-        };
-        let is_destroyed = |node_id: &u32| get_faults(*node_id).any(|spec| spec.kind.destroys_storage());
-        let is_rebooted = |node_id: &u32| get_faults(*node_id).any(|spec| spec.reboot);
-        match unpaired.survivor_node_id {
-            Some(node_id) => is_destroyed(&node_id),
-            None => {
-                self.log.node_ids.iter().any(is_destroyed)
-                    && self.log.node_ids.iter().all(|node_id| is_destroyed(node_id) || is_rebooted(node_id))
-            }
-        }
     }
 
     /// Returns the reason why the faults in effect rule out the acknowledgement of `writer`, if they do.

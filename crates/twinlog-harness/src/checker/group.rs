@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashMapExt};
 
 use super::{
     HistoryIndex, MAX_LISTED_VIOLATIONS_PER_GROUP, OperationRef, Verdict, ViolationKind,
-    fault_rules::FaultRules,
+    fault_rules::{FaultRules, accepts_unavailability},
     real_time::{Effect, find_order_violations},
 };
 use crate::{
@@ -78,7 +78,7 @@ impl<'a> GroupChecker<'a> {
             self.report_violation(ViolationKind::LostWrite, message);
         }
         match (&log.unpaired, log.copies.as_slice()) {
-            (Some(unpaired), _) if self.rules.accepts_unavailability(unpaired) => {
+            _ if accepts_unavailability(&self.index.history.faults, log) => {
                 self.verdict.accepted_unavailable_groups += 1;
             }
             (Some(unpaired), _) => self.report_violation(ViolationKind::NotRestored, format_args!("{unpaired:?}")),

@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use self::porcupine::check_with_porcupine;
+pub use self::{fault_rules::accepts_unavailability, porcupine::check_with_porcupine};
 use crate::{
     history::{History, Operation, Stream, StreamRole},
     records::RecordId,

@@ -149,7 +149,7 @@ pub struct RecordRange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
     pub fault: Fault,
-    /// From before the first step of the injection to after the last step of undoing it.
+    /// From the time at which the injection began to the time at which undoing it began.
     pub span_us: Range<u64>,
     /// The intervals in which the fault was certainly in effect. A flapping cut has several.
     pub effective_us: Vec<Range<u64>>,

@@ -9,6 +9,7 @@ use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use twinlog_cluster::MAX_GROUP_COUNT;
 use twinlog_proto::limits::{MAX_CALL_TIMEOUT_MS, MAX_VALUE_BYTES};
 
 pub use self::{
@@ -19,8 +20,6 @@ use crate::records::MIN_VALUE_BYTES;
 
 /// The most nodes of a local cluster.
 pub const MAX_NODE_COUNT: u32 = 2000;
-/// The most groups of a local cluster.
-pub const MAX_GROUP_COUNT: u32 = 1_000_000;
 /// The most clients of one load machine.
 pub const MAX_CLIENT_COUNT: u32 = 1024;
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -158,9 +157,9 @@ impl Workload {
         spec.resolve_targets(self.cluster.nodes, self.seed).map(drop)
     }
 
-    /// Returns the time from the start of the load to the instant `at_s` of the schedule.
-    pub fn get_elapsed_time(&self, at_s: f64) -> Duration {
-        Duration::from_secs_f64((self.warmup_s + at_s).max(0.0))
+    /// Returns the microseconds from the start of the load to the instant `at_s` of the schedule.
+    pub fn get_time_us(&self, at_s: f64) -> u64 {
+        ((self.warmup_s + at_s) * 1e6) as u64
     }
 
     /// Returns the deadline of one operation, retries included.

@@ -1,0 +1,151 @@
+//! Watches the groups return to two copies, and describes those that do not.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use twinlog_cluster::{ClusterStatus, NodeReports, summarize_reports};
+use twinlog_consensus::{GroupId, ReplicationSet};
+use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
+
+use super::{Target, collector::create_copy_summary, schedule::FaultLog};
+use crate::{
+    checker::accepts_unavailability,
+    clock::RunClock,
+    history::{GroupLog, UnpairedGroup},
+    local::is_restored,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the groups may make no progress toward two copies after the last fault.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
+/// The same, if the schedule destroyed the storage of every unpaired group.
+const ACCEPTED_PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The metadata and the node reports at one time.
+pub struct Snapshot {
+    pub metadata: ClusterMetadata,
+    reports: NodeReports,
+    pub status: ClusterStatus,
+}
+
+impl Snapshot {
+    pub async fn take_snapshot(target: &Target<'_>) -> Result<Self> {
+        let (metadata, reports) = target.admin.inspect_cluster(&target.endpoints).await?;
+        Ok(Self { status: summarize_reports(&metadata, &reports), metadata, reports })
+    }
+
+    /// Returns the replicas of each group with their node IDs.
+    fn index_replicas(&self) -> Vec<Vec<(u32, &ReplicaStatus)>> {
+        let mut groups = vec![Vec::new(); self.metadata.groups.len()];
+        for (node_id, report) in &self.reports {
+            for replica in report.iter().flat_map(|status| &status.replicas) {
+                groups.get_mut(replica.group as usize).into_iter().for_each(|group| group.push((*node_id, replica)));
+            }
+        }
+        groups
+    }
+
+    /// Returns the highest term of each group.
+    pub fn get_terms(&self) -> Vec<u64> {
+        let get_term = |replicas: &Vec<(u32, &ReplicaStatus)>| replicas.iter().map(|(_, replica)| replica.term).max();
+        self.index_replicas().iter().map(|replicas| get_term(replicas).unwrap_or(0)).collect()
+    }
+
+    /// Sets the nodes, the copies to read and `unpaired` of each of `logs`.
+    pub async fn describe_groups(&self, target: &Target<'_>, logs: &mut [GroupLog]) {
+        let single_copy_groups = self.status.single_copy_groups.iter().map(|group| (group.group, "one copy"));
+        let unavailable_groups = self.status.unavailable_groups.iter().map(|group| (group.group, group.reason.as_str()));
+        let reasons: BTreeMap<_, _> = single_copy_groups.chain(unavailable_groups).collect();
+        let group_ids: Vec<_> = reasons.keys().map(|group| GroupId(*group)).collect();
+        let registers = match target.witness.as_ref().filter(|_| !group_ids.is_empty()) {
+            Some(witness) => witness.read_registers(&group_ids).await.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        let registers: BTreeMap<_, _> = reasons.keys().zip(registers).collect();
+        for ((group, log), replicas) in (0..).zip(logs).zip(self.index_replicas()) {
+            let leaders = replicas.iter().filter(|(_, replica)| replica.role() == ReplicaRole::Leader);
+            let leader = leaders.max_by_key(|(_, replica)| (replica.generation, replica.term));
+            let mut node_ids = leader.map(|(_, replica)| replica.pair_node_ids.clone()).unwrap_or_default();
+            log.node_ids.extend(node_ids.iter().copied().chain(self.metadata.groups[group as usize].list_node_ids()));
+            log.node_ids.sort_unstable();
+            log.node_ids.dedup();
+            log.unpaired = reasons.get(&group).map(|reason| {
+                let register = registers.get(&group).and_then(Option::as_ref).map(|stored| &stored.register);
+                let survivor_node_id = match register.map(|register| register.replication_set) {
+                    Some(ReplicationSet::Alone(replica_id)) => Some(replica_id.node_id.0),
+                    _ => None,
+                };
+                UnpairedGroup { description: format!("{reason}; {register:?}; {replicas:?}"), survivor_node_id }
+            });
+            if log.unpaired.is_some() {
+                let best_replica = leader.or(replicas.iter().max_by_key(|(_, replica)| replica.end_offset));
+                node_ids = best_replica.map(|(node_id, _)| *node_id).into_iter().collect();
+            }
+            node_ids.sort_unstable();
+            if !log.copies.iter().map(|copy| copy.node_id).eq(node_ids.iter().copied()) {
+                log.copies = node_ids.into_iter().map(create_copy_summary).collect();
+            }
+        }
+    }
+}
+
+/// Sets `restored_us` of each fault that has ended, once every group is paired. Never returns.
+pub async fn watch_recovery(target: &Target<'_>, metadata: &ClusterMetadata, clock: RunClock, log: &RefCell<FaultLog>) {
+    loop {
+        let ended_count = log.borrow().ended_indexes.len();
+        if ended_count > 0 && is_restored(&summarize_reports(metadata, &target.admin.collect_reports(metadata).await)) {
+            mark_restored(&mut log.borrow_mut(), ended_count, clock);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn mark_restored(log: &mut FaultLog, ended_count: usize, clock: RunClock) {
+    for index in log.ended_indexes.drain(..ended_count) {
+        log.records[index].restored_us = Some(clock.get_upper_time_us());
+    }
+}
+
+/// Waits until every group is paired or progress has stopped, and describes the groups in `logs`.
+pub async fn wait_for_recovery(
+    target: &Target<'_>,
+    clock: RunClock,
+    fault_log: &mut FaultLog,
+    logs: &mut [GroupLog],
+) -> Result<Snapshot> {
+    let (mut last_progress, mut best_state) = (Instant::now(), (0, 0));
+    loop {
+        if let Some(cluster) = target.cluster {
+            cluster.heal_faults().await?;
+        }
+        let snapshot = match Snapshot::take_snapshot(target).await {
+            Err(error) if last_progress.elapsed() > PROGRESS_TIMEOUT => return Err(error),
+            Err(_) => {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            Ok(snapshot) => snapshot,
+        };
+        let state = (snapshot.status.groups.paired, u64::MAX - snapshot.status.exposed_bytes);
+        if state > best_state {
+            (last_progress, best_state) = (Instant::now(), state);
+        }
+        let is_complete = is_restored(&snapshot.status);
+        if is_complete {
+            mark_restored(fault_log, fault_log.ended_indexes.len(), clock);
+        }
+        if is_complete || last_progress.elapsed() > ACCEPTED_PROGRESS_TIMEOUT {
+            snapshot.describe_groups(target, logs).await;
+            let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&fault_log.records, log);
+            let are_nodes_up = snapshot.status.nodes.iter().all(|node| node.is_reachable);
+            if (are_nodes_up && logs.iter().all(is_final)) || last_progress.elapsed() > PROGRESS_TIMEOUT {
+                return Ok(snapshot);
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,256 @@
+//! `DIR/cluster.json`: the processes of a local cluster and the faults in effect.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use twinlog_net::{CertificateAuthority, Role, TlsOptions};
+use twinlog_witness::{Backend, WitnessConfig};
+
+use super::{ClusterOptions, process::ProcessHandle};
+use crate::workload::{ClusterShape, Endpoint, Fault, RACK_NAMES, WITNESS_PROCESS_COUNT};
+
+const FILE_NAME: &str = "cluster.json";
+const FORMAT_VERSION: u32 = 1;
+const CERTIFICATE_DAYS: u32 = 3650;
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+/// A node has a client port, a peer port and a metrics port.
+const PORTS_PER_NODE: usize = 3;
+
+/// The contents of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub version: u32,
+    /// The client address of each node.
+    pub endpoints: Vec<String>,
+    /// The addresses of the store.
+    pub witness_endpoints: Vec<String>,
+    pub shape: ClusterShape,
+    /// The operator's credentials. Empty without TLS.
+    pub tls: TlsOptions,
+    pub witness: WitnessConfig,
+    /// Holds the restart markers of the nodes.
+    pub marker_dir: PathBuf,
+    /// The nodes by ID, then the witness processes.
+    pub processes: Vec<ProcessEntry>,
+    pub faults: Vec<ActiveFault>,
+    /// The ID of the next fault.
+    pub(super) next_fault_id: u64,
+    pub(super) is_initialized: bool,
+}
+
+/// One process of a local cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessEntry {
+    pub name: String,
+    pub endpoint: Endpoint,
+    /// `rack-a`, `rack-b` or `witness`.
+    pub rack: String,
+    /// The address of the gRPC services.
+    pub address: String,
+    pub peer_address: Option<String>,
+    pub metrics_address: Option<String>,
+    /// Unset while a fault or `local down` has ended the process.
+    pub pid: Option<u32>,
+    pub data_dir: PathBuf,
+    pub log_file: PathBuf,
+    pub fault_file: PathBuf,
+    pub marker_file: Option<PathBuf>,
+    pub command: Vec<String>,
+    pub(super) start_ticks: u64,
+    /// True if a fault allows the process to exit by itself.
+    pub(super) may_exit: bool,
+    /// True after SIGTERM.
+    pub(super) is_stopping: bool,
+    pub(super) is_paused: bool,
+    pub(super) failed_flush_count: u32,
+}
+
+/// A fault that has been injected and not yet undone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ActiveFault {
+    pub id: u64,
+    pub fault: Fault,
+    /// True while a flapping cut lets traffic pass.
+    pub is_suspended: bool,
+}
+
+/// Returns the number of ports that a cluster of `shape` needs.
+pub(super) fn count_ports(shape: &ClusterShape) -> usize {
+    shape.nodes as usize * PORTS_PER_NODE + WITNESS_PROCESS_COUNT as usize
+}
+
+impl ClusterFile {
+    /// Returns true if `directory` holds a local cluster.
+    pub fn exists_in(directory: &Path) -> bool {
+        directory.join(FILE_NAME).exists()
+    }
+
+    /// Reads the file of the cluster in `directory`.
+    pub fn read_from(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let bytes = fs::read(&path)
+            .with_context(|| format!("cannot read {}: `twinlog local up --dir DIR` creates it", path.display()))?;
+        let file: Self = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
+        ensure!(file.version == FORMAT_VERSION, "{} has version {}, expected {FORMAT_VERSION}", path.display(), file.version);
+        Ok(file)
+    }
+
+    pub(super) fn write_to(&self, directory: &Path) -> Result<()> {
+        let (path, temporary_path) = (directory.join(FILE_NAME), directory.join("cluster.json.tmp"));
+        fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)
+            .and_then(|()| fs::rename(&temporary_path, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Plans the processes of a new cluster, and writes the files that they read. `directory` must be absolute.
+    pub(super) fn create_layout(directory: &Path, options: &ClusterOptions, ports: &[u16]) -> Result<Self> {
+        for subdirectory in ["logs", "faults"] {
+            fs::create_dir_all(directory.join(subdirectory))?;
+        }
+        let authority = options.setup.tls.then(|| CertificateAuthority::create(&directory.join("tls"), CERTIFICATE_DAYS));
+        let authority = authority.transpose()?;
+        let issue_certificate = |name: &str, role: Role| match &authority {
+            Some(authority) => authority.issue_certificate(name, role, &["127.0.0.1".into()], CERTIFICATE_DAYS),
+            None => Ok(TlsOptions::default()),
+        };
+        let mut ports = ports.iter();
+        let mut allocate_address = |site_index: usize| {
+            let ip_address = options.sites.as_ref().map_or("127.0.0.1", |sites| &sites[site_index].ip_address);
+            format!("{ip_address}:{}", ports.next().expect("count_ports counts every port"))
+        };
+        let mut witness = options.setup.build_witness_config()?;
+        let is_store_external = !witness.endpoints.is_empty() || witness.backend != Backend::Cas;
+        if !is_store_external {
+            witness.endpoints = (0..WITNESS_PROCESS_COUNT).map(|_| allocate_address(RACK_NAMES.len())).collect();
+        }
+        witness.validate()?;
+        let node_config_path = directory.join("node.toml");
+        fs::write(&node_config_path, toml::to_string(&std::collections::BTreeMap::from([("witness", &witness)]))?)?;
+        let marker_parent = Some(PathBuf::from(MEMORY_DIRECTORY)).filter(|path| path.is_dir());
+        let marker_dir =
+            marker_parent.unwrap_or_else(std::env::temp_dir).join(format!("twinlog-local-{:016x}", rand::random::<u64>()));
+
+        let mut processes = Vec::new();
+        let node_tls = issue_certificate("node", Role::Node)?;
+        for node_id in 0..options.shape.nodes {
+            let rack_index = node_id as usize % RACK_NAMES.len();
+            let [address, peer_address, metrics_address] = [rack_index; PORTS_PER_NODE].map(&mut allocate_address);
+            let marker_file = marker_dir.join(format!("node-{node_id}.marker"));
+            let mut entry = ProcessEntry::new(directory, options, Endpoint::Node(node_id), address.clone(), &node_tls);
+            entry.add_flag("--config", node_config_path.display());
+            entry.add_flag("--node-id", node_id);
+            entry.add_flag("--rack", RACK_NAMES[rack_index]);
+            entry.add_flag("--client-address", address);
+            entry.add_flag("--peer-address", &peer_address);
+            entry.add_flag("--metrics-address", &metrics_address);
+            entry.add_flag("--marker-file", marker_file.display());
+            options.setup.node_settings.iter().for_each(|setting| entry.add_flag("--set", setting));
+            (entry.peer_address, entry.metrics_address) = (Some(peer_address), Some(metrics_address));
+            entry.marker_file = Some(marker_file);
+            processes.push(entry);
+        }
+        let endpoints = processes.iter().map(|entry| entry.address.clone()).collect();
+        let witness_tls = issue_certificate("witness", Role::Witness)?;
+        for (index, address) in (0..).zip(&witness.endpoints).filter(|_| !is_store_external) {
+            let mut entry = ProcessEntry::new(directory, options, Endpoint::Witness(index), address.clone(), &witness_tls);
+            entry.add_flag("--index", index);
+            entry.add_flag("--addresses", witness.endpoints.join(","));
+            processes.push(entry);
+        }
+        Ok(Self {
+            version: FORMAT_VERSION,
+            endpoints,
+            witness_endpoints: witness.endpoints.clone(),
+            shape: options.shape.clone(),
+            tls: issue_certificate("operator", Role::Operator)?,
+            witness,
+            marker_dir,
+            processes,
+            faults: Vec::new(),
+            next_fault_id: 1,
+            is_initialized: false,
+        })
+    }
+
+    /// Returns the process of `endpoint`. An external store has none.
+    pub fn find_process(&self, endpoint: Endpoint) -> Option<&ProcessEntry> {
+        let index = match endpoint {
+            Endpoint::Node(node_id) => node_id,
+            Endpoint::Witness(index) => self.shape.nodes + index,
+            Endpoint::Clients => return None,
+        };
+        self.processes.get(index as usize).filter(|entry| entry.endpoint == endpoint)
+    }
+
+    /// Returns true if the store is etcd, S3 or a CAS service that this cluster did not start.
+    pub fn is_store_external(&self) -> bool {
+        self.find_process(Endpoint::Witness(0)).is_none()
+    }
+}
+
+impl ProcessEntry {
+    fn new(directory: &Path, options: &ClusterOptions, endpoint: Endpoint, address: String, tls: &TlsOptions) -> Self {
+        let (subcommand, index, site_index) = match endpoint {
+            Endpoint::Node(node_id) => ("node", node_id, node_id as usize % RACK_NAMES.len()),
+            Endpoint::Witness(index) => ("witness", index, RACK_NAMES.len()),
+            Endpoint::Clients => unreachable!("clients are not a process of the cluster"),
+        };
+        let name = format!("{subcommand}-{index}");
+        let mut command = options.sites.as_ref().map_or_else(Vec::new, |sites| sites[site_index].command_prefix.clone());
+        command.extend([options.program.display().to_string(), subcommand.into()]);
+        command.extend(options.sites.as_ref().map(|_| "--insecure".into()));
+        let (data_dir, fault_file) = (directory.join(&name), directory.join(format!("faults/{name}.json")));
+        let mut entry = Self {
+            endpoint,
+            rack: RACK_NAMES.get(site_index).unwrap_or(&"witness").to_string(),
+            address,
+            peer_address: None,
+            metrics_address: None,
+            pid: None,
+            data_dir: data_dir.clone(),
+            log_file: directory.join(format!("logs/{name}.log")),
+            fault_file: fault_file.clone(),
+            marker_file: None,
+            name,
+            command,
+            start_ticks: 0,
+            may_exit: false,
+            is_stopping: false,
+            is_paused: false,
+            failed_flush_count: 0,
+        };
+        entry.add_flag("--data-dir", data_dir.display());
+        entry.add_flag("--fault-file", fault_file.display());
+        for (flag, path) in [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)] {
+            path.iter().for_each(|path| entry.add_flag(flag, path.display()));
+        }
+        entry
+    }
+
+    fn add_flag(&mut self, flag: &str, value: impl ToString) {
+        self.command.extend([flag.to_owned(), value.to_string()]);
+    }
+
+    /// Returns the handle of the process, if it runs or is paused.
+    pub fn find_running_process(&self) -> Option<ProcessHandle> {
+        Some(ProcessHandle { pid: self.pid?, start_ticks: self.start_ticks }).filter(|handle| handle.is_running())
+    }
+
+    pub(super) fn set_process(&mut self, handle: Option<ProcessHandle>) {
+        self.pid = handle.map(|handle| handle.pid);
+        self.start_ticks = handle.map_or(0, |handle| handle.start_ticks);
+        (self.may_exit, self.is_stopping, self.is_paused) = (false, false, false);
+    }
+
+    /// Returns a message with the last lines of the log of a process that has exited.
+    pub(super) fn describe_exit(&self) -> String {
+        let log = String::from_utf8_lossy(&fs::read(&self.log_file).unwrap_or_default()).into_owned();
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(5)..].join("\n  ");
+        format!("{} has exited. {} ends with:\n  {tail}", self.name, self.log_file.display())
+    }
+}

@@ -1,0 +1,255 @@
+//! Injects and undoes faults.
+//!
+//! Each change edits the list of active faults, and then brings every process into the state that the list
+//! implies. So faults can overlap in any order.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use twinlog_net::fault::FaultFile;
+
+use super::{
+    ActiveFault, ClusterFile, LocalCluster, ProcessEntry,
+    fault_files::build_fault_file,
+    process::{ProcessHandle, spawn_process},
+};
+use crate::{
+    wait::wait_until,
+    workload::{Endpoint, Fault, FaultKind},
+};
+
+/// How long a process may take to react to a signal or to start, on a busy machine.
+const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Changes that take effect together.
+#[derive(Debug, Default)]
+pub struct FaultChanges {
+    pub injected: Vec<Injection>,
+    /// The IDs of the faults to undo.
+    pub undone_ids: Vec<u64>,
+    /// The IDs of the flapping cuts that switch between cut and healed.
+    pub toggled_ids: Vec<u64>,
+}
+
+/// A fault to inject.
+#[derive(Debug)]
+pub struct Injection {
+    pub fault: Fault,
+    /// For a rollback, the result of [`LocalCluster::copy_data`].
+    pub data_copy: Option<PathBuf>,
+}
+
+impl LocalCluster {
+    /// Injects a fault other than a rollback, and returns its ID once it is in effect.
+    pub async fn inject_fault(&self, fault: Fault) -> Result<u64> {
+        let injected = vec![Injection { fault, data_copy: None }];
+        Ok(self.change_faults(FaultChanges { injected, ..FaultChanges::default() }).await?[0])
+    }
+
+    /// Undoes one fault.
+    pub async fn undo_fault(&self, id: u64) -> Result<()> {
+        self.change_faults(FaultChanges { undone_ids: vec![id], ..FaultChanges::default() }).await.map(drop)
+    }
+
+    /// Undoes every fault, and starts every process that does not run. Returns the number of faults.
+    pub async fn heal_faults(&self) -> Result<usize> {
+        let undone_ids: Vec<_> = self.read_state()?.faults.iter().map(|active| active.id).collect();
+        let fault_count = undone_ids.len();
+        self.change_faults(FaultChanges { undone_ids, ..FaultChanges::default() }).await.map(|_| fault_count)
+    }
+
+    /// Returns an error if `fault` needs the witness processes, and the store is external.
+    pub fn check_fault_support(&self, fault: &Fault) -> Result<()> {
+        let needs_witness = matches!(fault.spec.kind, FaultKind::WitnessDelay | FaultKind::WitnessLimit)
+            || fault.targets.iter().any(|target| matches!(target, Endpoint::Witness(_)));
+        ensure!(
+            !needs_witness || !self.layout.is_store_external(),
+            "the fault `{}` needs the built-in witness, but the store is external: use cut or delay",
+            fault.spec
+        );
+        Ok(())
+    }
+
+    /// Applies `changes`, and returns the IDs of the injected faults once every running process has confirmed them.
+    pub async fn change_faults(&self, changes: FaultChanges) -> Result<Vec<u64>> {
+        changes.injected.iter().try_for_each(|injection| self.check_fault_support(&injection.fault))?;
+        let (_lock, mut state) = self.lock_state().await?;
+        state.faults.retain(|active| !changes.undone_ids.contains(&active.id));
+        for active in state.faults.iter_mut().filter(|active| changes.toggled_ids.contains(&active.id)) {
+            active.is_suspended = !active.is_suspended;
+        }
+        let mut ids = Vec::new();
+        for injection in changes.injected {
+            affect_targets(&mut state, &injection).await?;
+            ids.push(state.next_fault_id);
+            state.faults.push(ActiveFault { id: state.next_fault_id, fault: injection.fault, is_suspended: false });
+            state.next_fault_id += 1;
+        }
+        self.reconcile_processes(&mut state).await?;
+        Ok(ids)
+    }
+
+    /// Copies the data directory of each target of a rollback. The process is paused meanwhile, so the copy is a
+    /// state that the disk really had.
+    pub async fn copy_data(&self, fault: &Fault) -> Result<PathBuf> {
+        let (_lock, state) = self.lock_state().await?;
+        let copy_directory = tempfile::tempdir_in(&self.directory)?.keep();
+        for entry in fault.targets.iter().filter_map(|target| state.find_process(*target)) {
+            let handle = entry.find_running_process().filter(|_| !entry.is_paused);
+            pause_processes(handle.as_slice()).await?;
+            let (source, destination) = (entry.data_dir.clone(), copy_directory.join(&entry.name));
+            let result = tokio::task::spawn_blocking(move || copy_tree(&source, &destination)).await;
+            handle.inspect(|handle| handle.send_signal(Signal::CONT));
+            result?.with_context(|| format!("cannot copy {}", entry.data_dir.display()))?;
+        }
+        Ok(copy_directory)
+    }
+
+    /// Starts, pauses and resumes processes and updates their fault files, as `state.faults` implies.
+    pub(super) async fn reconcile_processes(&self, state: &mut ClusterFile) -> Result<()> {
+        let mut sequences = Vec::new();
+        for entry in &state.processes {
+            let saved_file = FaultFile::load(&entry.fault_file)?;
+            let mut file = FaultFile { sequence: saved_file.sequence, ..build_fault_file(state, entry) };
+            if file != saved_file {
+                file.sequence += 1;
+                file.save(&entry.fault_file)?;
+            }
+            sequences.push(file.sequence);
+        }
+        let is_applied = |entry: &ProcessEntry, sequence| FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence);
+        // The signals go out in a separate pass, so that a fault starts at nearly the same time in all processes.
+        for (entry, _) in state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence)) {
+            entry.find_running_process().inspect(|handle| handle.send_signal(Signal::USR1));
+        }
+        let started_indexes = self.start_processes(state).await;
+        state.write_to(&self.directory)?;
+        let started_indexes = started_indexes?;
+        let faults = &state.faults;
+        let mut paused_handles = Vec::new();
+        for (index, (entry, sequence)) in state.processes.iter_mut().zip(sequences).enumerate() {
+            let Some(handle) = entry.find_running_process() else {
+                ensure!(!started_indexes.contains(&index), "{}", entry.describe_exit());
+                continue;
+            };
+            let must_pause = has_fault(faults, entry, |kind| kind == FaultKind::Pause);
+            if entry.is_paused && !must_pause {
+                handle.send_signal(Signal::CONT);
+            }
+            if !(entry.is_paused && must_pause) {
+                let description = format!("{} to apply its faults", entry.name);
+                wait_until(&description, PROCESS_TIMEOUT, async || is_applied(entry, sequence) || !handle.is_running()).await?;
+                ensure!(handle.is_running() || !started_indexes.contains(&index), "{}", entry.describe_exit());
+                paused_handles.extend(must_pause.then_some(handle));
+            }
+            entry.is_paused = must_pause;
+        }
+        pause_processes(&paused_handles).await?;
+        self.reap_children();
+        state.write_to(&self.directory)
+    }
+
+    /// Starts each process that does not run and that no fault keeps down, and returns their indexes.
+    async fn start_processes(&self, state: &mut ClusterFile) -> Result<Vec<usize>> {
+        let mut started_indexes = Vec::new();
+        for (index, entry) in state.processes.iter_mut().enumerate() {
+            if has_fault(&state.faults, entry, FaultKind::ends_process) {
+                continue;
+            }
+            match entry.find_running_process() {
+                Some(handle) if entry.is_stopping => {
+                    handle.send_signal(Signal::CONT);
+                    wait_for_exits(&[handle]).await.with_context(|| format!("{} ignores SIGTERM", entry.name))?;
+                }
+                Some(_) => continue,
+                None if entry.pid.is_some() && !entry.may_exit => self.record_unexpected_exit(entry.describe_exit()),
+                None => {}
+            }
+            fs::create_dir_all(&state.marker_dir).with_context(|| state.marker_dir.display().to_string())?;
+            // The process creates this file once it can receive SIGUSR1.
+            ignore_missing(fs::remove_file(entry.fault_file.with_added_extension("applied")))?;
+            let child = spawn_process(&entry.command, &entry.log_file, self.owns_processes)?;
+            entry.set_process(ProcessHandle::find_process(child.id()));
+            self.add_child(child);
+            started_indexes.push(index);
+        }
+        Ok(started_indexes)
+    }
+}
+
+fn has_fault(faults: &[ActiveFault], entry: &ProcessEntry, is_selected: impl Fn(FaultKind) -> bool) -> bool {
+    faults.iter().any(|active| is_selected(active.fault.spec.kind) && active.fault.targets.contains(&entry.endpoint))
+}
+
+/// Performs the steps that happen once, at the start of a fault.
+async fn affect_targets(state: &mut ClusterFile, injection: &Injection) -> Result<()> {
+    let spec = &injection.fault.spec;
+    let mut targets: Vec<_> =
+        state.processes.iter_mut().filter(|entry| injection.fault.targets.contains(&entry.endpoint)).collect();
+    if spec.kind.ends_process() && spec.kind != FaultKind::Stop {
+        let handles: Vec<_> = targets.iter().filter_map(|entry| entry.find_running_process()).collect();
+        // A process that has already exited keeps its ID, so that its exit is reported.
+        targets.iter_mut().filter(|entry| entry.find_running_process().is_some()).for_each(|entry| entry.set_process(None));
+        handles.iter().for_each(|handle| handle.send_signal(Signal::KILL));
+        wait_for_exits(&handles).await?;
+    }
+    for entry in targets {
+        if let Some(marker_file) = entry.marker_file.as_ref().filter(|_| spec.reboot) {
+            ignore_missing(fs::remove_file(marker_file))?;
+        }
+        if spec.kind.destroys_storage() {
+            let old_directory = tempfile::tempdir_in(entry.data_dir.parent().context("data_dir has no parent")?)?;
+            ignore_missing(fs::rename(&entry.data_dir, old_directory.path().join("data")))?;
+            tokio::task::spawn_blocking(|| drop(old_directory));
+        }
+        match (spec.kind, entry.find_running_process()) {
+            (FaultKind::Rollback, _) => {
+                let copy_directory = injection.data_copy.as_ref().context("a rollback needs a copy of the data")?;
+                fs::rename(copy_directory.join(&entry.name), &entry.data_dir)?;
+            }
+            (FaultKind::Stop, Some(handle)) if !entry.is_stopping => {
+                (entry.is_stopping, entry.may_exit) = (true, true);
+                handle.send_signal(Signal::TERM);
+            }
+            (FaultKind::FlushError, Some(_)) => {
+                entry.failed_flush_count += 1;
+                entry.may_exit = true;
+            }
+            _ => {}
+        }
+    }
+    Ok(injection.data_copy.as_ref().map_or(Ok(()), fs::remove_dir)?)
+}
+
+async fn pause_processes(handles: &[ProcessHandle]) -> Result<()> {
+    handles.iter().for_each(|handle| handle.send_signal(Signal::STOP));
+    wait_until("SIGSTOP to take effect", PROCESS_TIMEOUT, async || handles.iter().all(|handle| handle.is_stopped())).await
+}
+
+async fn wait_for_exits(handles: &[ProcessHandle]) -> Result<()> {
+    wait_until("processes to exit", PROCESS_TIMEOUT, async || !handles.iter().any(|handle| handle.is_running())).await
+}
+
+pub(super) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Copies the directory `source`. A missing one is copied as an empty one.
+fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir(destination)?;
+    for entry in fs::read_dir(source).into_iter().flatten() {
+        let entry = entry?;
+        let entry_destination = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_tree(&entry.path(), &entry_destination)?;
+        } else {
+            fs::copy(entry.path(), entry_destination)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! The summary that `bench` prints.
+
+use std::fmt;
+
+use super::{LatencySummary, Report};
+
+impl LatencySummary {
+    /// The column names of this type's `Display` output.
+    pub const TABLE_HEADER: &str =
+        "   offered  succeeded   failed  unknown conflicts    p50 ms    p99 ms  p99.9 ms    max ms";
+}
+
+impl fmt::Display for LatencySummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, succeeded, failed, unknown, conflicts, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        write!(formatter, "{offered:>10} {succeeded:>10} {failed:>8} {unknown:>8} {conflicts:>9} ")?;
+        write!(formatter, "{p50_ms:>9.2} {p99_ms:>9.2} {p999_ms:>9.2} {max_ms:>9.2}")
+    }
+}
+
+fn format_figure(value: Option<f64>, unit: &str) -> String {
+    value.map_or_else(|| "unknown".into(), |value| format!("{value:.1} {unit}"))
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, nodes, groups, duration_s, offered_rate, achieved_rate, .. } = self;
+        writeln!(formatter, "{workload}: {nodes} nodes, {groups} groups, {duration_s} s")?;
+        writeln!(formatter, "offered {offered_rate:.0} operations/s, achieved {achieved_rate:.0}\n")?;
+        writeln!(formatter, "{:20}{}", "", LatencySummary::TABLE_HEADER)?;
+        for (name, summary) in &self.operations {
+            writeln!(formatter, "{name:20}{summary}")?;
+        }
+        for (name, summary) in self.phases.iter().filter(|_| !self.faults.is_empty()) {
+            writeln!(formatter, "append, {name:12}{summary}")?;
+        }
+        writeln!(formatter)?;
+        for fault in &self.faults {
+            writeln!(formatter, "{} at {} s for {} s:", fault.description, fault.at_s, fault.duration_s)?;
+            writeln!(
+                formatter,
+                "  longest write stall {:.0} ms; {}; witness: {} reads, {} CAS, {} probes",
+                fault.max_stall_ms,
+                fault.two_copy_restore_ms.map_or("not paired again".into(), |ms| format!("paired {ms:.0} ms after its end")),
+                fault.witness_reads,
+                fault.witness_cas,
+                fault.witness_probes
+            )?;
+        }
+        for (code, count) in &self.errors {
+            writeln!(formatter, "error {code}: {count}")?;
+        }
+        writeln!(
+            formatter,
+            "single-copy acknowledgements {}, elections {}, node CPU per operation {}, largest node {}",
+            self.single_copy_acks,
+            self.elections,
+            format_figure(self.cpu_us_per_operation, "µs"),
+            format_figure(self.max_rss_mb, "MB"),
+        )?;
+        self.verdict.fmt(formatter)
+    }
+}

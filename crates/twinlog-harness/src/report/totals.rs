@@ -1,0 +1,145 @@
+//! Sorts the operations of the load into kinds, phases and seconds.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rayon::prelude::*;
+
+use super::latency::LatencyRecorder;
+use crate::history::{FaultRecord, History, Operation, OperationKind, Outcome, Stream, StreamRole};
+
+/// The kinds of the mix, in the order of [`Totals::kinds`].
+pub(super) const KIND_NAMES: [&str; 4] = ["append", "transfer", "get", "read"];
+/// The phases, in the order of [`Totals::phases`]. Where faults overlap, the last one applies.
+pub(super) const PHASE_NAMES: [&str; 4] = ["healthy", "catching_up", "solo", "failover"];
+
+/// One operation of the mix: a call, or both calls of a transfer.
+struct Sample {
+    kind_index: usize,
+    outcome: Outcome,
+    scheduled_us: u64,
+    end_us: u64,
+    /// At least the timeout for a miss.
+    latency_us: u64,
+}
+
+/// The figures of one second.
+#[derive(Clone, Default)]
+pub(super) struct SecondTotals {
+    /// By the time of the answer.
+    pub succeeded: u64,
+    pub single_copy_acks: u64,
+    /// By the scheduled time.
+    pub missed: u64,
+    pub append_latency: LatencyRecorder,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Totals {
+    pub kinds: [LatencyRecorder; 4],
+    /// The latency of appends.
+    pub phases: [LatencyRecorder; 4],
+    pub seconds: Vec<SecondTotals>,
+    /// The time from the scheduled time to the send.
+    pub send_delay: LatencyRecorder,
+    /// Includes the warm-up.
+    pub single_copy_acks: u64,
+    pub error_counts: BTreeMap<String, u64>,
+}
+
+fn get_load_streams(history: &History) -> impl ParallelIterator<Item = &Stream> {
+    history.streams.par_iter().filter(|stream| stream.role == StreamRole::Load)
+}
+
+fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
+    let kind_index = match operation.kind {
+        OperationKind::Append => 0,
+        OperationKind::TransferAppend => 1,
+        OperationKind::TransferGet if operation.outcome.is_miss() => 1,
+        OperationKind::Get => 2,
+        OperationKind::Read => 3,
+        OperationKind::TransferGet | OperationKind::Delivery => return None,
+    };
+    let (outcome, scheduled_us, end_us) = (operation.outcome, operation.get_scheduled_us(), operation.get_end_us());
+    let min_latency_us = if outcome.is_miss() { u64::from(history.workload.load.timeout_ms) * 1000 } else { 0 };
+    Some(Sample { kind_index, outcome, scheduled_us, end_us, latency_us: (end_us - scheduled_us).max(min_latency_us) })
+}
+
+/// Returns the longest wait of a write that was in flight when the fault began, or was scheduled during it.
+pub(super) fn find_longest_stall_us(history: &History, record: &FaultRecord) -> u64 {
+    let span_us = &record.span_us;
+    get_load_streams(history)
+        .flat_map(|stream| &stream.operations)
+        .filter_map(|operation| create_sample(history, operation))
+        .filter(|sample| sample.kind_index <= 1 && sample.end_us >= span_us.start && sample.scheduled_us <= span_us.end)
+        .map(|sample| sample.latency_us)
+        .max()
+        .unwrap_or_default()
+}
+
+/// Returns the intervals of the phases other than `healthy`, each with its index in [`PHASE_NAMES`].
+fn list_phase_intervals(history: &History, stalls_us: &[u64]) -> Vec<(usize, Range<u64>)> {
+    let list_intervals = |(record, stall_us): (&FaultRecord, &u64)| {
+        let Range { start, end } = record.span_us;
+        let failover_end = (start + stall_us).min(end);
+        [(1, end..record.restored_us.unwrap_or(u64::MAX)), (2, failover_end..end), (3, start..failover_end)]
+    };
+    history.faults.iter().zip(stalls_us).flat_map(list_intervals).collect()
+}
+
+impl Totals {
+    /// `stalls_us` has the result of [`find_longest_stall_us`] for each fault.
+    pub fn sum_streams(history: &History, stalls_us: &[u64]) -> Self {
+        let phase_intervals = list_phase_intervals(history, stalls_us);
+        get_load_streams(history)
+            .map(|stream| Self::sum_stream(history, stream, &phase_intervals))
+            .reduce(Self::default, Self::merge_with)
+    }
+
+    fn sum_stream(history: &History, stream: &Stream, phase_intervals: &[(usize, Range<u64>)]) -> Self {
+        let workload = &history.workload;
+        let measured_us = workload.get_time_us(0.0)..workload.get_time_us(workload.duration_s);
+        let find_second = |time_us| measured_us.contains(&time_us).then(|| ((time_us - measured_us.start) / 1_000_000) as usize);
+        let seconds = vec![SecondTotals::default(); workload.duration_s.ceil() as usize];
+        let mut totals = Self { seconds, error_counts: stream.error_counts.clone(), ..Self::default() };
+        for operation in &stream.operations {
+            let Some(sample) = create_sample(history, operation) else { continue };
+            let is_single_copy = sample.outcome == Outcome::SucceededSingleCopy;
+            totals.single_copy_acks += u64::from(is_single_copy);
+            if let Some(second) = find_second(sample.end_us) {
+                totals.seconds[second].succeeded += u64::from(sample.outcome.is_success());
+                totals.seconds[second].single_copy_acks += u64::from(is_single_copy);
+            }
+            let Some(second) = find_second(sample.scheduled_us) else { continue };
+            totals.seconds[second].missed += u64::from(sample.outcome.is_miss());
+            totals.kinds[sample.kind_index].record_latency(sample.outcome, sample.latency_us);
+            if operation.kind != OperationKind::TransferAppend {
+                totals.send_delay.record_latency(sample.outcome, operation.delay_us.into());
+            }
+            if operation.kind == OperationKind::Append {
+                totals.seconds[second].append_latency.record_latency(sample.outcome, sample.latency_us);
+                let phases = phase_intervals.iter().filter(|(_, interval)| interval.contains(&sample.scheduled_us));
+                let phase_index = phases.map(|(index, _)| *index).max().unwrap_or(0);
+                totals.phases[phase_index].record_latency(sample.outcome, sample.latency_us);
+            }
+        }
+        totals
+    }
+
+    fn merge_with(mut self, other: Self) -> Self {
+        let own_recorders = self.kinds.iter_mut().chain(&mut self.phases).chain([&mut self.send_delay]);
+        let other_recorders = other.kinds.iter().chain(&other.phases).chain([&other.send_delay]);
+        own_recorders.zip(other_recorders).for_each(|(recorder, other_recorder)| recorder.merge_from(other_recorder));
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), SecondTotals::default);
+        for (second, other_second) in self.seconds.iter_mut().zip(other.seconds) {
+            second.succeeded += other_second.succeeded;
+            second.single_copy_acks += other_second.single_copy_acks;
+            second.missed += other_second.missed;
+            second.append_latency.merge_from(&other_second.append_latency);
+        }
+        self.single_copy_acks += other.single_copy_acks;
+        for (code, count) in other.error_counts {
+            *self.error_counts.entry(code).or_default() += count;
+        }
+        self
+    }
+}
