@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 use tokio::io::{Interest, unix::AsyncFd};
 
 /// Measures microseconds since the start of the load.
@@ -46,9 +48,11 @@ pub struct PreciseTimer(AsyncFd<OwnedFd>);
 
 impl PreciseTimer {
     /// Needs a Tokio runtime.
+    #[allow(unsafe_code, reason = "Tokio has no safe way to register a timerfd")]
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self(AsyncFd::with_interest(timer, Interest::READABLE)?))
+        // SAFETY: `timer` is an `OwnedFd`, so its descriptor stays open and unchanged while the `AsyncFd` owns it.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
     }
 
     /// Waits until `deadline`. Always lets the runtime's other tasks run.
@@ -60,7 +64,11 @@ impl PreciseTimer {
                 return Ok(());
             }
             let it_value = Timespec::try_from(remaining).map_err(io::Error::other)?;
-            timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &Itimerspec { it_interval: Timespec::default(), it_value })?;
+            timerfd_settime(
+                &self.0,
+                TimerfdTimerFlags::empty(),
+                &Itimerspec { it_interval: Timespec::default(), it_value },
+            )?;
             // The registration is edge-triggered and setting the timer resets its count, so no read is needed.
             self.0.readable().await?.clear_ready();
             if Instant::now() >= deadline {

@@ -1,11 +1,11 @@
 //! Arguments that several commands share.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use twinlog_client::{Client, ClientConfig};
+use twinlog_harness::local::ClusterFile;
 use twinlog_net::{Network, TlsOptions};
 
 /// Selects a cluster, and the credentials for it.
@@ -26,7 +26,7 @@ impl ClusterArguments {
     /// Returns the client addresses of the selected cluster, at least one.
     pub fn resolve_endpoints(&self) -> anyhow::Result<Vec<String>> {
         let endpoints = match &self.dir {
-            Some(directory) => read_local_endpoints(directory)?,
+            Some(directory) => ClusterFile::read_from(directory)?.endpoints,
             None => self.endpoints.iter().map(|text| text.trim().to_owned()).filter(|text| !text.is_empty()).collect(),
         };
         ensure!(!endpoints.is_empty(), "no cluster is selected: set --endpoints, TWINLOG_ENDPOINTS or --dir");
@@ -36,9 +36,11 @@ impl ClusterArguments {
         Ok(endpoints)
     }
 
-    /// Loads the TLS credentials, if any.
+    /// Loads the TLS credentials, if any. Those of a local cluster's operator are the default with `--dir`.
     pub fn create_network(&self) -> anyhow::Result<Network> {
-        Ok(Network::new(&self.tls)?)
+        let local_cluster = self.dir.as_deref().filter(|directory| ClusterFile::exists_in(directory));
+        let local_tls = local_cluster.map(ClusterFile::read_from).transpose()?.map(|file| file.tls);
+        Ok(Network::new(&self.tls.clone().merge_with(local_tls.unwrap_or_default()))?)
     }
 
     /// Connects to the selected cluster with a client whose calls time out after `timeout`.
@@ -54,15 +56,4 @@ pub struct OutputArguments {
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub json: bool,
-}
-
-fn read_local_endpoints(directory: &Path) -> anyhow::Result<Vec<String>> {
-    #[derive(serde::Deserialize)]
-    struct ClusterFile {
-        endpoints: Vec<String>,
-    }
-    let path = directory.join("cluster.json");
-    let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let file: ClusterFile = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
-    Ok(file.endpoints)
 }

@@ -20,6 +20,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    twinlog_harness::local::exit_with_parent_if_requested();
     match CommandLine::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,

@@ -33,7 +33,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 pub async fn read_cursor(client: &Client, group: u32) -> Result<GroupCursor, Error> {
     let keys = vec![format_key(u32::MAX).to_vec().into()];
     let end_offset = client.get(GetRequest { group: Some(group), keys, no_forward: false }).await?.end_offset;
-    let reply = client.read(ReadRequest { group, from_offset: end_offset, max_records: 1, ..ReadRequest::default() }).await?;
+    let reply =
+        client.read(ReadRequest { group, from_offset: end_offset, max_records: 1, ..ReadRequest::default() }).await?;
     let generation = reply.header.unwrap_or_default().generation;
     Ok(GroupCursor { start_offset: reply.start_offset, end_offset: reply.end_offset, generation })
 }
@@ -108,14 +109,16 @@ impl Collector {
         let CollectionJob { group, log, end_offset } = job;
         for copy in &log.copies {
             if let Entry::Vacant(entry) = channels.entry(copy.node_id) {
-                let node = self.metadata.find_node(copy.node_id).ok_or_else(|| anyhow!("unknown node {}", copy.node_id))?;
+                let node =
+                    self.metadata.find_node(copy.node_id).ok_or_else(|| anyhow!("unknown node {}", copy.node_id))?;
                 entry.insert(self.network.create_channel(&node.client_address, ServerIdentity::Node)?);
             }
         }
         let mut last_progress = Instant::now();
         while !log.copies.is_empty() && end_offset.is_none_or(|end_offset| log.get_end_offset() < end_offset) {
             let from_offset = log.get_end_offset();
-            let reads = log.copies.iter().map(|copy| read_replica(channels[&copy.node_id].clone(), *group, from_offset));
+            let reads =
+                log.copies.iter().map(|copy| read_replica(channels[&copy.node_id].clone(), *group, from_offset));
             let replies = join_all(reads).await;
             let max_count = end_offset.map_or(usize::MAX, |end_offset| (end_offset - from_offset) as usize);
             if self.append_common_records(log, &replies, max_count) > 0 {
@@ -126,7 +129,9 @@ impl Collector {
                 }
                 continue;
             }
-            if replies.iter().any(|reply| reply.as_ref().is_err_and(|error| error.code() == ErrorCode::OffsetOutOfRange))
+            if replies
+                .iter()
+                .any(|reply| reply.as_ref().is_err_and(|error| error.code() == ErrorCode::OffsetOutOfRange))
                 && log.unpaired.is_none()
                 && let Ok(cursor) = read_cursor(&self.client, *group).await
                 && cursor.start_offset > from_offset
@@ -150,7 +155,12 @@ impl Collector {
     }
 
     /// Adds the records that every reply has to `log` and to the digests of its copies, and returns their count.
-    fn append_common_records(&self, log: &mut GroupLog, replies: &[Result<ReadReply, Error>], max_count: usize) -> usize {
+    fn append_common_records(
+        &self,
+        log: &mut GroupLog,
+        replies: &[Result<ReadReply, Error>],
+        max_count: usize,
+    ) -> usize {
         let from_offset = log.get_end_offset();
         let count_records = |reply: &Result<ReadReply, Error>| {
             let records = reply.iter().flat_map(|reply| &reply.records);
@@ -163,7 +173,8 @@ impl Collector {
             let records = &reply.records[..common_count];
             (copy.end_offset, copy.digest) = (reply.end_offset, records.iter().fold(copy.digest, extend_digest));
             if index == 0 {
-                log.records.extend(records.iter().map(|record| summarize_record(self.seed, &record.key, &record.value)));
+                log.records
+                    .extend(records.iter().map(|record| summarize_record(self.seed, &record.key, &record.value)));
             }
         }
         common_count

@@ -8,6 +8,7 @@ mod schedule;
 
 use std::{
     cell::RefCell,
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -32,9 +33,9 @@ use self::{
 use crate::{
     checker::{Verdict, ViolationKind, check_history, check_with_porcupine},
     clock::RunClock,
-    history::{ClusterSettings, FaultRecord, GroupLog, History},
+    history::{ClusterSettings, FaultRecord, GroupLog, History, UnpairedGroup},
     load::{GroupCursor, KeySpace, LoadContext, MachineShare, Progress, run_followers, run_load, run_on_own_thread},
-    local::LocalCluster,
+    local::{ClusterFile, ClusterOptions, LocalCluster, Ownership, create_temporary_directory},
     report::{Measurements, Report},
     workload::Workload,
 };
@@ -83,7 +84,8 @@ impl<'a> Target<'a> {
     /// Selects a running local cluster. Needs a Tokio runtime.
     pub fn for_local_cluster(cluster: &'a LocalCluster) -> Self {
         let layout = cluster.get_layout();
-        let target = Self::for_endpoints(layout.endpoints.clone(), cluster.get_network().clone(), layout.witness.clone());
+        let target =
+            Self::for_endpoints(layout.endpoints.clone(), cluster.get_network().clone(), layout.witness.clone());
         Self { cluster: Some(cluster), ..target }
     }
 
@@ -108,8 +110,30 @@ impl<'a> Target<'a> {
     }
 }
 
+/// Starts a local cluster in `directory`, or in a temporary one, runs `workload` on it and stops it.
+/// A cluster that already runs in `directory` is left running.
+pub async fn run_on_new_cluster(
+    workload: &Workload,
+    directory: Option<&Path>,
+    cluster_options: &ClusterOptions,
+    options: BenchOptions,
+) -> Result<BenchOutcome> {
+    let temporary_directory;
+    let directory = match directory {
+        Some(directory) => directory,
+        None => {
+            temporary_directory = create_temporary_directory()?;
+            temporary_directory.path()
+        }
+    };
+    let is_running = ClusterFile::exists_in(directory) && LocalCluster::open_directory(directory)?.is_running()?;
+    let ownership = if is_running { Ownership::Detached } else { Ownership::Owned };
+    let cluster = LocalCluster::start_cluster(directory, cluster_options, ownership).await?;
+    run_benchmark(workload, &Target::for_local_cluster(&cluster), options).await
+}
+
 /// Runs `workload` on `target`, and checks the history. Needs a multi-threaded Tokio runtime.
-pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &BenchOptions) -> Result<BenchOutcome> {
+pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: BenchOptions) -> Result<BenchOutcome> {
     let display = ProgressDisplay::new(options.shows_progress);
     let first_snapshot = Snapshot::take_snapshot(target).await?;
     let collector = target.create_collector(first_snapshot.metadata.clone(), workload.seed);
@@ -119,7 +143,8 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &B
         faults.iter().try_for_each(|record| cluster.check_fault_support(&record.fault))?;
     }
     let cursors = read_cursors(&collector.client, 0..metadata.groups.len() as u32).await;
-    let cursors: Vec<_> = cursors.into_iter().collect::<Result<_, _>>().context("a group is unavailable before the load")?;
+    let cursors: Vec<_> =
+        cursors.into_iter().collect::<Result<_, _>>().context("a group is unavailable before the load")?;
     let create_log = |cursor: &GroupCursor| GroupLog {
         initial_offset: cursor.end_offset,
         first_offset: cursor.end_offset,
@@ -127,7 +152,7 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &B
     };
     let mut logs: Vec<_> = cursors.iter().map(create_log).collect();
     first_snapshot.describe_groups(target, &mut logs).await;
-    let context = Arc::new(create_load_context(workload, target, options, &metadata, cursors, &faults)?);
+    let context = Arc::new(create_load_context(workload, target, &options, &metadata, cursors, &faults)?);
     let _load_guard = context.cancellation.clone().drop_guard();
     let clock = context.clock;
 
@@ -145,7 +170,8 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &B
     let (stop_monitor, monitor_task) = (monitor.stop.clone(), tokio::spawn(monitor.collect_samples()));
     let (end_offset_sender, end_offsets) = watch::channel(None);
     let follower_context = context.clone();
-    let followers = run_on_own_thread("load-follow".into(), async move || run_followers(&follower_context, end_offsets).await);
+    let followers =
+        run_on_own_thread("load-follow".into(), async move || run_followers(&follower_context, end_offsets).await);
     let retention = metadata.retention.unwrap_or_default();
     let has_retention = retention.max_age_ms > 0 || retention.max_bytes > 0;
     let fault_log = RefCell::new(FaultLog { records: faults.clone(), ..FaultLog::default() });
@@ -155,7 +181,12 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &B
             clock.sleep_until(workload.get_time_us(workload.duration_s + 0.1)).await;
             Ok(())
         };
-        tokio::try_join!(run_load(context.clone()), tail, run_schedule(target.cluster, clock, &fault_log), wait_for_last_sample)
+        tokio::try_join!(
+            run_load(context.clone()),
+            tail,
+            run_schedule(target.cluster, clock, &fault_log),
+            wait_for_last_sample
+        )
     };
     let (mut streams, mut logs, (), ()) = tokio::select! {
         result = run_load_and_faults => result?,
@@ -176,7 +207,8 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: &B
     let groups = collector.collect_logs(jobs, std::thread::available_parallelism()?.get().max(8)).await?;
 
     display.show_message("checking the history".into());
-    let settings = ClusterSettings { contact_grace_us: target.witness_config.contact_grace.as_micros() as u64, has_retention };
+    let settings =
+        ClusterSettings { contact_grace_us: target.witness_config.contact_grace.as_micros() as u64, has_retention };
     let history = History { workload: workload.clone(), settings, faults: fault_log.records, streams, groups };
     let mut verdict = run_checkers(&history, options.uses_porcupine);
     for description in target.cluster.map(LocalCluster::take_unexpected_exits).unwrap_or_default() {
@@ -247,7 +279,7 @@ async fn create_final_jobs(collector: &Collector, logs: Vec<GroupLog>) -> Vec<Co
             Ok(cursor) => job.end_offset = Some(cursor.end_offset),
             Err(error) => {
                 let description = format!("it is reported as paired, but a read fails: {error}");
-                job.log.unpaired = Some(crate::history::UnpairedGroup { description, survivor_node_id: None });
+                job.log.unpaired = Some(UnpairedGroup { description, survivor_node_id: None });
             }
         }
     }

@@ -95,7 +95,9 @@ impl Monitor {
     /// Waits for the next sample time, and returns it unless the monitor has stopped.
     async fn wait_for_sample_time(&self, interval_us: u64) -> Option<u64> {
         let phase_us = self.origin_us % interval_us;
-        let time_us = (self.clock.get_upper_time_us() + interval_us - phase_us).next_multiple_of(interval_us) + phase_us - interval_us;
+        let time_us = (self.clock.get_upper_time_us() + interval_us - phase_us).next_multiple_of(interval_us)
+            + phase_us
+            - interval_us;
         self.stop.run_until_cancelled(self.clock.sleep_until(time_us)).await.map(|()| time_us)
     }
 
@@ -104,7 +106,8 @@ impl Monitor {
         let mut channel = None;
         while let Some(time_us) = self.wait_for_sample_time(NODE_INTERVAL_US).await {
             let fetch_status = async {
-                let cached_channel = channel.take().map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)?;
+                let cached_channel =
+                    channel.take().map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)?;
                 // No group has this ID, so the reply holds only the counters.
                 let request = GetNodeStatusRequest { groups: vec![u32::MAX] };
                 let status = AdminClient::new(cached_channel.clone()).get_node_status(request).await?.into_inner();
@@ -112,7 +115,8 @@ impl Monitor {
                 Result::<_>::Ok(status)
             };
             if let Ok(Ok(status)) = tokio::time::timeout(CALL_TIMEOUT, fetch_status).await {
-                series.peak_rss_bytes = series.peak_rss_bytes.max(status.gauges.get(PEAK_RSS_GAUGE).copied().unwrap_or(0));
+                series.peak_rss_bytes =
+                    series.peak_rss_bytes.max(status.gauges.get(PEAK_RSS_GAUGE).copied().unwrap_or(0));
                 series.add_sample(time_us, status.counters);
             }
         }
@@ -122,7 +126,9 @@ impl Monitor {
     async fn sample_witness(&self, address: &str) -> CounterSeries {
         let mut series = CounterSeries::default();
         while let Some(time_us) = self.wait_for_sample_time(WITNESS_INTERVAL_US).await {
-            if let Ok(Ok(status)) = tokio::time::timeout(CALL_TIMEOUT, get_cas_process_status(&self.network, address)).await {
+            if let Ok(Ok(status)) =
+                tokio::time::timeout(CALL_TIMEOUT, get_cas_process_status(&self.network, address)).await
+            {
                 let values = [status.read_count, status.cas_count, status.probe_count];
                 series.add_sample(time_us, WITNESS_COUNTERS.map(str::to_owned).into_iter().zip(values).collect());
             }

@@ -16,7 +16,10 @@ impl ProgressDisplay {
     pub fn new(is_enabled: bool) -> Self {
         let draw_target = if is_enabled { ProgressDrawTarget::stderr() } else { ProgressDrawTarget::hidden() };
         let style = ProgressStyle::with_template("[{bar:24}] {wide_msg}").expect("the template is valid");
-        Self { bar: ProgressBar::with_draw_target(Some(0), draw_target).with_style(style.progress_chars("=> ")), is_enabled }
+        Self {
+            bar: ProgressBar::with_draw_target(Some(0), draw_target).with_style(style.progress_chars("=> ")),
+            is_enabled,
+        }
     }
 
     pub fn show_message(&self, message: String) {

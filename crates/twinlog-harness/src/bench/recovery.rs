@@ -58,7 +58,8 @@ impl Snapshot {
     /// Sets the nodes, the copies to read and `unpaired` of each of `logs`.
     pub async fn describe_groups(&self, target: &Target<'_>, logs: &mut [GroupLog]) {
         let single_copy_groups = self.status.single_copy_groups.iter().map(|group| (group.group, "one copy"));
-        let unavailable_groups = self.status.unavailable_groups.iter().map(|group| (group.group, group.reason.as_str()));
+        let unavailable_groups =
+            self.status.unavailable_groups.iter().map(|group| (group.group, group.reason.as_str()));
         let reasons: BTreeMap<_, _> = single_copy_groups.chain(unavailable_groups).collect();
         let group_ids: Vec<_> = reasons.keys().map(|group| GroupId(*group)).collect();
         let registers = match target.witness.as_ref().filter(|_| !group_ids.is_empty()) {

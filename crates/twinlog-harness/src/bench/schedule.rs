@@ -71,7 +71,8 @@ pub async fn run_schedule(cluster: Option<&LocalCluster>, clock: RunClock, log: 
             match (step, plan[index].fault.spec.flap_ms) {
                 (Step::Inject | Step::Toggle, Some(flap_ms)) => {
                     let toggle_us = (time_us + (flap_ms * 1e3) as u64).max(clock.get_time_us());
-                    steps.extend(Some((toggle_us, Step::Toggle, index)).filter(|_| toggle_us < plan[index].span_us.end));
+                    steps
+                        .extend(Some((toggle_us, Step::Toggle, index)).filter(|_| toggle_us < plan[index].span_us.end));
                 }
                 (Step::Undo, _) => log.borrow_mut().ended_indexes.push(index),
                 _ => {}

@@ -76,7 +76,11 @@ impl<'a> FaultRules<'a> {
                     .map(|operation| operation.offset.saturating_add(1))
                     .max()
                     .unwrap_or(0);
-                loss_windows.push(LossWindow { node_id, interval_us: record.copy_us.unwrap_or(0)..end_us, two_copy_offset });
+                loss_windows.push(LossWindow {
+                    node_id,
+                    interval_us: record.copy_us.unwrap_or(0)..end_us,
+                    two_copy_offset,
+                });
             }
         }
         Self { history, log, loss_windows }
@@ -119,7 +123,8 @@ impl<'a> FaultRules<'a> {
         let cannot_flush = |node_id: u32| {
             self.get_covering_faults(&interval_us).any(|record| {
                 let spec = &record.fault.spec;
-                let is_slower = spec.delay_ms.is_some_and(|delay_ms| delay_ms * 1e3 > writer.operation.duration_us.into());
+                let is_slower =
+                    spec.delay_ms.is_some_and(|delay_ms| delay_ms * 1e3 > writer.operation.duration_us.into());
                 spec.kind == FaultKind::SlowDisk && has_target(record, node_id) && is_slower
             })
         };

@@ -201,9 +201,12 @@ impl<'a> GroupChecker<'a> {
             && !self.rules.has_undetectable_rollback();
         match first_change {
             _ if !is_verifiable => {}
-            Some(offset) => {
-                self.effects.push(Effect { reference, offset_before: u64::MAX, offset_after: offset + 1, has_ended: true })
-            }
+            Some(offset) => self.effects.push(Effect {
+                reference,
+                offset_before: u64::MAX,
+                offset_after: offset + 1,
+                has_ended: true,
+            }),
             None => {
                 let message = format_args!("{reference} was refused, but none of its keys changed");
                 self.report_violation(ViolationKind::WrongCondition, message);
@@ -229,7 +232,12 @@ impl<'a> GroupChecker<'a> {
                 self.verdict.verified_reads += 1;
                 // A delivery shows that its records are committed, but may be arbitrarily late.
                 let offset_before = if operation.kind == OperationKind::Delivery { u64::MAX } else { end_offset };
-                self.effects.push(Effect { reference, offset_before, offset_after: end_offset, has_ended: !may_be_lost });
+                self.effects.push(Effect {
+                    reference,
+                    offset_before,
+                    offset_after: end_offset,
+                    has_ended: !may_be_lost,
+                });
             }
         }
     }

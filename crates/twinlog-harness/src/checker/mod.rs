@@ -181,7 +181,10 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { verified_records, verified_reads, violation_count, .. } = self;
-        write!(formatter, "verified {verified_records} records and {verified_reads} reads: {violation_count} violations")?;
+        write!(
+            formatter,
+            "verified {verified_records} records and {verified_reads} reads: {violation_count} violations"
+        )?;
         let optional_counts = [
             (self.porcupine_groups, "groups also checked by porcupine-rs"),
             (self.unverified_records, "records could not be read again"),

@@ -128,7 +128,12 @@ fn build_calls(index: &HistoryIndex<'_>, group: u32) -> Vec<porcupine_rs::Operat
 fn build_append(writer: OperationRef<'_>, offset: u64) -> Call {
     let keys = writer.operation.get_written_keys().into_iter().enumerate();
     let records = keys.map(|(index, key)| RecordSummary { id: writer.get_record_id(index), key, is_intact: true });
-    Call::Append { offset, records: records.collect(), conditions: writer.operation.get_key_states().to_vec(), read_count: 0 }
+    Call::Append {
+        offset,
+        records: records.collect(),
+        conditions: writer.operation.get_key_states().to_vec(),
+        read_count: 0,
+    }
 }
 
 impl Model for LogModel {
@@ -151,8 +156,12 @@ impl Model for LogModel {
                 }
             }
             Call::Conflict(conditions) => (!state.matches_keys(conditions), state.clone()),
-            Call::Get(end_offset, states) => (*end_offset == state.end_offset && state.matches_keys(states), after_read),
-            Call::Read(end_offset, range) => (*end_offset == state.end_offset && state.matches_range(range), after_read),
+            Call::Get(end_offset, states) => {
+                (*end_offset == state.end_offset && state.matches_keys(states), after_read)
+            }
+            Call::Read(end_offset, range) => {
+                (*end_offset == state.end_offset && state.matches_range(range), after_read)
+            }
         }
     }
 }

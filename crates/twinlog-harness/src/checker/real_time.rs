@@ -25,8 +25,10 @@ pub(super) fn find_order_violations<'a>(effects: &[Effect<'a>]) -> Vec<(Effect<'
     let mut violations = compare_effects(&sorted_effects, OperationRef::get_widened_interval);
     if violations.is_empty() && effects.iter().any(|effect| effect.reference.stream.clock_error_us > 0) {
         sorted_effects.sort_by_key(|effect| effect.reference.stream.machine);
-        for machine_effects in sorted_effects.chunk_by(|a, b| a.reference.stream.machine == b.reference.stream.machine) {
-            let get_interval = |reference: &OperationRef| reference.operation.start_us..reference.operation.get_end_us();
+        for machine_effects in sorted_effects.chunk_by(|a, b| a.reference.stream.machine == b.reference.stream.machine)
+        {
+            let get_interval =
+                |reference: &OperationRef| reference.operation.start_us..reference.operation.get_end_us();
             violations.extend(compare_effects(machine_effects, get_interval));
         }
     }

@@ -65,7 +65,8 @@ impl History {
 /// Writes `value` as one frame.
 pub(crate) fn write_frame(writer: &mut impl Write, value: &impl Serialize) -> Result<()> {
     let payload = postcard::to_stdvec(value)?;
-    writer.write_all(&postcard::to_stdvec(&[(payload.len() as u64).to_le_bytes(), xxh3_64(&payload).to_le_bytes()])?)?;
+    writer
+        .write_all(&postcard::to_stdvec(&[(payload.len() as u64).to_le_bytes(), xxh3_64(&payload).to_le_bytes()])?)?;
     Ok(writer.write_all(&payload)?)
 }
 

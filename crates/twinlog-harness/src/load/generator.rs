@@ -9,11 +9,22 @@ use crate::{records::mix_bits, workload::Workload};
 /// The arguments of one operation of the mix.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PlannedOperation {
-    Append { key: u32, value_bytes: u32 },
-    Transfer { keys: [u32; 2], value_bytes: u32 },
-    Get { key: u32 },
+    Append {
+        key: u32,
+        value_bytes: u32,
+    },
+    Transfer {
+        keys: [u32; 2],
+        value_bytes: u32,
+    },
+    Get {
+        key: u32,
+    },
     /// `position` is the start of the read as a share of the group's log, from 0 to 1.
-    Read { key: u32, position: f64 },
+    Read {
+        key: u32,
+        position: f64,
+    },
 }
 
 /// The times of a Poisson process whose rate changes in steps.

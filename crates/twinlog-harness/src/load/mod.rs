@@ -22,11 +22,11 @@ use twinlog_client::{Client, ClientConfig};
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, call::Request};
 
+pub use self::{generator::ArrivalTimes, key_space::KeySpace, recorder::GroupCursor};
 use self::{
     generator::{OperationGenerator, PlannedOperation},
     recorder::{CallTime, MIX_READ_RECORDS, Recorder},
 };
-pub use self::{generator::ArrivalTimes, key_space::KeySpace, recorder::GroupCursor};
 use crate::{
     clock::{PreciseTimer, RunClock},
     history::{OperationKind, Stream, StreamRole},
@@ -120,7 +120,8 @@ pub fn run_on_own_thread<T: Send + 'static, F: AsyncFnOnce() -> Result<T> + Send
 ) -> impl Future<Output = Result<T>> + use<T, F> {
     let (sender, receiver) = oneshot::channel();
     let thread = std::thread::Builder::new().name(name).spawn(move || {
-        let run_future = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(create_future());
+        let run_future =
+            || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(create_future());
         drop(sender.send(run_future()));
     });
     async move {
@@ -211,7 +212,9 @@ impl RecordingClient {
         let find_group = |key| context.key_space.find_group(key);
         let mut recorder = self.lock_recorder();
         let call = match operation {
-            PlannedOperation::Append { key, value_bytes } => recorder.start_append(time, find_group(key), key, value_bytes),
+            PlannedOperation::Append { key, value_bytes } => {
+                recorder.start_append(time, find_group(key), key, value_bytes)
+            }
             PlannedOperation::Get { key } => recorder.start_get(time, OperationKind::Get, find_group(key), &[key]),
             PlannedOperation::Read { key, position } => {
                 let group = find_group(key);

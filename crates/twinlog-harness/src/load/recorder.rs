@@ -123,7 +123,13 @@ impl Recorder {
         operation.offset
     }
 
-    fn start_operation(&mut self, time: CallTime, kind: OperationKind, group: u32, detail: Option<Box<Detail>>) -> usize {
+    fn start_operation(
+        &mut self,
+        time: CallTime,
+        kind: OperationKind,
+        group: u32,
+        detail: Option<Box<Detail>>,
+    ) -> usize {
         let delay_us = time.start_us.saturating_sub(time.scheduled_us).try_into().unwrap_or(u32::MAX);
         let operation = Operation { kind, group, start_us: time.start_us, delay_us, detail, ..Operation::default() };
         self.stream.operations.push(operation);
@@ -164,7 +170,8 @@ impl Recorder {
             (CallResult::Get(reply), Some(Detail::Keys(states))) => {
                 operation.offset = reply.end_offset;
                 for (state, record) in states.iter_mut().zip(reply.results.into_iter().map(|result| result.record)) {
-                    state.latest = record.map(|found| (found.offset, summarize_record(self.seed, &found.key, &found.value)));
+                    state.latest =
+                        record.map(|found| (found.offset, summarize_record(self.seed, &found.key, &found.value)));
                 }
                 reply.header
             }
@@ -172,8 +179,9 @@ impl Recorder {
                 (operation.offset, start_offset) = (reply.end_offset, reply.start_offset);
                 range.offsets.end += reply.records.len() as u64;
                 range.is_contiguous = reply.records.iter().map(|record| record.offset).eq(range.offsets.clone());
-                range.digest =
-                    compute_digest(reply.records.iter().map(|record| summarize_record(self.seed, &record.key, &record.value)));
+                range.digest = compute_digest(
+                    reply.records.iter().map(|record| summarize_record(self.seed, &record.key, &record.value)),
+                );
                 reply.header
             }
             (CallResult::Error(error), _) => {

@@ -8,9 +8,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::sync::watch;
 use twinlog_proto::{limits::MAX_READ_RECORDS, v1::SubscribeRequest};
 
-use super::{
-    LoadContext, RecordingClient, generator::OperationGenerator, lock_recorder, recorder::CallTime,
-};
+use super::{LoadContext, RecordingClient, generator::OperationGenerator, lock_recorder, recorder::CallTime};
 use crate::history::{OperationKind, Stream, StreamRole};
 
 /// The time between two rounds of direct calls, each of which is a read and a write to both replicas of a group.
@@ -32,7 +30,8 @@ pub(super) async fn run_direct_calls(context: &LoadContext) -> Result<Stream> {
     let interval_us = (1e6 * CALLS_PER_DIRECT_ROUND / MAX_DIRECT_SHARE / workload.load.rate) as u64;
     let interval_us = interval_us.max(MIN_DIRECT_INTERVAL_US) * u64::from(machine.machine_count);
     let round_times_us = (0..workload.get_time_us(workload.duration_s)).step_by(interval_us as usize);
-    for time_us in round_times_us.filter(|time_us| context.direct_periods_us.iter().any(|span| span.contains(time_us))) {
+    for time_us in round_times_us.filter(|time_us| context.direct_periods_us.iter().any(|span| span.contains(time_us)))
+    {
         if context.cancellation.run_until_cancelled(context.clock.sleep_until(time_us)).await.is_none() {
             break;
         }
@@ -54,7 +53,10 @@ pub(super) async fn run_direct_calls(context: &LoadContext) -> Result<Stream> {
 }
 
 /// Runs the subscribers and scanners. `end_offsets` gives each group's final offset once the load has ended.
-pub async fn run_followers(context: &LoadContext, end_offsets: watch::Receiver<Option<Vec<u64>>>) -> Result<Vec<Stream>> {
+pub async fn run_followers(
+    context: &LoadContext,
+    end_offsets: watch::Receiver<Option<Vec<u64>>>,
+) -> Result<Vec<Stream>> {
     let load = &context.workload.load;
     let groups = if load.subscribers > 0 { context.key_space.rank_groups(load) } else { Vec::new() };
     let client = context.create_client()?;
@@ -129,7 +131,8 @@ async fn run_scanner(context: &LoadContext, scanner_index: u32) -> Result<Stream
             tokio::time::sleep(RETRY_DELAY).await;
         }
         let operation = client.lock_recorder().stream.operations[index].clone();
-        position = operation.get_range().map(|range| (group, range.offsets.end)).filter(|(_, end)| *end < operation.offset);
+        position =
+            operation.get_range().map(|range| (group, range.offsets.end)).filter(|(_, end)| *end < operation.offset);
     }
     client.finish_stream().await
 }

@@ -95,7 +95,12 @@ impl ClusterFile {
         let bytes = fs::read(&path)
             .with_context(|| format!("cannot read {}: `twinlog local up --dir DIR` creates it", path.display()))?;
         let file: Self = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
-        ensure!(file.version == FORMAT_VERSION, "{} has version {}, expected {FORMAT_VERSION}", path.display(), file.version);
+        ensure!(
+            file.version == FORMAT_VERSION,
+            "{} has version {}, expected {FORMAT_VERSION}",
+            path.display(),
+            file.version
+        );
         Ok(file)
     }
 
@@ -111,7 +116,8 @@ impl ClusterFile {
         for subdirectory in ["logs", "faults"] {
             fs::create_dir_all(directory.join(subdirectory))?;
         }
-        let authority = options.setup.tls.then(|| CertificateAuthority::create(&directory.join("tls"), CERTIFICATE_DAYS));
+        let authority =
+            options.setup.tls.then(|| CertificateAuthority::create(&directory.join("tls"), CERTIFICATE_DAYS));
         let authority = authority.transpose()?;
         let issue_certificate = |name: &str, role: Role| match &authority {
             Some(authority) => authority.issue_certificate(name, role, &["127.0.0.1".into()], CERTIFICATE_DAYS),
@@ -131,34 +137,29 @@ impl ClusterFile {
         let node_config_path = directory.join("node.toml");
         fs::write(&node_config_path, toml::to_string(&std::collections::BTreeMap::from([("witness", &witness)]))?)?;
         let marker_parent = Some(PathBuf::from(MEMORY_DIRECTORY)).filter(|path| path.is_dir());
-        let marker_dir =
-            marker_parent.unwrap_or_else(std::env::temp_dir).join(format!("twinlog-local-{:016x}", rand::random::<u64>()));
+        let marker_dir = marker_parent
+            .unwrap_or_else(std::env::temp_dir)
+            .join(format!("twinlog-local-{:016x}", rand::random::<u64>()));
 
         let mut processes = Vec::new();
         let node_tls = issue_certificate("node", Role::Node)?;
         for node_id in 0..options.shape.nodes {
             let rack_index = node_id as usize % RACK_NAMES.len();
-            let [address, peer_address, metrics_address] = [rack_index; PORTS_PER_NODE].map(&mut allocate_address);
-            let marker_file = marker_dir.join(format!("node-{node_id}.marker"));
-            let mut entry = ProcessEntry::new(directory, options, Endpoint::Node(node_id), address.clone(), &node_tls);
-            entry.add_flag("--config", node_config_path.display());
-            entry.add_flag("--node-id", node_id);
-            entry.add_flag("--rack", RACK_NAMES[rack_index]);
-            entry.add_flag("--client-address", address);
-            entry.add_flag("--peer-address", &peer_address);
-            entry.add_flag("--metrics-address", &metrics_address);
-            entry.add_flag("--marker-file", marker_file.display());
-            options.setup.node_settings.iter().for_each(|setting| entry.add_flag("--set", setting));
-            (entry.peer_address, entry.metrics_address) = (Some(peer_address), Some(metrics_address));
-            entry.marker_file = Some(marker_file);
+            let mut command = build_command(options, rack_index, "node", &node_tls);
+            command.extend(["--config".into(), node_config_path.display().to_string()]);
+            command.extend(options.setup.node_settings.iter().flat_map(|setting| ["--set".into(), setting.clone()]));
+            let mut entry = ProcessEntry::new(directory, Endpoint::Node(node_id), RACK_NAMES[rack_index], command);
+            entry.set_node_identity(node_id, [rack_index; PORTS_PER_NODE].map(&mut allocate_address), &marker_dir);
             processes.push(entry);
         }
         let endpoints = processes.iter().map(|entry| entry.address.clone()).collect();
         let witness_tls = issue_certificate("witness", Role::Witness)?;
         for (index, address) in (0..).zip(&witness.endpoints).filter(|_| !is_store_external) {
-            let mut entry = ProcessEntry::new(directory, options, Endpoint::Witness(index), address.clone(), &witness_tls);
-            entry.add_flag("--index", index);
-            entry.add_flag("--addresses", witness.endpoints.join(","));
+            let command = build_command(options, RACK_NAMES.len(), "witness", &witness_tls);
+            let mut entry = ProcessEntry::new(directory, Endpoint::Witness(index), "witness", command);
+            entry.address = address.clone();
+            entry.set_flag("--index", index);
+            entry.set_flag("--addresses", witness.endpoints.join(","));
             processes.push(entry);
         }
         Ok(Self {
@@ -178,12 +179,22 @@ impl ClusterFile {
 
     /// Returns the process of `endpoint`. An external store has none.
     pub fn find_process(&self, endpoint: Endpoint) -> Option<&ProcessEntry> {
-        let index = match endpoint {
-            Endpoint::Node(node_id) => node_id,
-            Endpoint::Witness(index) => self.shape.nodes + index,
-            Endpoint::Clients => return None,
-        };
-        self.processes.get(index as usize).filter(|entry| entry.endpoint == endpoint)
+        self.processes.binary_search_by_key(&endpoint, |entry| entry.endpoint).ok().map(|index| &self.processes[index])
+    }
+
+    /// Adds a node with the settings of another one in `rack`, and returns its index in `processes`.
+    pub(super) fn add_node(&mut self, directory: &Path, rack: &str, ports: &[u16]) -> Result<usize> {
+        let template = self.processes.iter().find(|entry| entry.rack == rack && entry.marker_file.is_some());
+        let template = template.with_context(|| format!("rack is {rack:?}, expected one of {RACK_NAMES:?}"))?;
+        let ip_address = template.address.rsplit_once(':').map_or("", |(ip_address, _)| ip_address);
+        let addresses = [0, 1, 2].map(|index| format!("{ip_address}:{}", ports[index]));
+        let node_id = self.shape.nodes;
+        let mut entry = ProcessEntry::new(directory, Endpoint::Node(node_id), rack, template.command.clone());
+        entry.set_node_identity(node_id, addresses, &self.marker_dir);
+        self.endpoints.push(entry.address.clone());
+        self.processes.insert(node_id as usize, entry);
+        self.shape.nodes += 1;
+        Ok(node_id as usize)
     }
 
     /// Returns true if the store is etcd, S3 or a CAS service that this cluster did not start.
@@ -192,22 +203,29 @@ impl ClusterFile {
     }
 }
 
+/// Returns the part of a command line that all processes of one kind at one site share.
+fn build_command(options: &ClusterOptions, site_index: usize, subcommand: &str, tls: &TlsOptions) -> Vec<String> {
+    let mut command = options.sites.as_ref().map_or_else(Vec::new, |sites| sites[site_index].command_prefix.clone());
+    command.extend([options.program.display().to_string(), subcommand.into()]);
+    command.extend(options.sites.as_ref().map(|_| "--insecure".into()));
+    for (flag, path) in [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)] {
+        command.extend(path.iter().flat_map(|path| [flag.into(), path.display().to_string()]));
+    }
+    command
+}
+
 impl ProcessEntry {
-    fn new(directory: &Path, options: &ClusterOptions, endpoint: Endpoint, address: String, tls: &TlsOptions) -> Self {
-        let (subcommand, index, site_index) = match endpoint {
-            Endpoint::Node(node_id) => ("node", node_id, node_id as usize % RACK_NAMES.len()),
-            Endpoint::Witness(index) => ("witness", index, RACK_NAMES.len()),
+    fn new(directory: &Path, endpoint: Endpoint, rack: &str, command: Vec<String>) -> Self {
+        let name = match endpoint {
+            Endpoint::Node(node_id) => format!("node-{node_id}"),
+            Endpoint::Witness(index) => format!("witness-{index}"),
             Endpoint::Clients => unreachable!("clients are not a process of the cluster"),
         };
-        let name = format!("{subcommand}-{index}");
-        let mut command = options.sites.as_ref().map_or_else(Vec::new, |sites| sites[site_index].command_prefix.clone());
-        command.extend([options.program.display().to_string(), subcommand.into()]);
-        command.extend(options.sites.as_ref().map(|_| "--insecure".into()));
         let (data_dir, fault_file) = (directory.join(&name), directory.join(format!("faults/{name}.json")));
         let mut entry = Self {
             endpoint,
-            rack: RACK_NAMES.get(site_index).unwrap_or(&"witness").to_string(),
-            address,
+            rack: rack.to_owned(),
+            address: String::new(),
             peer_address: None,
             metrics_address: None,
             pid: None,
@@ -223,16 +241,29 @@ impl ProcessEntry {
             is_paused: false,
             failed_flush_count: 0,
         };
-        entry.add_flag("--data-dir", data_dir.display());
-        entry.add_flag("--fault-file", fault_file.display());
-        for (flag, path) in [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)] {
-            path.iter().for_each(|path| entry.add_flag(flag, path.display()));
-        }
+        entry.set_flag("--data-dir", data_dir.display());
+        entry.set_flag("--fault-file", fault_file.display());
         entry
     }
 
-    fn add_flag(&mut self, flag: &str, value: impl ToString) {
-        self.command.extend([flag.to_owned(), value.to_string()]);
+    fn set_node_identity(&mut self, node_id: u32, addresses: [String; PORTS_PER_NODE], marker_dir: &Path) {
+        let [address, peer_address, metrics_address] = addresses;
+        let marker_file = marker_dir.join(format!("{}.marker", self.name));
+        self.set_flag("--node-id", node_id);
+        self.set_flag("--rack", self.rack.clone());
+        self.set_flag("--client-address", &address);
+        self.set_flag("--peer-address", &peer_address);
+        self.set_flag("--metrics-address", &metrics_address);
+        self.set_flag("--marker-file", marker_file.display());
+        (self.address, self.peer_address, self.metrics_address) = (address, Some(peer_address), Some(metrics_address));
+        self.marker_file = Some(marker_file);
+    }
+
+    fn set_flag(&mut self, flag: &str, value: impl ToString) {
+        match self.command.iter().position(|argument| argument == flag) {
+            Some(index) => self.command[index + 1] = value.to_string(),
+            None => self.command.extend([flag.to_owned(), value.to_string()]),
+        }
     }
 
     /// Returns the handle of the process, if it runs or is paused.

@@ -19,7 +19,11 @@ pub(super) fn build_fault_file(cluster: &ClusterFile, process: &ProcessEntry) ->
         file.witness.base_delay_ms = base_delay_ms;
     } else if cluster.is_store_external() && base_delay_ms > 0 {
         let inbound = DirectionFaults { delay_ms: base_delay_ms, ..DirectionFaults::default() };
-        file.links.push(LinkRule { remotes: get_addresses(cluster, Endpoint::Witness(0)), inbound, ..LinkRule::default() });
+        file.links.push(LinkRule {
+            remotes: get_addresses(cluster, Endpoint::Witness(0)),
+            inbound,
+            ..LinkRule::default()
+        });
     }
     for fault in cluster.faults.iter().filter(|active| !active.is_suspended).map(|active| &active.fault) {
         let (delay_ms, jitter_ms) = (round_milliseconds(fault.spec.delay_ms), round_milliseconds(fault.spec.jitter_ms));

@@ -6,7 +6,7 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +25,8 @@ use crate::{
 
 /// How long a process may take to react to a signal or to start, on a busy machine.
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// The interval at which `drive_fault` checks whether another command has undone its fault.
+const DRIVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Changes that take effect together.
 #[derive(Debug, Default)]
@@ -34,6 +36,8 @@ pub struct FaultChanges {
     pub undone_ids: Vec<u64>,
     /// The IDs of the flapping cuts that switch between cut and healed.
     pub toggled_ids: Vec<u64>,
+    /// Also starts the processes that have exited without a fault.
+    pub restarts_all: bool,
 }
 
 /// A fault to inject.
@@ -56,11 +60,37 @@ impl LocalCluster {
         self.change_faults(FaultChanges { undone_ids: vec![id], ..FaultChanges::default() }).await.map(drop)
     }
 
+    /// Flaps the fault `id` as its `flap_ms` says, and undoes it after its `duration_s`. Returns once it is undone.
+    pub async fn drive_fault(&self, id: u64) -> Result<()> {
+        let find_spec = || Ok::<_, anyhow::Error>(self.read_state()?.faults.into_iter().find(|active| active.id == id));
+        let Some(ActiveFault { fault: Fault { spec, .. }, .. }) = find_spec()? else { return Ok(()) };
+        let start = Instant::now();
+        let end_time = spec.duration_s.map(|duration_s| start + Duration::from_secs_f64(duration_s));
+        let flap_period = spec.flap_ms.map(|flap_ms| Duration::from_secs_f64(flap_ms / 1e3));
+        let mut toggle_time = flap_period.map(|period| start + period);
+        while find_spec()?.is_some() {
+            let now = Instant::now();
+            if end_time.is_some_and(|time| time <= now) {
+                return self.undo_fault(id).await;
+            }
+            if toggle_time.is_some_and(|time| time <= now) {
+                self.change_faults(FaultChanges { toggled_ids: vec![id], ..FaultChanges::default() }).await?;
+                toggle_time = flap_period.map(|period| now + period);
+            }
+            let wake_time =
+                [end_time, toggle_time].into_iter().flatten().fold(now + DRIVER_POLL_INTERVAL, Instant::min);
+            tokio::time::sleep_until(wake_time.into()).await;
+        }
+        Ok(())
+    }
+
     /// Undoes every fault, and starts every process that does not run. Returns the number of faults.
     pub async fn heal_faults(&self) -> Result<usize> {
         let undone_ids: Vec<_> = self.read_state()?.faults.iter().map(|active| active.id).collect();
         let fault_count = undone_ids.len();
-        self.change_faults(FaultChanges { undone_ids, ..FaultChanges::default() }).await.map(|_| fault_count)
+        self.change_faults(FaultChanges { undone_ids, restarts_all: true, ..FaultChanges::default() })
+            .await
+            .map(|_| fault_count)
     }
 
     /// Returns an error if `fault` needs the witness processes, and the store is external.
@@ -89,6 +119,13 @@ impl LocalCluster {
             ids.push(state.next_fault_id);
             state.faults.push(ActiveFault { id: state.next_fault_id, fault: injection.fault, is_suspended: false });
             state.next_fault_id += 1;
+        }
+        if changes.restarts_all {
+            let has_exited = |entry: &&mut ProcessEntry| entry.pid.is_some() && entry.find_running_process().is_none();
+            for entry in state.processes.iter_mut().filter(has_exited).filter(|entry| !entry.may_exit) {
+                self.record_unexpected_exit(entry.describe_exit());
+                entry.set_process(None);
+            }
         }
         self.reconcile_processes(&mut state).await?;
         Ok(ids)
@@ -122,9 +159,12 @@ impl LocalCluster {
             }
             sequences.push(file.sequence);
         }
-        let is_applied = |entry: &ProcessEntry, sequence| FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence);
+        let is_applied =
+            |entry: &ProcessEntry, sequence| FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence);
         // The signals go out in a separate pass, so that a fault starts at nearly the same time in all processes.
-        for (entry, _) in state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence)) {
+        for (entry, _) in
+            state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence))
+        {
             entry.find_running_process().inspect(|handle| handle.send_signal(Signal::USR1));
         }
         let started_indexes = self.start_processes(state).await;
@@ -143,7 +183,8 @@ impl LocalCluster {
             }
             if !(entry.is_paused && must_pause) {
                 let description = format!("{} to apply its faults", entry.name);
-                wait_until(&description, PROCESS_TIMEOUT, async || is_applied(entry, sequence) || !handle.is_running()).await?;
+                wait_until(&description, PROCESS_TIMEOUT, async || is_applied(entry, sequence) || !handle.is_running())
+                    .await?;
                 ensure!(handle.is_running() || !started_indexes.contains(&index), "{}", entry.describe_exit());
                 paused_handles.extend(must_pause.then_some(handle));
             }
@@ -154,7 +195,7 @@ impl LocalCluster {
         state.write_to(&self.directory)
     }
 
-    /// Starts each process that does not run and that no fault keeps down, and returns their indexes.
+    /// Starts each process that is new or that a past fault has ended, and returns their indexes.
     async fn start_processes(&self, state: &mut ClusterFile) -> Result<Vec<usize>> {
         let mut started_indexes = Vec::new();
         for (index, entry) in state.processes.iter_mut().enumerate() {
@@ -167,7 +208,7 @@ impl LocalCluster {
                     wait_for_exits(&[handle]).await.with_context(|| format!("{} ignores SIGTERM", entry.name))?;
                 }
                 Some(_) => continue,
-                None if entry.pid.is_some() && !entry.may_exit => self.record_unexpected_exit(entry.describe_exit()),
+                None if entry.pid.is_some() && !entry.may_exit => continue,
                 None => {}
             }
             fs::create_dir_all(&state.marker_dir).with_context(|| state.marker_dir.display().to_string())?;
@@ -194,7 +235,10 @@ async fn affect_targets(state: &mut ClusterFile, injection: &Injection) -> Resul
     if spec.kind.ends_process() && spec.kind != FaultKind::Stop {
         let handles: Vec<_> = targets.iter().filter_map(|entry| entry.find_running_process()).collect();
         // A process that has already exited keeps its ID, so that its exit is reported.
-        targets.iter_mut().filter(|entry| entry.find_running_process().is_some()).for_each(|entry| entry.set_process(None));
+        targets
+            .iter_mut()
+            .filter(|entry| entry.find_running_process().is_some())
+            .for_each(|entry| entry.set_process(None));
         handles.iter().for_each(|handle| handle.send_signal(Signal::KILL));
         wait_for_exits(&handles).await?;
     }
@@ -228,7 +272,8 @@ async fn affect_targets(state: &mut ClusterFile, injection: &Injection) -> Resul
 
 async fn pause_processes(handles: &[ProcessHandle]) -> Result<()> {
     handles.iter().for_each(|handle| handle.send_signal(Signal::STOP));
-    wait_until("SIGSTOP to take effect", PROCESS_TIMEOUT, async || handles.iter().all(|handle| handle.is_stopped())).await
+    wait_until("SIGSTOP to take effect", PROCESS_TIMEOUT, async || handles.iter().all(|handle| handle.is_stopped()))
+        .await
 }
 
 async fn wait_for_exits(handles: &[ProcessHandle]) -> Result<()> {

@@ -64,9 +64,11 @@ pub struct LocalCluster {
 /// Creates a temporary directory for a cluster, on a disk if the usual temporary directory is in memory.
 pub fn create_temporary_directory() -> Result<TempDir> {
     let candidates = [std::env::temp_dir(), "/var/tmp".into()];
-    let is_on_disk = |path: &&PathBuf| rustix::fs::statfs(*path).is_ok_and(|status| status.f_type as u64 != TMPFS_MAGIC);
+    let is_on_disk =
+        |path: &&PathBuf| rustix::fs::statfs(*path).is_ok_and(|status| status.f_type as u64 != TMPFS_MAGIC);
     let parent = candidates.iter().find(is_on_disk).unwrap_or(&candidates[0]);
-    TempDir::with_prefix_in("twinlog-", parent).with_context(|| format!("cannot create a directory in {}", parent.display()))
+    TempDir::with_prefix_in("twinlog-", parent)
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -128,7 +130,8 @@ impl LocalCluster {
     async fn initialize_groups(&self, options: &ClusterOptions) -> Result<()> {
         let is_witness_ready = async || {
             for address in &self.layout.witness.endpoints {
-                let status = tokio::time::timeout(Duration::from_secs(2), get_cas_process_status(&self.network, address));
+                let status =
+                    tokio::time::timeout(Duration::from_secs(2), get_cas_process_status(&self.network, address));
                 if !matches!(status.await, Ok(Ok(status)) if status.is_ready) {
                     return false;
                 }
@@ -155,7 +158,9 @@ impl LocalCluster {
 
     async fn wait_for_unexpected_exit(&self) -> Result<String> {
         loop {
-            if let Some(entry) = self.read_state()?.processes.iter().find(|entry| entry.find_running_process().is_none()) {
+            if let Some(entry) =
+                self.read_state()?.processes.iter().find(|entry| entry.find_running_process().is_none())
+            {
                 return Ok(entry.describe_exit());
             }
             tokio::time::sleep(Duration::from_millis(200)).await;
@@ -173,10 +178,13 @@ impl LocalCluster {
         let mut last_status = String::new();
         let is_paired = async || {
             let status = admin.get_cluster_status(&self.layout.endpoints).await;
-            last_status = format!("{:?}", status.as_ref().map(|status| (status.groups, status.unavailable_groups.first())));
+            last_status =
+                format!("{:?}", status.as_ref().map(|status| (status.groups, status.unavailable_groups.first())));
             status.is_ok_and(|status| is_restored(&status))
         };
-        wait_until("every group to be paired", timeout, is_paired).await.with_context(|| format!("status {last_status}"))
+        wait_until("every group to be paired", timeout, is_paired)
+            .await
+            .with_context(|| format!("status {last_status}"))
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -201,6 +209,24 @@ impl LocalCluster {
     /// Returns true if any process of the cluster runs.
     pub fn is_running(&self) -> Result<bool> {
         Ok(self.read_state()?.processes.iter().any(|entry| entry.find_running_process().is_some()))
+    }
+
+    /// Returns true after `stop_processes`. A cluster whose processes were all killed by a fault is not stopped.
+    pub fn is_stopped(&self) -> Result<bool> {
+        let state = self.read_state()?;
+        Ok(state.faults.is_empty() && state.processes.iter().all(|entry| entry.pid.is_none()))
+    }
+
+    /// Starts a node with the next ID in `rack`. It joins the cluster only when an operator adds it.
+    pub async fn start_extra_node(&self, rack: &str) -> Result<ProcessEntry> {
+        let (_lock, mut state) = self.lock_state().await?;
+        let reservation = PortReservation::reserve_ports(1)?;
+        let index = state.add_node(&self.directory, rack, &reservation.ports)?;
+        self.reconcile_processes(&mut state).await?;
+        let (admin, entry) = (AdminClient::new(self.network.clone()), state.processes.swap_remove(index));
+        wait_until("the new node to listen", START_TIMEOUT, async || admin.get_node_info(&entry.address).await.is_ok())
+            .await?;
+        Ok(entry)
     }
 
     /// Returns the state with a lock that keeps other tasks and commands from changing it.
@@ -243,7 +269,9 @@ impl LocalCluster {
         handles.sort_by_key(|handle| handle.pid);
         handles.dedup();
         for (signal, timeout) in steps {
-            handles.iter().for_each(|handle| [*signal, Signal::CONT].into_iter().for_each(|next| handle.send_signal(next)));
+            handles
+                .iter()
+                .for_each(|handle| [*signal, Signal::CONT].into_iter().for_each(|next| handle.send_signal(next)));
             let start = Instant::now();
             while handles.iter().any(|handle| handle.is_running()) && start.elapsed() < *timeout {
                 thread::sleep(Duration::from_millis(5));
@@ -276,7 +304,9 @@ pub(crate) fn is_restored(status: &ClusterStatus) -> bool {
 /// Finds the processes that a user has restarted with the command line from `cluster.json`.
 fn adopt_restarted_processes(state: &mut ClusterFile) {
     let mut processes = None;
-    for entry in state.processes.iter_mut().filter(|entry| entry.pid.is_some() && entry.find_running_process().is_none()) {
+    for entry in
+        state.processes.iter_mut().filter(|entry| entry.pid.is_some() && entry.find_running_process().is_none())
+    {
         let processes = processes.get_or_insert_with(process::list_processes);
         if let Some((handle, _)) = processes.iter().find(|(_, command)| *command == entry.command) {
             entry.set_process(Some(*handle));

@@ -66,12 +66,13 @@ impl ClusterSetup {
     }
 
     /// Returns the nodes' `[witness]` table. Its endpoints are empty unless the store is external.
-    pub(super) fn build_witness_config(&self) -> Result<WitnessConfig> {
+    pub fn build_witness_config(&self) -> Result<WitnessConfig> {
         let mut config = self.witness.clone().apply_to(WitnessConfig::default());
         // The checker needs the grace period, so it is not only passed through.
         for value in self.node_settings.iter().filter_map(|setting| setting.strip_prefix("witness.contact_grace=")) {
-            config.contact_grace = humantime::parse_duration(value.trim_matches('"'))
-                .with_context(|| format!("witness.contact_grace is {value:?}, which is not a duration such as 500ms"))?;
+            config.contact_grace = humantime::parse_duration(value.trim_matches('"')).with_context(|| {
+                format!("witness.contact_grace is {value:?}, which is not a duration such as 500ms")
+            })?;
         }
         Ok(config)
     }

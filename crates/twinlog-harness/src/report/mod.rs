@@ -97,7 +97,9 @@ impl Measurements {
             at_s: spec.at_s.unwrap_or(0.0),
             duration_s: spec.duration_s.unwrap_or(0.0),
             max_stall_ms: stall_us as f64 / 1e3,
-            two_copy_restore_ms: record.restored_us.map(|time_us| time_us.saturating_sub(record.span_us.end) as f64 / 1e3),
+            two_copy_restore_ms: record
+                .restored_us
+                .map(|time_us| time_us.saturating_sub(record.span_us.end) as f64 / 1e3),
             witness_reads,
             witness_cas,
             witness_probes,
@@ -117,12 +119,14 @@ impl Report {
             .map(|((name, recorder), _)| (name, recorder.build_summary()))
             .collect();
         let phases = PHASE_NAMES.into_iter().zip(totals.phases.iter().map(LatencyRecorder::build_summary));
-        let achieved_rate = totals.seconds.iter().map(|second| second.succeeded).sum::<u64>() as f64 / workload.duration_s;
+        let achieved_rate =
+            totals.seconds.iter().map(|second| second.succeeded).sum::<u64>() as f64 / workload.duration_s;
         let nodes = &measurements.samples.nodes;
         // Nodes are sampled at whole seconds.
         let sampled_s = workload.duration_s.floor();
         let node_counters = sum_growth(nodes, workload.get_time_us(0.0)..workload.get_time_us(sampled_s));
-        let cpu_us_per_operation = node_counters.get(CPU_COUNTER).map(|cpu_us| *cpu_us as f64 / sampled_s / achieved_rate);
+        let cpu_us_per_operation =
+            node_counters.get(CPU_COUNTER).map(|cpu_us| *cpu_us as f64 / sampled_s / achieved_rate);
         let get_operations = |role| {
             history.streams.iter().filter(move |stream| stream.role == role).flat_map(|stream| &stream.operations)
         };
@@ -150,19 +154,30 @@ impl Report {
             achieved_rate,
             single_copy_acks: totals.single_copy_acks,
             cpu_us_per_operation: cpu_us_per_operation.filter(|value| value.is_finite()),
-            max_rss_mb: nodes.iter().map(|node| node.peak_rss_bytes).max().filter(|bytes| *bytes > 0).map(|bytes| bytes as f64 / 1e6),
+            max_rss_mb: nodes
+                .iter()
+                .map(|node| node.peak_rss_bytes)
+                .max()
+                .filter(|bytes| *bytes > 0)
+                .map(|bytes| bytes as f64 / 1e6),
             elections: measurements.term_growth.iter().sum(),
             max_term_growth: measurements.term_growth.iter().copied().max().unwrap_or(0),
             operations,
             phases: phases.filter(|(_, summary)| summary.offered > 0).collect(),
             send_delay_p99_ms: totals.send_delay.build_summary().p99_ms,
-            max_clock_error_ms: history.streams.iter().map(|stream| stream.clock_error_us).max().unwrap_or(0) as f64 / 1e3,
+            max_clock_error_ms: history.streams.iter().map(|stream| stream.clock_error_us).max().unwrap_or(0) as f64
+                / 1e3,
             direct_calls: get_operations(StreamRole::Direct).count() as u64,
             scanned_records: scanned_ranges.map(|range| range.offsets.end - range.offsets.start).sum(),
             node_counters,
             timeline: totals.seconds.iter().enumerate().map(describe_second).collect(),
             errors: totals.error_counts,
-            faults: history.faults.iter().zip(stalls_us).map(|(record, stall_us)| measurements.describe_fault(record, stall_us)).collect(),
+            faults: history
+                .faults
+                .iter()
+                .zip(stalls_us)
+                .map(|(record, stall_us)| measurements.describe_fault(record, stall_us))
+                .collect(),
         }
     }
 }

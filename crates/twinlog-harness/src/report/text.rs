@@ -41,7 +41,9 @@ impl fmt::Display for Report {
                 formatter,
                 "  longest write stall {:.0} ms; {}; witness: {} reads, {} CAS, {} probes",
                 fault.max_stall_ms,
-                fault.two_copy_restore_ms.map_or("not paired again".into(), |ms| format!("paired {ms:.0} ms after its end")),
+                fault
+                    .two_copy_restore_ms
+                    .map_or("not paired again".into(), |ms| format!("paired {ms:.0} ms after its end")),
                 fault.witness_reads,
                 fault.witness_cas,
                 fault.witness_probes

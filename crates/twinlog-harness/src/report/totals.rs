@@ -98,7 +98,8 @@ impl Totals {
     fn sum_stream(history: &History, stream: &Stream, phase_intervals: &[(usize, Range<u64>)]) -> Self {
         let workload = &history.workload;
         let measured_us = workload.get_time_us(0.0)..workload.get_time_us(workload.duration_s);
-        let find_second = |time_us| measured_us.contains(&time_us).then(|| ((time_us - measured_us.start) / 1_000_000) as usize);
+        let find_second =
+            |time_us| measured_us.contains(&time_us).then(|| ((time_us - measured_us.start) / 1_000_000) as usize);
         let seconds = vec![SecondTotals::default(); workload.duration_s.ceil() as usize];
         let mut totals = Self { seconds, error_counts: stream.error_counts.clone(), ..Self::default() };
         for operation in &stream.operations {

@@ -1,8 +1,12 @@
 //! The subcommands. Each module exports `Arguments` and `run(Arguments) -> anyhow::Result<()>`, and
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
+mod bench;
+mod check;
 mod cluster;
 mod data;
+mod demo;
+mod local;
 mod node;
 mod tls;
 mod witness;
@@ -29,6 +33,10 @@ pub enum Command {
     Tls(tls::Arguments),
 
     // Test tools.
+    Demo(demo::Arguments),
+    Local(local::Arguments),
+    Bench(bench::Arguments),
+    Check(check::Arguments),
 }
 
 impl Command {
@@ -53,6 +61,10 @@ impl Command {
             Self::Tls(arguments) => tls::run(arguments),
 
             // Test tools.
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Local(arguments) => local::run(arguments),
+            Self::Bench(arguments) => bench::run(arguments),
+            Self::Check(arguments) => check::run(arguments),
         }
     }
 }

@@ -1,0 +1,104 @@
+//! `twinlog bench`.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use twinlog_harness::bench::{BenchOptions, BenchOutcome, Target, run_benchmark, run_on_new_cluster};
+use twinlog_harness::local::{ClusterOptions, ClusterSetup};
+use twinlog_harness::workload::Workload;
+use twinlog_net::{listen_for_termination, raise_open_file_limit};
+
+use super::check::print_checked_result;
+use crate::arguments::{ClusterArguments, OutputArguments};
+
+/// Run the load and the faults of a workload file, verify the history and report the figures
+///
+/// Without --endpoints, the workload's cluster is started in --dir or in a temporary directory, and stopped at
+/// the end. A cluster that already runs in --dir is used and left running.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The workload file
+    #[arg(long, value_name = "FILE")]
+    workload: PathBuf,
+    /// Operations per second, instead of the workload's load.rate
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// The measured seconds, instead of the workload's duration_s
+    #[arg(long, value_name = "N")]
+    duration_s: Option<f64>,
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write the history, for `twinlog check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Also check linearizability with porcupine-rs, which suits up to some thousand operations per group
+    #[arg(long)]
+    porcupine: bool,
+    /// Send calls straight to both replicas at all times, not only during the workload's faults
+    #[arg(long)]
+    always_direct: bool,
+    /// Show no progress
+    #[arg(long)]
+    quiet: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    setup: ClusterSetup,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let mut workload = Workload::read_file(&arguments.workload)?;
+    workload.load.rate = arguments.rate.unwrap_or(workload.load.rate);
+    workload.duration_s = arguments.duration_s.unwrap_or(workload.duration_s);
+    workload.validate_values().context("the workload is invalid with --rate or --duration-s")?;
+    // A path that cannot be written must fail before the run, not after it.
+    for path in [&arguments.report, &arguments.history].into_iter().flatten() {
+        File::options().create(true).append(true).open(path).with_context(|| describe_write_error(path))?;
+    }
+    let BenchOutcome { report, history } = run_until_interrupted(run_workload(&arguments, &workload))?;
+    if let Some(path) = &arguments.report {
+        std::fs::write(path, serde_json::to_vec_pretty(&report)?).with_context(|| describe_write_error(path))?;
+    }
+    arguments.history.iter().try_for_each(|path| history.write_file(path))?;
+    print_checked_result(&report, &report.verdict, arguments.output)
+}
+
+fn describe_write_error(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Result<BenchOutcome> {
+    let options = BenchOptions {
+        shows_progress: !arguments.quiet,
+        uses_porcupine: arguments.porcupine,
+        is_always_direct: arguments.always_direct,
+    };
+    let cluster = &arguments.cluster;
+    if cluster.dir.is_some() || cluster.endpoints.is_empty() {
+        let cluster_options = ClusterOptions::for_current_binary(workload.cluster.clone(), arguments.setup.clone())?;
+        return run_on_new_cluster(workload, cluster.dir.as_deref(), &cluster_options, options).await;
+    }
+    if !workload.faults.is_empty() {
+        eprintln!("note: with --endpoints no fault is injected; the report assumes that you inject them on time");
+    }
+    let witness_config = arguments.setup.build_witness_config()?;
+    let target = Target::for_endpoints(cluster.resolve_endpoints()?, cluster.create_network()?, witness_config);
+    run_benchmark(workload, &target, options).await
+}
+
+/// Runs `future` on a multi-threaded runtime. SIGINT or SIGTERM drops it, which stops the cluster that it owns.
+pub fn run_until_interrupted<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    raise_open_file_limit();
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let termination = listen_for_termination()?;
+        tokio::select! {
+            biased;
+            result = future => result,
+            () = termination => bail!("interrupted by a signal"),
+        }
+    })
+}

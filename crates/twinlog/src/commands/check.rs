@@ -1,0 +1,40 @@
+//! `twinlog check`.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use twinlog_harness::bench::run_checkers;
+use twinlog_harness::checker::Verdict;
+use twinlog_harness::history::History;
+
+use crate::arguments::OutputArguments;
+
+/// Check a history that `twinlog bench --history` recorded
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The history file
+    #[arg(long, value_name = "FILE")]
+    history: PathBuf,
+    /// Also check linearizability with porcupine-rs, which suits up to some thousand operations per group
+    #[arg(long)]
+    porcupine: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let verdict = run_checkers(&History::read_file(&arguments.history)?, arguments.porcupine);
+    print_checked_result(&verdict, &verdict, arguments.output)
+}
+
+/// Prints `result`, and fails if `verdict` has a violation, even if standard output is closed.
+pub fn print_checked_result(
+    result: &(impl serde::Serialize + Display),
+    verdict: &Verdict,
+    output: OutputArguments,
+) -> anyhow::Result<()> {
+    let print_result = if output.json { crate::output::print_json(result) } else { crate::output::print_line(result) };
+    ensure!(verdict.violation_count == 0, "the history has {} violations", verdict.violation_count);
+    print_result
+}
