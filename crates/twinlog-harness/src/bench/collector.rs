@@ -48,7 +48,7 @@ pub async fn read_cursors(client: &Client, groups: impl Iterator<Item = u32>) ->
             result => return result,
         }
     };
-    stream::iter(groups).map(|group| read_with_retries(group)).buffered(CURSOR_CONCURRENCY).collect().await
+    stream::iter(groups).map(read_with_retries).buffered(CURSOR_CONCURRENCY).collect().await
 }
 
 /// One group's part of a pass.

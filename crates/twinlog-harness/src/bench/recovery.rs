@@ -1,7 +1,7 @@
 //! Watches the groups return to two copies, and describes those that do not.
 
 use std::{
-    cell::RefCell,
+    
     collections::BTreeMap,
     time::{Duration, Instant},
 };
@@ -11,10 +11,10 @@ use twinlog_cluster::{ClusterStatus, NodeReports, summarize_reports};
 use twinlog_consensus::{GroupId, ReplicationSet};
 use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
 
-use super::{Target, collector::create_copy_summary, schedule::FaultLog};
+use super::{Target, collector::create_copy_summary, schedule::FaultDriver};
 use crate::{
     checker::accepts_unavailability,
-    clock::RunClock,
+    
     history::{GroupLog, UnpairedGroup},
     local::is_restored,
 };
@@ -95,27 +95,20 @@ impl Snapshot {
 }
 
 /// Sets `restored_us` of each fault that has ended, once every group is paired. Never returns.
-pub async fn watch_recovery(target: &Target<'_>, metadata: &ClusterMetadata, clock: RunClock, log: &RefCell<FaultLog>) {
+pub async fn watch_recovery(target: &Target<'_>, metadata: &ClusterMetadata, driver: &FaultDriver<'_>) {
     loop {
-        let ended_count = log.borrow().ended_indexes.len();
-        if ended_count > 0 && is_restored(&summarize_reports(metadata, &target.admin.collect_reports(metadata).await)) {
-            mark_restored(&mut log.borrow_mut(), ended_count, clock);
+        let indexes = driver.list_unrestored_faults();
+        if !indexes.is_empty() && is_restored(&summarize_reports(metadata, &target.admin.collect_reports(metadata).await)) {
+            driver.mark_restored(&indexes);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-fn mark_restored(log: &mut FaultLog, ended_count: usize, clock: RunClock) {
-    for index in log.ended_indexes.drain(..ended_count) {
-        log.records[index].restored_us = Some(clock.get_upper_time_us());
     }
 }
 
 /// Waits until every group is paired or progress has stopped, and describes the groups in `logs`.
 pub async fn wait_for_recovery(
     target: &Target<'_>,
-    clock: RunClock,
-    fault_log: &mut FaultLog,
+    driver: &FaultDriver<'_>,
     logs: &mut [GroupLog],
 ) -> Result<Snapshot> {
     let (mut last_progress, mut best_state) = (Instant::now(), (0, 0));
@@ -137,11 +130,12 @@ pub async fn wait_for_recovery(
         }
         let is_complete = is_restored(&snapshot.status);
         if is_complete {
-            mark_restored(fault_log, fault_log.ended_indexes.len(), clock);
+            driver.mark_restored(&driver.list_unrestored_faults());
         }
         if is_complete || last_progress.elapsed() > ACCEPTED_PROGRESS_TIMEOUT {
             snapshot.describe_groups(target, logs).await;
-            let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&fault_log.records, log);
+            let faults = driver.get_records();
+ let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&faults, log);
             let are_nodes_up = snapshot.status.nodes.iter().all(|node| node.is_reachable);
             if (are_nodes_up && logs.iter().all(is_final)) || last_progress.elapsed() > PROGRESS_TIMEOUT {
                 return Ok(snapshot);

@@ -55,13 +55,14 @@ struct LogState {
     read_count: usize,
 }
 
-/// Checks each group that started empty and lost nothing by an accepted cause. A timeout is a violation.
+/// Checks each group that holds only records of this history and lost nothing by an accepted cause. A timeout is a violation.
 pub fn check_with_porcupine(history: &History, timeout: Duration) -> Verdict {
     let index = HistoryIndex::build_index(history);
     let check_group = |group: u32| {
         let mut verdict = Verdict::default();
         let log = &history.groups[group as usize];
-        if log.first_offset > 0 || log.unpaired.is_some() || is_rollback_undetectable(history, log) {
+        let has_foreign_records = log.records.iter().any(|record| !index.is_own_record(record.id));
+        if log.first_offset > 0 || has_foreign_records || log.unpaired.is_some() || is_rollback_undetectable(history, log) {
             return verdict;
         }
         let calls = build_calls(&index, group);

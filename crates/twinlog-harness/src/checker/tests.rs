@@ -118,9 +118,8 @@ impl TestHistory {
         self.history.streams.push(stream);
     }
 
-    /// `keys` is the TOML of a fault table, with `;` between the lines.
-    fn add_fault(&mut self, keys: &str, span_us: Range<u64>) -> &mut FaultRecord {
-        let spec: FaultSpec = toml::from_str(&keys.replace(';', "\n")).unwrap();
+    fn add_fault(&mut self, arguments: &str, span_us: Range<u64>) -> &mut FaultRecord {
+        let spec = FaultSpec::parse_arguments(arguments).unwrap();
         let (fault, effective_us) = (spec.resolve_targets(4, 0).unwrap(), vec![span_us.clone()]);
         self.history.faults.push(FaultRecord { fault, span_us, effective_us, copy_us: None, restored_us: None });
         self.history.faults.last_mut().unwrap()
@@ -293,10 +292,10 @@ fn different_copies_are_rejected() {
 fn acknowledgement_under_isolation_is_rejected_after_the_contact_grace() {
     let mut test = TestHistory::with_three_appends();
     test.get_operation(2).outcome = Outcome::SucceededSingleCopy;
-    test.add_fault("kind='cut';from='rack-a';to='rack-b'", 2400..9000);
-    test.add_fault("kind='kill';target='witness:0'", 0..9000);
+    test.add_fault("cut --from rack-a --to rack-b", 2400..9000);
+    test.add_fault("kill --target witness:0", 0..9000);
     test.assert_violations(&[]);
-    test.add_fault("kind='cut';from='node:0';to='witness';one_way=true", 2400..9000);
+    test.add_fault("cut --from node:0 --to witness --one-way", 2400..9000);
     test.assert_violations(&[IsolatedAcknowledgement]);
     test.history.settings.contact_grace_us = 700;
     test.assert_violations(&[]);
@@ -304,48 +303,48 @@ fn acknowledgement_under_isolation_is_rejected_after_the_contact_grace() {
 
 #[test]
 fn acknowledgement_without_the_stated_flushes_is_rejected() {
-    for keys in [
-        "kind='pause';target='node:1'",
-        "kind='slow_disk';target='node:0';delay_ms=1",
-        "kind='slow_disk';target='node:1';delay_ms=1",
+    for arguments in [
+        "pause --target node:1",
+        "slow_disk --target node:0 --delay-ms 1",
+        "slow_disk --target node:1 --delay-ms 1",
     ] {
         let mut test = TestHistory::with_three_appends();
-        test.add_fault(keys, 2400..9000);
+        test.add_fault(arguments, 2400..9000);
         test.assert_violations(&[NotDurable]);
     }
 }
 
 #[test]
 fn loss_is_accepted_only_for_a_single_copy_write_on_a_rebooted_old_disk() {
-    let build_history = |keys: &str, outcome, copy_us| {
+    let build_history = |arguments: &str, outcome, copy_us| {
         let mut test = TestHistory::with_three_appends();
         test.get_operation(2).outcome = outcome;
         test.get_log().records.pop();
-        test.add_fault(keys, 5000..6000).copy_us = Some(copy_us);
+        test.add_fault(arguments, 5000..6000).copy_us = Some(copy_us);
         test
     };
-    let keys = "kind='rollback';target='node:0';age_s=1;reboot=true";
+    let arguments = "rollback --target node:0 --age-s 1 --reboot";
     let single_copy = Outcome::SucceededSingleCopy;
-    assert_eq!(build_history(keys, single_copy, 2800).assert_violations(&[]).accepted_lost_records, 1);
-    build_history(keys, Outcome::Succeeded, 2800).assert_violations(&[LostWrite]);
-    build_history(keys, single_copy, 4000).assert_violations(&[LostWrite]);
-    build_history(&keys.replace("true", "false"), single_copy, 2800).assert_violations(&[LostWrite]);
-    build_history(&keys.replace("node:0", "node:1"), single_copy, 2800).assert_violations(&[LostWrite]);
+    assert_eq!(build_history(arguments, single_copy, 2800).assert_violations(&[]).accepted_lost_records, 1);
+    build_history(arguments, Outcome::Succeeded, 2800).assert_violations(&[LostWrite]);
+    build_history(arguments, single_copy, 4000).assert_violations(&[LostWrite]);
+    build_history(&arguments.replace("--reboot", ""), single_copy, 2800).assert_violations(&[LostWrite]);
+    build_history(&arguments.replace("node:0", "node:1"), single_copy, 2800).assert_violations(&[LostWrite]);
 }
 
 #[test]
 fn unavailable_group_is_accepted_only_if_the_storage_that_it_needs_was_destroyed() {
     let cases: [(&[&str], Option<u32>, bool); 5] = [
-        (&["kind='wipe';target='node:0'"], Some(0), true),
-        (&["kind='wipe';target='node:1'"], Some(0), false),
-        (&["kind='kill';target='nodes';reboot=true"], Some(0), false),
-        (&["kind='wipe';target='node:0'"], None, false),
-        (&["kind='wipe';target='node:0'", "kind='kill';target='node:1';reboot=true"], None, true),
+        (&["wipe --target node:0"], Some(0), true),
+        (&["wipe --target node:1"], Some(0), false),
+        (&["kill --target nodes --reboot"], Some(0), false),
+        (&["wipe --target node:0"], None, false),
+        (&["wipe --target node:0", "kill --target node:1 --reboot"], None, true),
     ];
     for (faults, survivor_node_id, is_accepted) in cases {
         let mut test = TestHistory::with_three_appends();
         test.get_log().unpaired = Some(UnpairedGroup { survivor_node_id, ..UnpairedGroup::default() });
-        faults.iter().for_each(|keys| _ = test.add_fault(keys, 5000..6000));
+        faults.iter().for_each(|arguments| _ = test.add_fault(arguments, 5000..6000));
         test.assert_violations(if is_accepted { &[] } else { &[NotRestored] });
         test.history.faults.iter_mut().for_each(|record| record.restored_us = Some(7000));
         test.assert_violations(&[NotRestored]);
@@ -392,7 +391,7 @@ fn porcupine_timeout_is_a_violation() {
 fn history_file_round_trips_and_damage_is_reported() {
     let mut test = TestHistory::with_three_appends();
     test.add_transfer(3);
-    test.add_fault("kind='cut';from='rack-a';to='random:2';flap_ms=5", 0..1);
+    test.add_fault("cut --from rack-a --to random:2 --flap-ms 5", 0..1);
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("history");
     test.history.write_file(&path).unwrap();

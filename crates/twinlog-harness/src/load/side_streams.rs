@@ -113,10 +113,10 @@ async fn run_subscriber(
 async fn run_scanner(context: &LoadContext, scanner_index: u32) -> Result<Stream> {
     let client = RecordingClient::new(context, StreamRole::Scanner, scanner_index, context.create_client()?);
     let mut rng = SmallRng::seed_from_u64(context.workload.seed ^ u64::from(scanner_index));
-    let end_us = context.workload.get_time_us(context.workload.duration_s);
+    
     let mut position = None;
     context.clock.sleep_until(0).await;
-    while context.clock.get_time_us() < end_us && !context.cancellation.is_cancelled() {
+    while context.is_running() {
         let (group, from_offset) = match position.take() {
             Some(position) => position,
             None => {

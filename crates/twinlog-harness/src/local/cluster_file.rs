@@ -277,11 +277,14 @@ impl ProcessEntry {
         (self.may_exit, self.is_stopping, self.is_paused) = (false, false, false);
     }
 
-    /// Returns a message with the last lines of the log of a process that has exited.
-    pub(super) fn describe_exit(&self) -> String {
+    /// Returns a message with the last `line_count` lines of the process's log.
+    pub fn describe_log(&self, line_count: usize) -> String {
         let log = String::from_utf8_lossy(&fs::read(&self.log_file).unwrap_or_default()).into_owned();
         let lines: Vec<_> = log.lines().collect();
-        let tail = lines[lines.len().saturating_sub(5)..].join("\n  ");
-        format!("{} has exited. {} ends with:\n  {tail}", self.name, self.log_file.display())
+        format!("{} ends with:\n  {}", self.log_file.display(), lines[lines.len().saturating_sub(line_count)..].join("\n  "))
+    }
+
+    pub(super) fn describe_exit(&self) -> String {
+        format!("{} has exited. {}", self.name, self.describe_log(5))
     }
 }

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use tempfile::TempDir;
 use twinlog_cluster::{AdminClient, ClusterStatus, InitOptions, initialize_cluster};
-use twinlog_net::{Network, raise_open_file_limit};
+use twinlog_net::{FaultInjector, Network, fault::FaultFile, raise_open_file_limit};
 use twinlog_witness::get_cas_process_status;
 
 pub use self::{
@@ -69,6 +69,11 @@ pub fn create_temporary_directory() -> Result<TempDir> {
     let parent = candidates.iter().find(is_on_disk).unwrap_or(&candidates[0]);
     TempDir::with_prefix_in("twinlog-", parent)
         .with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+/// Returns `network` with a fault injector that has no faults. Servers then do not count its connections as clients.
+pub(crate) fn create_control_network(network: &Network) -> Network {
+    network.clone().with_faults(FaultInjector::from_faults(FaultFile::default()))
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -167,15 +172,20 @@ impl LocalCluster {
         }
     }
 
+    /// Returns a client that faults with the target `clients` do not affect.
+    pub fn create_admin_client(&self) -> AdminClient {
+        AdminClient::new(create_control_network(&self.network))
+    }
+
     /// Returns the state of the groups and nodes.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        Ok(AdminClient::new(self.network.clone()).get_cluster_status(&self.layout.endpoints).await?)
+        Ok(self.create_admin_client().get_cluster_status(&self.layout.endpoints).await?)
     }
 
     /// Waits until every node answers and every group is paired.
     pub async fn wait_until_paired(&self, timeout: Duration) -> Result<()> {
-        let admin = AdminClient::new(self.network.clone());
-        let mut last_status = String::new();
+        let admin = self.create_admin_client();
+ let mut last_status = String::new();
         let is_paired = async || {
             let status = admin.get_cluster_status(&self.layout.endpoints).await;
             last_status =

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{Args, Command, FromArgMatches, ValueEnum};
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,12 @@ impl fmt::Display for FaultKind {
 }
 
 impl FaultSpec {
+    /// Parses the arguments of `local fault`, such as `cut --from rack-a --to rack-b`.
+    pub fn parse_arguments(arguments: &str) -> Result<Self> {
+        let command = Self::augment_args(Command::new("fault").no_binary_name(true));
+        Ok(Self::from_arg_matches(&command.try_get_matches_from(arguments.split_whitespace())?)?)
+    }
+
     /// Validates the keys and values, and selects the endpoints in a cluster of `node_count` nodes.
     pub fn resolve_targets(&self, node_count: u32, seed: u64) -> Result<Fault> {
         self.validate_keys()?;

@@ -1,0 +1,105 @@
+//! A cluster of real processes for one test.
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use std::ops::Deref;
+use std::process::{Command, Output};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use twinlog_client::{Client, ClientConfig};
+use twinlog_cluster::ClusterStatus;
+use twinlog_harness::local::{ClusterOptions, ClusterSetup, LocalCluster, Ownership, create_temporary_directory};
+use twinlog_harness::wait::wait_until;
+use twinlog_harness::workload::{ClusterShape, FaultSpec};
+
+/// The binary under test.
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinlog");
+/// Bounds each wait for a condition. It is long, because it only ends a test that has failed.
+pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Bounds the disk space that the clusters of one test binary take at once.
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(8));
+
+/// A local cluster in a temporary directory. Dropping it kills the processes and deletes the directory.
+pub struct TestCluster {
+    cluster: LocalCluster,
+    _directory: TempDir,
+    _permit: SemaphorePermit<'static>,
+}
+
+/// Returns the options of a loopback cluster.
+pub fn create_options(nodes: u32, groups: u32, setup: ClusterSetup) -> ClusterOptions {
+    let shape = ClusterShape { nodes, groups, witness_delay_ms: 0.0 };
+    ClusterOptions { program: PROGRAM.into(), shape, setup, sites: None }
+}
+
+/// Runs the binary to its end.
+pub fn run_program(arguments: &[&str]) -> Output {
+    Command::new(PROGRAM).args(arguments).env_remove("TWINLOG_ENDPOINTS").output().unwrap()
+}
+
+impl TestCluster {
+    /// Starts a cluster with default settings, and waits until every group is paired.
+    pub async fn start(node_count: u32, group_count: u32) -> Self {
+        Self::start_with(ClusterShape { nodes: node_count, groups: group_count, witness_delay_ms: 0.0 }, ClusterSetup::default()).await
+    }
+
+    pub async fn start_with(shape: ClusterShape, setup: ClusterSetup) -> Self {
+        Self::start_with_options(&ClusterOptions { shape, ..create_options(0, 0, setup) }).await
+    }
+
+    pub async fn start_with_options(options: &ClusterOptions) -> Self {
+        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
+        let directory = create_temporary_directory().unwrap();
+        let cluster = LocalCluster::start_cluster(directory.path(), options, Ownership::Owned).await.unwrap();
+        Self { cluster, _directory: directory, _permit: permit }
+    }
+
+    /// Connects a client whose calls time out after [`CONDITION_TIMEOUT`].
+    pub async fn connect_client(&self) -> Client {
+        let config = ClientConfig { network: self.get_network().clone(), timeout: CONDITION_TIMEOUT, ..Default::default() };
+        Client::connect(&self.get_layout().endpoints, config).await.unwrap()
+    }
+
+    /// Injects the fault that `arguments` describe as for `local fault`, and returns its ID.
+    pub async fn inject(&self, arguments: &str) -> u64 {
+        let spec = FaultSpec::parse_arguments(arguments).unwrap();
+        self.inject_fault(spec.resolve_targets(self.read_state().unwrap().shape.nodes, 0).unwrap()).await.unwrap()
+    }
+
+    /// Waits until the cluster's status meets `is_expected`, and returns that status.
+    pub async fn wait_for_status(&self, description: &str, is_expected: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let mut last_status = None;
+        let result = wait_until(description, CONDITION_TIMEOUT, async || {
+            last_status = self.get_status().await.ok();
+            last_status.as_ref().is_some_and(&is_expected)
+        });
+        result.await.unwrap_or_else(|error| panic!("{error}: {last_status:?}"));
+        last_status.unwrap()
+    }
+
+    /// Runs the binary with `arguments` and this cluster's `--dir`.
+    pub fn run_command(&self, arguments: &[&str]) -> Output {
+        run_program(&[arguments, &["--dir", self.get_directory().to_str().unwrap()]].concat())
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for entry in &self.get_layout().processes {
+                eprintln!("{}", entry.describe_log(25));
+            }
+        }
+    }
+}
