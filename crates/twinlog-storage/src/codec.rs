@@ -1,6 +1,8 @@
-//! Checksums and integer encodings that all disk formats share.
+//! Checksums and the encodings that all disk formats share.
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
+use serde::{Serialize, de::DeserializeOwned};
+use twinlog_consensus::{Entry, EntryPayload, Epoch, LogIndex, Subterm, Term};
 
 /// Bytes that do not follow their format. The text names the part that is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,4 +70,54 @@ impl<'a> Decoder<'a> {
         }
         Err(DecodeError("a varint is longer than 10 bytes"))
     }
+}
+
+/// Appends `value` in the postcard encoding.
+pub(crate) fn put_value(output: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, output).expect("the stored types have known lengths, and a Vec accepts every write");
+}
+
+/// Returns `value` in the postcard encoding.
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    let mut output = Vec::new();
+    put_value(&mut output, value);
+    output.into_boxed_slice().into()
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes).map_err(|_| DecodeError("a serialized value is malformed"))
+}
+
+/// Appends `entry` in the encoding of the WAL, of segments and of transfers.
+pub(crate) fn put_entry(output: &mut Vec<u8>, entry: &Entry) {
+    put_varint(output, entry.index.0);
+    put_varint(output, entry.epoch.term.0);
+    put_varint(output, entry.epoch.subterm.0);
+    let mut put_payload = |payload: &[u8], is_epoch_start: bool| {
+        put_varint(output, (payload.len() as u64) << 1 | u64::from(is_epoch_start));
+        output.put_slice(payload);
+    };
+    match &entry.payload {
+        EntryPayload::Command(bytes) => put_payload(bytes, false),
+        EntryPayload::EpochStart(start) => put_payload(&encode_value(start), true),
+    }
+}
+
+/// Iterates over the entries that [`put_entry`] wrote to `bytes`. Their payloads share `bytes`.
+pub(crate) fn decode_entries(bytes: &Bytes) -> impl Iterator<Item = Result<Entry, DecodeError>> {
+    let read_entry = |decoder: &mut Decoder<'_>| {
+        let index = LogIndex(decoder.read_varint()?);
+        let epoch = Epoch { term: Term(decoder.read_varint()?), subterm: Subterm(decoder.read_varint()?) };
+        let header = decoder.read_varint()?;
+        let payload = decoder.read_bytes(header >> 1)?;
+        let payload = match header & 1 {
+            0 => EntryPayload::Command(bytes.slice_ref(payload)),
+            _ => EntryPayload::EpochStart(decode_value(payload)?),
+        };
+        Ok(Entry { index, epoch, payload })
+    };
+    let mut decoder = Decoder::new(bytes);
+    std::iter::from_fn(move || {
+        (!decoder.remaining.is_empty()).then(|| read_entry(&mut decoder).inspect_err(|_| decoder.remaining = &[]))
+    })
 }

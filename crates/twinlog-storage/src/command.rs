@@ -1,9 +1,11 @@
 //! The commands of a group's state machine: the bytes of `EntryPayload::Command`.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Decoder, compute_checksum, put_varint};
+use crate::memory::Arena;
+use twinlog_consensus::{Entry, EntryPayload};
 
 const CHECKSUM_BYTES: usize = 4;
 const KIND_APPEND: u8 = 1;
@@ -110,6 +112,38 @@ impl<'a> Command<'a> {
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
     }
+}
+
+/// Returns the command of an entry that storage has accepted, or `None` for the start of an epoch.
+pub(crate) fn get_command(entry: &Entry) -> Option<Command<'_>> {
+    match &entry.payload {
+        EntryPayload::Command(bytes) => Command::parse(bytes).ok(),
+        EntryPayload::EpochStart(_) => None,
+    }
+}
+
+/// Returns the approximate encoded size of an entry's payload.
+pub(crate) fn get_payload_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Command(bytes) => bytes.len(),
+        EntryPayload::EpochStart(start) => size_of_val(&**start),
+    }
+}
+
+/// Iterates over the records of an entry from `from_offset`. They share the entry's payload.
+pub(crate) fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<Item = crate::Record> {
+    let append = match (&entry.payload, get_command(entry)) {
+        (EntryPayload::Command(bytes), Some(Command::Append { records, .. })) => Some((bytes, records)),
+        _ => None,
+    };
+    append.into_iter().flat_map(move |(bytes, records)| {
+        records.skip_while(move |(offset, _)| *offset < from_offset).map(|(offset, record)| crate::Record {
+            offset,
+            key: bytes.slice_ref(record.key),
+            value: bytes.slice_ref(record.value),
+            is_tombstone: record.is_tombstone,
+        })
+    })
 }
 
 fn read_producer_tag<'a>(decoder: &mut Decoder<'a>) -> Result<ProducerTag<'a>, DecodeError> {
@@ -259,27 +293,5 @@ impl CommandEncoder {
         let (checksum, body) = self.scratch.split_at_mut(CHECKSUM_BYTES);
         checksum.copy_from_slice(&compute_checksum(body).to_le_bytes());
         self.arena.copy_bytes(&self.scratch)
-    }
-}
-
-/// Packs small byte strings into shared chunks. A chunk is freed with its last string.
-#[derive(Debug, Default)]
-pub(crate) struct Arena {
-    chunk: BytesMut,
-}
-
-impl Arena {
-    /// Below the size at which allocators map fresh pages for each allocation.
-    const CHUNK_BYTES: usize = 32 << 10;
-
-    pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
-        if bytes.len() > Self::CHUNK_BYTES / 8 {
-            return Bytes::copy_from_slice(bytes);
-        }
-        if self.chunk.capacity() < bytes.len() && !self.chunk.try_reclaim(bytes.len()) {
-            self.chunk = BytesMut::with_capacity(Self::CHUNK_BYTES);
-        }
-        self.chunk.extend_from_slice(bytes);
-        self.chunk.split().freeze()
     }
 }

@@ -9,7 +9,7 @@ pub struct StorageConfig {
     pub memory_budget_bytes: u64,
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
-    /// The size of the first WAL file. Each later one is twice as large, up to `max_wal_file_bytes`.
+    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
     /// The size up to which a group's segments are merged.
@@ -20,7 +20,7 @@ pub struct StorageConfig {
     pub segment_merge_count: usize,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
     pub min_free_disk_bytes: u64,
-    /// Limits merges and the compaction of trimmed records.
+    /// Paces checkpoints, merges and the compaction of trimmed records. It rises with the rate of appends.
     pub compaction_bytes_per_second: u64,
     /// Limits the bulk catch-up that a node sends, and separately that which it receives.
     pub transfer_bytes_per_second: u64,
@@ -68,6 +68,11 @@ impl StorageConfig {
             scrub_interval: Duration::from_secs(2),
             ..Self::default()
         }
+    }
+
+    /// Returns the size from which a segment has a file of its own and is no longer merged.
+    pub(crate) fn get_large_segment_bytes(&self) -> u64 {
+        self.segment_bytes / 4
     }
 
     pub(crate) fn validate(&self) -> Result<(), crate::OpenError> {

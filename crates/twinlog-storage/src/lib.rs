@@ -1,24 +1,40 @@
 //! The storage of one node: the shared WAL, per-group segments and the key index.
+//!
+//! [`Storage`] is the in-memory front, which one thread owns. All file I/O happens in the [`Job`]s
+//! that it hands out. `docs/storage.md` describes the design and the disk format.
 
-#![allow(dead_code)]
-
-mod api;
 mod codec;
+mod collector;
 mod command;
 mod config;
+mod disk;
 mod error;
 mod file_system;
 mod group_state;
+mod job;
+mod memory;
+mod offline;
+mod recovery;
+mod storage;
+mod timer;
 mod types;
+mod wal;
 
-pub use api::*;
 pub use codec::{DecodeError, compute_checksum};
 pub use command::{Command, CommandEncoder, ProducerId, ProducerIds, ProducerTag, RecordRef, Records};
 pub use config::StorageConfig;
+pub use disk::node_file::NodeFile;
 pub use error::{OpenError, StorageError};
 pub use file_system::{
     DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
     SimulatedFileSystem,
 };
 pub use group_state::{GroupState, Producer, ProducerResult};
+pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, Lane};
+pub use memory::GroupLog;
+pub use offline::OfflineReader;
+pub use storage::Storage;
 pub use types::*;
+
+/// The version of the data directory, the restart marker and the transfer messages.
+pub const FORMAT_VERSION: u32 = 1;

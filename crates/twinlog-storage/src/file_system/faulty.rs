@@ -101,6 +101,10 @@ impl FileSystem for FaultyFileSystem {
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
         self.inner.write_restart_marker(marker)
     }
+
+    fn sleep_until(&self, deadline: Instant) {
+        self.inner.sleep_until(deadline);
+    }
 }
 
 struct FaultyFile {
@@ -136,5 +140,9 @@ impl File for FaultyFile {
 
     fn get_size(&self) -> io::Result<u64> {
         self.inner.get_size()
+    }
+
+    fn evict_cache(&self, position: u64, length: u64) {
+        self.inner.evict_cache(position, length);
     }
 }

@@ -1,11 +1,13 @@
 //! File access behind a trait, so that faults can be injected and disks simulated.
 
+mod aligned_buffer;
 mod faulty;
 mod real;
 mod simulated;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
+pub(crate) use aligned_buffer::AlignedBuffer;
 pub use faulty::{DiskFaults, FaultyFileSystem};
 pub use real::RealFileSystem;
 pub use simulated::{DiskImage, SimulatedFileSystem};
@@ -38,6 +40,10 @@ pub trait FileSystem: Send + Sync {
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
     /// Overwrites the restart marker, which always has the same length.
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
+    /// Blocks a paced job until `deadline`.
+    fn sleep_until(&self, deadline: Instant) {
+        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    }
 }
 
 /// An open file.
@@ -48,6 +54,8 @@ pub trait File: Send {
     /// Makes the contents and the size durable. After a failure, unflushed writes may be lost for good.
     fn sync_data(&self) -> io::Result<()>;
     fn get_size(&self) -> io::Result<u64>;
+    /// Drops a range from the page cache, so that the next read comes from the device.
+    fn evict_cache(&self, _position: u64, _length: u64) {}
 }
 
 /// The handle that jobs share.

@@ -86,7 +86,11 @@ impl FileSystem for RealFileSystem {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            let metadata = entry.metadata()?;
+            let metadata = match entry.metadata() {
+                // Another job has renamed or removed the file since the directory was read.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
             // Skips directories, such as the `lost+found` of a mount point.
             if !metadata.is_dir() {
                 files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
@@ -140,5 +144,11 @@ impl File for fs::File {
 
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cache(&self, position: u64, length: u64) {
+        // The call is advice, and a failure only leaves pages cached.
+        let _ = rustix::fs::fadvise(self, position, std::num::NonZero::new(length), rustix::fs::Advice::DontNeed);
     }
 }

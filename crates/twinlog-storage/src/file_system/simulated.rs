@@ -219,6 +219,8 @@ impl FileSystem for SimulatedFileSystem {
         marker.clone_into(&mut disk.restart_marker);
         Ok(())
     }
+
+    fn sleep_until(&self, _deadline: std::time::Instant) {}
 }
 
 struct SimulatedFile {

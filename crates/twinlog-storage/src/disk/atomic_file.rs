@@ -1,0 +1,81 @@
+//! Small files that are replaced as a whole. Each holds two copies of its value, so that one damaged
+//! sector does not make the data directory unreadable.
+
+use std::io;
+
+use bytes::BufMut;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::codec::{DecodeError, Decoder, compute_checksum, decode_value, encode_value};
+use crate::file_system::AlignedBuffer;
+use crate::{FORMAT_VERSION, FileSystem, OpenError, OpenMode, PAGE_BYTES};
+
+const MAGIC: [u8; 8] = *b"twinlog\0";
+pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// Replaces the file `name` atomically and durably. Returns its size.
+pub(super) fn write_atomic_file(file_system: &dyn FileSystem, name: &str, value: &impl Serialize) -> io::Result<u64> {
+    let payload = encode_value(value);
+    let mut copy = MAGIC.to_vec();
+    copy.put_u32_le(FORMAT_VERSION);
+    copy.put_u64_le(payload.len() as u64);
+    copy.put_slice(&payload);
+    copy.put_u32_le(compute_checksum(&copy));
+    copy.resize(copy.len().next_multiple_of(PAGE_BYTES), 0);
+
+    let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+    let file = file_system.open_file(&temporary_name, OpenMode::Create)?;
+    let mut buffer = AlignedBuffer::default();
+    for part in copy.chunks(super::data_file::WRITE_BYTES).chain(copy.chunks(super::data_file::WRITE_BYTES)) {
+        buffer.append_bytes(part);
+        buffer.write_whole_pages(&*file)?;
+    }
+    file.sync_data()?;
+    file_system.rename_file(&temporary_name, name)?;
+    file_system.sync_directory()?;
+    Ok(buffer.get_end_position())
+}
+
+/// Returns the value of the file `name`, or `None` if there is no such file.
+pub(super) fn read_atomic_file<T: DeserializeOwned>(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> Result<Option<T>, OpenError> {
+    let file = match file_system.open_file(name, OpenMode::Read) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let copy_length = file.get_size()? / 2;
+    let read_copy = |position| {
+        let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
+        let mut copy = vec![0; copy_length as usize];
+        file.read_at(&mut copy, position)?;
+        match parse_copy(&copy).map_err(describe_damage)? {
+            (FORMAT_VERSION, payload) => decode_value(payload).map(Some).map_err(describe_damage),
+            (version, _) => Err(OpenError::UnsupportedVersion {
+                file_name: name.to_owned(),
+                version,
+                supported_version: FORMAT_VERSION,
+            }),
+        }
+    };
+    read_copy(0).or_else(|error| {
+        read_copy(copy_length).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
+    })
+}
+
+fn parse_copy(copy: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
+    let mut decoder = Decoder::new(copy);
+    if decoder.read_array()? != MAGIC {
+        return Err(DecodeError("the magic number does not match"));
+    }
+    let version = decoder.read_u32()?;
+    let length = decoder.read_u64()?;
+    let payload = decoder.read_bytes(length)?;
+    let expected_checksum = compute_checksum(&copy[..copy.len() - decoder.remaining.len()]);
+    if decoder.read_u32()? == expected_checksum {
+        Ok((version, payload))
+    } else {
+        Err(DecodeError("the checksum does not match"))
+    }
+}

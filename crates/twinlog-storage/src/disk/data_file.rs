@@ -1,0 +1,152 @@
+//! Immutable data files. Each is a sequence of extents, which hold segments or key runs of any groups.
+
+use std::{io, sync::atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Disk, Pacer, ReadError, is_device_error};
+use crate::file_system::AlignedBuffer;
+use crate::{DecodeError, File, OpenMode};
+
+pub(crate) const FILE_EXTENSION: &str = "data";
+/// The size of one background write. A WAL flush waits for at most one per job.
+pub(crate) const WRITE_BYTES: usize = 256 << 10;
+
+pub(crate) fn format_file_name(file_id: u64) -> String {
+    format!("{file_id:016}.{FILE_EXTENSION}")
+}
+
+/// A range of a data file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub file_id: u64,
+    pub position: u64,
+    pub length: u64,
+}
+
+impl Extent {
+    pub fn describe_damage(self, error: DecodeError) -> ReadError {
+        ReadError { extent: self, is_damage: true, cause: error.to_string() }
+    }
+
+    fn describe_io_error(self, error: &io::Error) -> ReadError {
+        let is_missing = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
+        ReadError { extent: self, is_damage: is_missing || is_device_error(error), cause: error.to_string() }
+    }
+}
+
+/// Reads one extent. It holds a file descriptor only while it exists.
+pub(crate) struct ExtentReader {
+    file: Box<dyn File>,
+    pub extent: Extent,
+}
+
+impl ExtentReader {
+    pub fn open(disk: &Disk, extent: Extent) -> Result<Self, ReadError> {
+        let file = disk.file_system.open_file(&format_file_name(extent.file_id), OpenMode::Read);
+        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?, extent })
+    }
+
+    /// Returns `length` bytes from `start`, which is relative to the extent.
+    pub fn read_range(&self, start: u64, length: u64) -> Result<Bytes, ReadError> {
+        if start.checked_add(length).is_none_or(|end| end > self.extent.length) {
+            return Err(self.extent.describe_damage(DecodeError("a range lies outside its extent")));
+        }
+        let mut bytes = vec![0; length as usize];
+        let result = self.file.read_at(&mut bytes, self.extent.position + start);
+        result.map(|()| bytes.into()).map_err(|error| self.extent.describe_io_error(&error))
+    }
+
+    pub fn evict_cache(&self) {
+        self.file.evict_cache(self.extent.position, self.extent.length);
+    }
+}
+
+/// Writes extents to new files. Dropping it before [`Self::finish`] deletes them.
+pub(crate) struct DataWriter<'a> {
+    pub disk: &'a Disk,
+    pacer: Pacer,
+    file: Option<(u64, Box<dyn File>)>,
+    buffer: AlignedBuffer,
+    extent_start: u64,
+    created_file_ids: Vec<u64>,
+}
+
+impl<'a> DataWriter<'a> {
+    pub fn new(disk: &'a Disk, bytes_per_second: u64) -> Self {
+        let (pacer, buffer) = (Pacer::new(bytes_per_second), AlignedBuffer::default());
+        Self { disk, pacer, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
+    }
+
+    /// Starts an extent. What was appended to an unfinished one becomes unused space.
+    pub fn start_extent(&mut self) {
+        self.extent_start = self.buffer.get_end_position();
+    }
+
+    pub fn get_extent_length(&self) -> u64 {
+        self.buffer.get_end_position() - self.extent_start
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let file = match &self.file {
+            Some((_, file)) => file,
+            None => {
+                let file_id = self.disk.next_file_id.fetch_add(1, Relaxed);
+                let file = self.disk.file_system.open_file(&format_file_name(file_id), OpenMode::Create)?;
+                self.created_file_ids.push(file_id);
+                &self.file.insert((file_id, file)).1
+            }
+        };
+        let mut remaining = bytes;
+        while !remaining.is_empty() {
+            let (part, rest) = remaining.split_at(remaining.len().min(WRITE_BYTES - self.buffer.get_length()));
+            self.buffer.append_bytes(part);
+            if self.buffer.get_length() == WRITE_BYTES {
+                self.pacer.reserve_bytes(self.disk, WRITE_BYTES as u64);
+                self.buffer.write_whole_pages(&**file)?;
+            }
+            remaining = rest;
+        }
+        Ok(())
+    }
+
+    /// Returns the extent that was appended since [`Self::start_extent`], unless it is empty.
+    pub fn finish_extent(&mut self) -> Option<Extent> {
+        let (position, length) = (self.extent_start, self.get_extent_length());
+        self.start_extent();
+        self.file.as_ref().filter(|_| length > 0).map(|(file_id, _)| Extent { file_id: *file_id, position, length })
+    }
+
+    /// Flushes the current file, so that the next extent starts a new one.
+    pub fn close_file(&mut self) -> io::Result<()> {
+        if let Some((_, file)) = self.file.take() {
+            let mut buffer = std::mem::take(&mut self.buffer);
+            self.extent_start = 0;
+            self.pacer.reserve_bytes(self.disk, buffer.get_length() as u64);
+            buffer.write_padded(&*file)?;
+            file.sync_data()?;
+            self.disk.written_bytes.fetch_add(buffer.get_end_position(), Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Makes all files durable, names included.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.close_file()?;
+        if !self.created_file_ids.is_empty() {
+            self.disk.file_system.sync_directory()?;
+        }
+        self.created_file_ids.clear();
+        Ok(())
+    }
+}
+
+impl Drop for DataWriter<'_> {
+    fn drop(&mut self) {
+        for file_id in &self.created_file_ids {
+            // If this fails, the next manifest deletes the file, since nothing refers to it.
+            let _ = self.disk.file_system.remove_file(&format_file_name(*file_id));
+        }
+    }
+}

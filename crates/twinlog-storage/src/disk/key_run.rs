@@ -1,0 +1,268 @@
+//! The key index on disk: runs of (key hash, version) rows, sorted by hash.
+//!
+//! Hashes are uniform, so a lookup finds its page by interpolation, and a run needs nothing in memory.
+
+use std::{cmp::Reverse, collections::BinaryHeap, io};
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher13;
+use twinlog_consensus::Entry;
+
+use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::{Disk, JobError, ReadError};
+use crate::codec::{DecodeError, compute_checksum};
+use crate::command::{Command, ProducerId, get_command};
+
+const ROW_BYTES: usize = 24;
+const ROWS_PER_PAGE: u64 = 170;
+const CHECKSUM_BYTES: usize = 4;
+const RUN_PAGE_BYTES: u64 = ROWS_PER_PAGE * ROW_BYTES as u64 + CHECKSUM_BYTES as u64;
+/// The number of pages in one read of a merge.
+const MERGE_READ_PAGE_COUNT: u64 = 32;
+
+/// The keyed 128-bit hash that stands for a key, or for the expiry of a producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct KeyHash(u64, u64);
+
+/// The offset of a key's latest record, and whether that is a tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Version(u64);
+
+impl Version {
+    pub fn new(offset: u64, is_tombstone: bool) -> Self {
+        Self(offset << 1 | u64::from(is_tombstone))
+    }
+
+    pub fn get_offset(self) -> u64 {
+        self.0 >> 1
+    }
+
+    /// Returns the offset, unless the record is a tombstone.
+    pub fn get_live_offset(self) -> Option<u64> {
+        (self.0 & 1 == 0).then_some(self.get_offset())
+    }
+}
+
+pub(crate) type KeyRow = (KeyHash, Version);
+
+/// Hashes keys and producers into separate key spaces.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyHasher {
+    keys: SipHasher13,
+    producers: SipHasher13,
+}
+
+impl KeyHasher {
+    pub fn new(secret: [u8; 16]) -> Self {
+        Self {
+            keys: SipHasher13::new_with_key(&secret),
+            producers: SipHasher13::new_with_key(&secret.map(|byte| !byte)),
+        }
+    }
+
+    pub fn hash_key(&self, key: &[u8]) -> KeyHash {
+        let hash = self.keys.hash(key);
+        KeyHash(hash.h1, hash.h2)
+    }
+
+    pub fn hash_producer(&self, producer_id: ProducerId) -> KeyHash {
+        let hash = self.producers.hash(&producer_id.0.to_le_bytes());
+        KeyHash(hash.h1, hash.h2)
+    }
+
+    /// Visits the rows that `entry` adds to the key index, in order.
+    pub fn visit_rows(&self, entry: &Entry, visit: impl FnMut(KeyRow)) {
+        match get_command(entry) {
+            Some(Command::Append { records, .. }) => records
+                .filter(|(_, record)| !record.key.is_empty())
+                .map(|(offset, record)| (self.hash_key(record.key), Version::new(offset, record.is_tombstone)))
+                .for_each(visit),
+            Some(Command::ExpireProducers(producer_ids)) => {
+                producer_ids.map(|producer_id| (self.hash_producer(producer_id), Version(0))).for_each(visit);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The location of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyRun {
+    pub extent: Extent,
+    pub row_count: u64,
+}
+
+impl KeyRun {
+    fn get_page_count(&self) -> u64 {
+        self.row_count.div_ceil(ROWS_PER_PAGE)
+    }
+
+    /// Reads up to `page_count` pages from `first_page`, and returns their verified rows.
+    fn read_rows(&self, reader: &ExtentReader, first_page: u64, page_count: u64) -> Result<Vec<KeyRow>, ReadError> {
+        let start = first_page * RUN_PAGE_BYTES;
+        let bytes: Bytes = reader.read_range(start, (page_count * RUN_PAGE_BYTES).min(self.extent.length - start))?;
+        let mut rows = Vec::with_capacity(bytes.len() / ROW_BYTES);
+        for page in bytes.chunks(RUN_PAGE_BYTES as usize) {
+            let (body, _) = page
+                .split_last_chunk()
+                .filter(|(body, checksum)| !body.is_empty() && compute_checksum(body) == u32::from_le_bytes(**checksum))
+                .ok_or_else(|| {
+                    self.extent.describe_damage(DecodeError("the checksum of an index page does not match"))
+                })?;
+            let (row_words, _) = body.as_chunks::<8>().0.as_chunks::<3>();
+            rows.extend(row_words.iter().map(|words| {
+                let [high, low, version] = words.map(u64::from_le_bytes);
+                (KeyHash(high, low), Version(version))
+            }));
+        }
+        Ok(rows)
+    }
+
+    /// Reads and verifies the whole run, and calls `after_read` with the size of each read.
+    pub fn verify(&self, reader: &ExtentReader, mut after_read: impl FnMut(u64)) -> Result<(), ReadError> {
+        (0..self.get_page_count()).step_by(MERGE_READ_PAGE_COUNT as usize).try_for_each(|page| {
+            self.read_rows(reader, page, MERGE_READ_PAGE_COUNT).map(|rows| after_read((rows.len() * ROW_BYTES) as u64))
+        })
+    }
+}
+
+struct RunBuilder<'a, 'b> {
+    writer: &'a mut DataWriter<'b>,
+    page: Vec<u8>,
+    row_count: u64,
+}
+
+impl<'a, 'b> RunBuilder<'a, 'b> {
+    fn new(writer: &'a mut DataWriter<'b>) -> Self {
+        writer.start_extent();
+        Self { writer, page: Vec::with_capacity(RUN_PAGE_BYTES as usize), row_count: 0 }
+    }
+
+    fn push_row(&mut self, (hash, version): KeyRow) -> io::Result<()> {
+        for word in [hash.0, hash.1, version.0] {
+            self.page.put_u64_le(word);
+        }
+        self.row_count += 1;
+        if self.row_count.is_multiple_of(ROWS_PER_PAGE) { self.finish_page() } else { Ok(()) }
+    }
+
+    fn finish_page(&mut self) -> io::Result<()> {
+        if !self.page.is_empty() {
+            self.page.put_u32_le(compute_checksum(&self.page));
+            self.writer.append_bytes(&self.page)?;
+            self.page.clear();
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> io::Result<Option<KeyRun>> {
+        self.finish_page()?;
+        Ok(self.writer.finish_extent().map(|extent| KeyRun { extent, row_count: self.row_count }))
+    }
+}
+
+/// Writes the latest version of each key in `rows` as a run, unless there is none.
+pub(crate) fn write_run(writer: &mut DataWriter<'_>, mut rows: Vec<KeyRow>) -> io::Result<Option<KeyRun>> {
+    rows.sort_unstable_by_key(|(hash, version)| (*hash, Reverse(*version)));
+    rows.dedup_by_key(|(hash, _)| *hash);
+    let mut builder = RunBuilder::new(writer);
+    rows.into_iter().try_for_each(|row| builder.push_row(row))?;
+    builder.finish()
+}
+
+/// What a merge or a compaction does with tombstones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tombstones {
+    Keep,
+    /// Correct only if nothing older than the inputs holds the deleted keys.
+    Drop,
+}
+
+/// Merges `runs` into one, in memory that does not depend on their size.
+pub(crate) fn merge_runs(
+    writer: &mut DataWriter<'_>,
+    runs: &[KeyRun],
+    tombstones: Tombstones,
+) -> Result<Option<KeyRun>, JobError> {
+    let disk = writer.disk;
+    let mut cursors: Vec<_> = runs.iter().map(|run| (run, 0, Vec::new().into_iter())).collect();
+    let mut read_next_row = |input: usize| -> Result<_, ReadError> {
+        let (run, next_page, rows) = &mut cursors[input];
+        if rows.len() == 0 && *next_page < run.get_page_count() {
+            let reader = ExtentReader::open(disk, run.extent)?;
+            *rows = run.read_rows(&reader, *next_page, MERGE_READ_PAGE_COUNT)?.into_iter();
+            *next_page += MERGE_READ_PAGE_COUNT;
+        }
+        Ok(rows.next().map(|(hash, version)| (Reverse(hash), version, input)))
+    };
+    let mut heap = BinaryHeap::new();
+    for input in 0..runs.len() {
+        heap.extend(read_next_row(input)?);
+    }
+    let mut builder = RunBuilder::new(writer);
+    let mut previous_hash = None;
+    while let Some((Reverse(hash), version, input)) = heap.pop() {
+        let is_latest = previous_hash.replace(hash) != Some(hash);
+        if is_latest && (tombstones == Tombstones::Keep || version.get_live_offset().is_some()) {
+            builder.push_row((hash, version))?;
+        }
+        heap.extend(read_next_row(input)?);
+    }
+    Ok(builder.finish()?)
+}
+
+/// Returns the latest version of each of `hashes` in `runs`, which are ordered from old to new.
+/// Hashes in ascending order share page reads.
+pub(crate) fn find_versions(
+    disk: &Disk,
+    runs: &[KeyRun],
+    hashes: &[KeyHash],
+) -> Result<Vec<Option<Version>>, ReadError> {
+    let mut versions = vec![None; hashes.len()];
+    for run in runs.iter().rev() {
+        if versions.iter().all(Option::is_some) {
+            break;
+        }
+        let mut search = RunSearch { run, reader: ExtentReader::open(disk, run.extent)?, page: 0, rows: Vec::new() };
+        for (hash, version) in hashes.iter().zip(&mut versions).filter(|(_, version)| version.is_none()) {
+            *version = search.find_version(*hash)?;
+        }
+    }
+    Ok(versions)
+}
+
+/// A search in one run, which remembers the last page that it read.
+struct RunSearch<'a> {
+    run: &'a KeyRun,
+    reader: ExtentReader,
+    page: u64,
+    rows: Vec<KeyRow>,
+}
+
+impl RunSearch<'_> {
+    fn find_version(&mut self, hash: KeyHash) -> Result<Option<Version>, ReadError> {
+        // The hash can only be in the rows `low_row..high_row`, whose hashes lie in `low_hash..=high_hash`.
+        let (mut low_row, mut high_row, mut low_hash, mut high_hash) = (0, self.run.row_count, 0, u64::MAX);
+        loop {
+            if let (Some((first, _)), Some((last, _))) = (self.rows.first(), self.rows.last()) {
+                let first_row = self.page * ROWS_PER_PAGE;
+                if hash < *first {
+                    (high_row, high_hash) = (first_row, first.0);
+                } else if hash > *last {
+                    (low_row, low_hash) = (first_row + self.rows.len() as u64, last.0);
+                } else {
+                    let position = self.rows.binary_search_by_key(&hash, |(hash, _)| *hash);
+                    return Ok(position.ok().map(|position| self.rows[position].1));
+                }
+            }
+            if low_row >= high_row {
+                return Ok(None);
+            }
+            let scaled_distance = u128::from(hash.0 - low_hash) * u128::from(high_row - low_row);
+            let row = low_row + (scaled_distance / (u128::from(high_hash - low_hash) + 1)) as u64;
+            self.page = row / ROWS_PER_PAGE;
+            self.rows = self.run.read_rows(&self.reader, self.page, 1)?;
+        }
+    }
+}

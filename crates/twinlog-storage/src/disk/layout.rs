@@ -1,0 +1,156 @@
+//! Where the checkpointed part of one group's log is on disk, and the reads of it.
+
+use std::{io, ops::ControlFlow, ops::Range};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Entry, LogIndex};
+
+use super::data_file::{DataWriter, Extent};
+use super::key_run::{KeyRun, write_run};
+use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
+use super::{Disk, ReadError};
+use crate::collector::{EntryCollector, RecordCollector};
+use crate::command::iterate_records;
+use crate::{DecodeError, Record};
+
+/// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// In log order. No segment has entries on both sides of `compacted_index`.
+    pub segments: Vec<Segment>,
+    /// From old to new.
+    pub runs: Vec<KeyRun>,
+    pub last_index: LogIndex,
+    /// The last index that `runs` cover. It is below `last_index` while the key index is rebuilt.
+    pub indexed_index: LogIndex,
+    /// Up to this index, only the latest records of keys and the expiries of producers are left.
+    pub compacted_index: LogIndex,
+    /// Compaction dropped records because of entries up to this index, so only a log that reaches it is complete.
+    pub reference_index: LogIndex,
+    /// The start offset when a compaction last went over all retained records.
+    pub full_compaction_offset: u64,
+}
+
+/// New segments and their key run, which continue a layout.
+pub(crate) struct LayoutExtension {
+    pub segments: Vec<Segment>,
+    run: Option<KeyRun>,
+    last_index: LogIndex,
+}
+
+impl Layout {
+    pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
+        self.segments.iter().map(|segment| segment.extent).chain(self.runs.iter().map(|run| run.extent))
+    }
+
+    /// Returns the end offset of the segment before the one at `position`.
+    pub fn get_offset_before(&self, position: usize) -> u64 {
+        self.segments[..position].last().map_or(0, |segment| segment.end_offset)
+    }
+
+    /// Returns the position of the first segment with an entry after `index`.
+    pub fn find_segment_after(&self, index: LogIndex) -> usize {
+        self.segments.partition_point(|segment| segment.last_index <= index)
+    }
+
+    /// Returns the number of records that have outlived a trim.
+    pub fn count_retained_records(&self) -> u64 {
+        self.segments[..self.find_segment_after(self.compacted_index)].iter().map(|segment| segment.record_count).sum()
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.indexed_index == self.last_index
+    }
+
+    /// Drops the key index, which starts its rebuild.
+    pub fn reset_index(&mut self) {
+        self.runs.clear();
+        self.indexed_index = LogIndex(0);
+    }
+
+    pub fn apply_extension(&mut self, extension: LayoutExtension) {
+        if self.is_indexed() {
+            self.runs.extend(extension.run);
+            self.indexed_index = extension.last_index;
+        }
+        self.last_index = extension.last_index;
+        self.replace_segments(self.segments.len()..self.segments.len(), extension.segments);
+    }
+
+    pub fn replace_segments(&mut self, positions: Range<usize>, segments: Vec<Segment>) {
+        let mut end_offset = self.get_offset_before(positions.start);
+        self.segments.splice(positions.clone(), segments);
+        // A segment without records has the end offset of its predecessor, which may have changed.
+        for segment in &mut self.segments[positions.start..] {
+            end_offset = end_offset.max(segment.end_offset);
+            segment.end_offset = end_offset;
+        }
+    }
+
+    pub fn read_entries(&self, disk: &Disk, first_index: LogIndex, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
+        let mut entries = Vec::new();
+        let mut collector = EntryCollector::new(&mut entries, max_bytes);
+        let scan = Scan { expected_bytes: max_bytes as u64, ..Scan::new_from_index(first_index) };
+        scan.visit_entries::<ReadError>(disk, &self.segments, |entry| Ok(collector.push_entry(&entry)))?;
+        Ok(entries)
+    }
+
+    pub fn read_records(&self, disk: &Disk, collector: &mut RecordCollector) -> Result<(), ReadError> {
+        let scan = Scan {
+            start: ScanStart::Offset(collector.next_offset),
+            expected_bytes: collector.limits.max_bytes as u64,
+            expected_end_offset: collector.next_offset.saturating_add(collector.limits.max_records as u64),
+        };
+        scan.visit_entries(disk, &self.segments, |entry| Ok(collector.push_entry(&entry)))
+    }
+
+    /// Returns a copy of the value at `offset`, which the key index names as the latest record of a key.
+    pub fn read_value(&self, disk: &Disk, offset: u64) -> Result<Bytes, ReadError> {
+        let mut found: Option<Record> = None;
+        let scan = Scan { start: ScanStart::Offset(offset), expected_bytes: 0, expected_end_offset: offset + 1 };
+        scan.visit_entries::<ReadError>(disk, &self.segments, |entry| {
+            found = iterate_records(&entry, offset).next();
+            Ok(if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let record = found.filter(|record| record.offset == offset).ok_or_else(|| {
+            let extent = self.runs.first().map_or(Extent { file_id: 0, position: 0, length: 0 }, |run| run.extent);
+            extent.describe_damage(DecodeError("the key index names a record that does not exist"))
+        })?;
+        Ok(Bytes::copy_from_slice(&record.value))
+    }
+}
+
+/// Writes segments and key runs. They go to separate files, because runs are replaced much sooner.
+pub(crate) struct LayoutWriter<'a> {
+    pub segments: DataWriter<'a>,
+    pub runs: DataWriter<'a>,
+}
+
+impl<'a> LayoutWriter<'a> {
+    pub fn new(disk: &'a Disk, bytes_per_second: u64) -> Self {
+        Self { segments: DataWriter::new(disk, bytes_per_second), runs: DataWriter::new(disk, bytes_per_second) }
+    }
+
+    /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.
+    pub fn write_extension<E: std::borrow::Borrow<Entry>>(
+        &mut self,
+        entries: impl Iterator<Item = E>,
+        expected_bytes: u64,
+        last_index: LogIndex,
+    ) -> io::Result<LayoutExtension> {
+        let key_hasher = self.segments.disk.key_hasher;
+        let mut rows = Vec::new();
+        let mut builder = SegmentBuilder::new(&mut self.segments, expected_bytes);
+        for entry in entries {
+            builder.push_entry(entry.borrow())?;
+            key_hasher.visit_rows(entry.borrow(), |row| rows.push(row));
+        }
+        Ok(LayoutExtension { segments: builder.finish()?, run: write_run(&mut self.runs, rows)?, last_index })
+    }
+
+    pub fn finish(self) -> io::Result<()> {
+        self.segments.finish()?;
+        self.runs.finish()
+    }
+}

@@ -1,0 +1,138 @@
+//! The manifest: everything that recovery needs besides the end of the WAL.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
+
+use super::atomic_file::{read_atomic_file, write_atomic_file};
+use super::data_file::{self, Extent};
+use super::layout::Layout;
+use super::{Disk, parse_file_number};
+use crate::{DiskStatus, FileSystem, OpenError, PAGE_BYTES, WriteSequence};
+
+pub(crate) const FILE_NAME: &str = "manifest";
+
+/// The state of one replica after all its writes up to `sequence`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub sequence: WriteSequence,
+    pub hard_state: Bytes,
+    pub disk_status: DiskStatus,
+    /// The log up to the applied index, which is where the layout ends.
+    pub summary: LogSummary,
+    /// The encoded `GroupState` at the applied index.
+    pub state: Bytes,
+    /// The start offset in `state`.
+    pub start_offset: u64,
+    pub unapplied_entries: Vec<Entry>,
+}
+
+/// Data that a transfer or a repair has received. It counts for nothing until it is installed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StagedData {
+    pub layout: Layout,
+    /// The epoch at the layout's last index, unless that entry is compacted.
+    pub last_epoch: Option<Epoch>,
+    /// Identifies the sender's compacted prefix. `None` for a repair, which is not resumed.
+    pub prefix_id: Option<u64>,
+}
+
+/// The part of a replica that the manifest holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredReplica {
+    pub group_id: GroupId,
+    pub checkpoint: Arc<Checkpoint>,
+    pub layout: Arc<Layout>,
+    pub staged: Option<Arc<StagedData>>,
+}
+
+impl StoredReplica {
+    fn get_extents(&self) -> impl Iterator<Item = Extent> {
+        self.layout.get_extents().chain(self.staged.iter().flat_map(|staged| staged.layout.get_extents()))
+    }
+}
+
+/// A replica that is kept for export only (R12).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ArchivedReplica {
+    /// The write that archived it.
+    pub sequence: WriteSequence,
+    pub group_id: GroupId,
+    pub layout: Arc<Layout>,
+    /// The entries after the layout.
+    pub entries: Vec<Entry>,
+}
+
+/// Where recovery starts to read the WAL. Every earlier write is in the checkpoints.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WalStart {
+    pub file_number: u64,
+    /// The last write that is not needed.
+    pub sequence: WriteSequence,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub wal_start: WalStart,
+    /// The WAL was durable up to this write before the manifest was written.
+    pub durable_sequence: WriteSequence,
+    pub replicas: Vec<StoredReplica>,
+    pub archived_replicas: Vec<Arc<ArchivedReplica>>,
+}
+
+/// The use of the data files after a manifest was published.
+#[derive(Default)]
+pub(crate) struct FileUsage {
+    /// The files that are mostly unused, and whose remaining extents should be moved.
+    pub sparse_file_ids: BTreeSet<u64>,
+    /// The groups that have such extents.
+    pub sparse_group_ids: Vec<GroupId>,
+}
+
+impl Manifest {
+    pub fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, OpenError> {
+        read_atomic_file(file_system, FILE_NAME)
+    }
+
+    pub fn write(&self, file_system: &dyn FileSystem) -> io::Result<u64> {
+        write_atomic_file(file_system, FILE_NAME, self)
+    }
+
+    pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
+        let archived = self.archived_replicas.iter().flat_map(|replica| replica.layout.get_extents());
+        self.replicas.iter().flat_map(StoredReplica::get_extents).chain(archived)
+    }
+
+    /// Writes the manifest, and then deletes the data files that it does not refer to. In the other
+    /// order, a crash would leave the previous manifest without its files.
+    ///
+    /// Files from `first_protected_file_id` on may belong to running jobs, and are left alone.
+    pub fn publish(&self, disk: &Disk, first_protected_file_id: u64) -> io::Result<FileUsage> {
+        disk.written_bytes.fetch_add(self.write(&*disk.file_system)?, Relaxed);
+        let mut live_bytes = BTreeMap::<u64, u64>::new();
+        for extent in self.get_extents() {
+            *live_bytes.entry(extent.file_id).or_default() += extent.length;
+        }
+        let mut usage = FileUsage::default();
+        for (name, size) in disk.file_system.list_files()? {
+            let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION) else { continue };
+            match live_bytes.get(&file_id) {
+                _ if file_id >= first_protected_file_id => {}
+                None => disk.file_system.remove_file(&name)?,
+                // The last page is padded, which moving the extents would not change.
+                Some(live) if 2 * live + (PAGE_BYTES as u64) < size => drop(usage.sparse_file_ids.insert(file_id)),
+                Some(_) => {}
+            }
+        }
+        let is_sparse = |extent: Extent| usage.sparse_file_ids.contains(&extent.file_id);
+        let sparse_replicas = self.replicas.iter().filter(|replica| replica.layout.get_extents().any(is_sparse));
+        usage.sparse_group_ids = sparse_replicas.map(|replica| replica.group_id).collect();
+        Ok(usage)
+    }
+}

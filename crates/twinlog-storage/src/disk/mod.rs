@@ -1,0 +1,91 @@
+//! The files of a data directory other than the WAL. Everything here blocks on I/O, so it runs in jobs.
+
+mod atomic_file;
+pub(crate) mod data_file;
+pub(crate) mod key_run;
+pub(crate) mod layout;
+pub(crate) mod manifest;
+pub(crate) mod node_file;
+pub(crate) mod rewrite;
+pub(crate) mod segment;
+
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use crate::{SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
+use data_file::Extent;
+use key_run::KeyHasher;
+
+/// What all jobs of a node share.
+pub(crate) struct Disk {
+    pub file_system: SharedFileSystem,
+    pub config: StorageConfig,
+    pub key_hasher: KeyHasher,
+    pub next_file_id: AtomicU64,
+    /// The bytes that background jobs have written.
+    pub written_bytes: AtomicU64,
+}
+
+impl Disk {
+    /// Returns an ID that no existing data file has, and that every later one has at least.
+    pub fn get_next_file_id(&self) -> u64 {
+        self.next_file_id.load(Relaxed)
+    }
+}
+
+/// A failed read of a segment or a key run.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{} bytes at position {} of {}: {cause}", extent.length, extent.position, data_file::format_file_name(extent.file_id))]
+pub(crate) struct ReadError {
+    pub extent: Extent,
+    /// False for a transient cause, such as a lack of file descriptors.
+    pub is_damage: bool,
+    pub cause: String,
+}
+
+/// Why a background job failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum JobError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Write(#[from] io::Error),
+}
+
+/// Returns whether the device has reported a failure, after which written data may be lost.
+pub(crate) fn is_device_error(error: &io::Error) -> bool {
+    !is_disk_full_error(error) && error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+/// Spreads a job's I/O evenly over time, so that a WAL flush never waits behind much of it.
+pub(crate) struct Pacer {
+    bytes_per_second: u64,
+    next_time: Instant,
+}
+
+impl Pacer {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, next_time: Instant::now() }
+    }
+
+    /// Waits until the previous I/O has used its time, and reserves the time for `byte_count` more.
+    pub fn reserve_bytes(&mut self, disk: &Disk, byte_count: u64) {
+        let start_time = self.next_time.max(Instant::now());
+        disk.file_system.sleep_until(start_time);
+        self.next_time = start_time + compute_duration(byte_count, self.bytes_per_second);
+    }
+}
+
+/// Returns the time that `byte_count` bytes take at `bytes_per_second`.
+pub(crate) fn compute_duration(byte_count: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_nanos(byte_count.saturating_mul(1_000_000_000) / bytes_per_second.max(1))
+}
+
+/// Returns the number in a file name of the form `0000000000000001.EXTENSION`.
+pub(crate) fn parse_file_number(name: &str, extension: &str) -> Option<u64> {
+    let digits = name.strip_suffix(extension)?.strip_suffix('.').filter(|digits| digits.len() == 16)?;
+    digits.parse().ok()
+}

@@ -1,0 +1,209 @@
+//! Background rewrites of one group's data: merges, the compaction of trimmed records, and index rebuilds.
+
+use std::{ops::ControlFlow, ops::Range};
+
+use twinlog_consensus::{Entry, EntryPayload, LogIndex};
+
+use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
+use super::layout::{Layout, LayoutWriter};
+use super::segment::{Scan, Segment, SegmentBuilder};
+use super::{Disk, JobError, ReadError};
+use crate::command::{Command, CommandEncoder, get_command};
+
+/// A rewrite. Its ranges are positions in the layout that it was planned on.
+#[derive(Clone, Debug)]
+pub(crate) enum Task {
+    /// Also moves a single run out of a sparse file.
+    MergeRuns(Range<usize>),
+    /// Also moves a single segment out of a sparse file.
+    MergeSegments(Range<usize>),
+    /// Drops the records below `trim_offset` that are not the latest of their key.
+    Compact { positions: Range<usize>, trim_offset: u64, tombstones: Tombstones },
+    /// Adds the segments to the key index.
+    IndexSegments(Range<usize>),
+}
+
+/// What a task has written.
+pub(crate) enum TaskOutput {
+    MergedRuns {
+        positions: Range<usize>,
+        run: Option<KeyRun>,
+    },
+    /// `compacted_index` is set by a compaction.
+    Segments {
+        positions: Range<usize>,
+        segments: Vec<Segment>,
+        compacted_index: Option<LogIndex>,
+    },
+    Index {
+        indexed_index: LogIndex,
+        run: Option<KeyRun>,
+    },
+}
+
+impl Task {
+    pub fn get_input_bytes(&self, layout: &Layout) -> u64 {
+        match self {
+            Self::MergeRuns(positions) => layout.runs[positions.clone()].iter().map(|run| run.extent.length).sum(),
+            Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
+                layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
+            }
+        }
+    }
+
+    pub fn run(self, layout: &Layout, writer: &mut LayoutWriter<'_>) -> Result<TaskOutput, JobError> {
+        let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
+        match self {
+            Self::MergeRuns(positions) => {
+                let tombstones = if positions.start == 0 { Tombstones::Drop } else { Tombstones::Keep };
+                let has_own_file = input_bytes >= disk.config.get_large_segment_bytes();
+                if has_own_file {
+                    writer.runs.close_file()?;
+                }
+                let run = merge_runs(&mut writer.runs, &layout.runs[positions.clone()], tombstones)?;
+                if has_own_file {
+                    writer.runs.close_file()?;
+                }
+                Ok(TaskOutput::MergedRuns { positions, run })
+            }
+            Self::MergeSegments(positions) => {
+                let mut builder = SegmentBuilder::new(&mut writer.segments, input_bytes);
+                visit_all_entries(disk, &layout.segments[positions.clone()], |entry| Ok(builder.push_entry(&entry)?))?;
+                Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compacted_index: None })
+            }
+            Self::Compact { positions, trim_offset, tombstones } => {
+                let (segments, compacted_index) =
+                    compact_segments(layout, &layout.segments[positions.clone()], trim_offset, tombstones, writer)?;
+                Ok(TaskOutput::Segments { positions, segments, compacted_index: Some(compacted_index) })
+            }
+            Self::IndexSegments(positions) => {
+                let mut rows = Vec::new();
+                visit_all_entries(disk, &layout.segments[positions.clone()], |entry| {
+                    if entry.index > layout.indexed_index {
+                        disk.key_hasher.visit_rows(&entry, |row| rows.push(row));
+                    }
+                    Ok(())
+                })?;
+                let indexed_index = layout
+                    .segments
+                    .get(positions.end)
+                    .map_or(layout.last_index, |next| next.first_index.get_previous());
+                Ok(TaskOutput::Index { indexed_index, run: write_run(&mut writer.runs, rows)? })
+            }
+        }
+    }
+}
+
+impl TaskOutput {
+    /// Applies the output of a task on `planned` to `current`. Returns false if its inputs are no longer there.
+    pub fn apply(self, planned: &Layout, current: &mut Layout) -> bool {
+        // Checkpoints only append, so the inputs are at the same positions unless a repair or a reset replaced them.
+        match self {
+            Self::MergedRuns { positions, run } if current.runs.starts_with(&planned.runs[..positions.end]) => {
+                current.runs.splice(positions, run);
+            }
+            Self::Segments { positions, segments, compacted_index }
+                if current.segments.starts_with(&planned.segments[..positions.end]) =>
+            {
+                current.replace_segments(positions, segments);
+                if let Some(compacted_index) = compacted_index {
+                    current.compacted_index = current.compacted_index.max(compacted_index);
+                    current.reference_index = current.reference_index.max(planned.last_index);
+                }
+            }
+            Self::Index { indexed_index, run }
+                if current.indexed_index == planned.indexed_index
+                    && current.segments.starts_with(&planned.segments) =>
+            {
+                current.runs.extend(run);
+                current.indexed_index = indexed_index;
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+fn visit_all_entries(
+    disk: &Disk,
+    segments: &[Segment],
+    mut visit: impl FnMut(Entry) -> Result<(), JobError>,
+) -> Result<(), JobError> {
+    Scan::new_from_index(LogIndex(0)).visit_entries(disk, segments, |entry| visit(entry).map(ControlFlow::Continue))
+}
+
+/// Rewrites `inputs` as the retained records of their trimmed entries, followed by the other entries.
+/// Also returns the last trimmed index.
+fn compact_segments(
+    layout: &Layout,
+    inputs: &[Segment],
+    trim_offset: u64,
+    tombstones: Tombstones,
+    writer: &mut LayoutWriter<'_>,
+) -> Result<(Vec<Segment>, LogIndex), JobError> {
+    let disk = writer.segments.disk;
+    let mut entries = Vec::new();
+    visit_all_entries(disk, inputs, |entry| {
+        entries.push(entry);
+        Ok(())
+    })?;
+    let is_kept_whole = |entry: &Entry| {
+        entry.index > layout.compacted_index
+            && matches!(get_command(entry), Some(Command::Append { records, .. }) if records.get_offsets().end > trim_offset)
+    };
+    let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
+    let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones)?;
+
+    let mut encoder = CommandEncoder::default();
+    let retained: Vec<_> =
+        trimmed.iter().filter_map(|entry| retain_records(entry, &latest_offsets, &mut encoder)).collect();
+    let mut segments = Vec::new();
+    for part in [&retained, kept] {
+        let expected_bytes = part.iter().map(|entry| crate::command::get_payload_bytes(entry) as u64).sum();
+        let mut builder = SegmentBuilder::new(&mut writer.segments, expected_bytes);
+        part.iter().try_for_each(|entry| builder.push_entry(entry))?;
+        segments.extend(builder.finish()?);
+    }
+    Ok((segments, trimmed.last().map_or(LogIndex(0), |entry| entry.index)))
+}
+
+/// Returns the sorted offsets of the records in `entries` that must outlive the trim.
+fn find_latest_records(
+    disk: &Disk,
+    layout: &Layout,
+    entries: &[Entry],
+    tombstones: Tombstones,
+) -> Result<Vec<u64>, ReadError> {
+    let mut rows: Vec<KeyRow> = Vec::new();
+    for entry in entries.iter().filter(|entry| matches!(get_command(entry), Some(Command::Append { .. }))) {
+        disk.key_hasher.visit_rows(entry, |row| rows.push(row));
+    }
+    rows.sort_unstable();
+    let hashes: Vec<_> = rows.iter().map(|(hash, _)| *hash).collect();
+    let is_retained = |version: Version, latest: Option<Version>| match version.get_live_offset() {
+        Some(_) => latest == Some(version),
+        // The index forgets deleted keys before the segments do.
+        None => tombstones == Tombstones::Keep && latest.is_none_or(|latest| latest == version),
+    };
+    let retained = rows
+        .iter()
+        .zip(find_versions(disk, &layout.runs, &hashes)?)
+        .filter(|((_, version), latest)| is_retained(*version, *latest));
+    let mut offsets: Vec<_> = retained.map(|((_, version), _)| version.get_offset()).collect();
+    offsets.sort_unstable();
+    Ok(offsets)
+}
+
+/// Returns what is left of a trimmed entry.
+fn retain_records(entry: &Entry, latest_offsets: &[u64], encoder: &mut CommandEncoder) -> Option<Entry> {
+    match get_command(entry)? {
+        Command::Append { timestamp_ms, records, .. } => {
+            let mut retained = records.filter(|(offset, _)| latest_offsets.binary_search(offset).is_ok()).peekable();
+            retained.peek()?;
+            let command = encoder.encode_sparse_append(timestamp_ms, records.get_offsets(), None, retained);
+            Some(Entry { index: entry.index, epoch: entry.epoch, payload: EntryPayload::Command(command) })
+        }
+        Command::ExpireProducers(_) => Some(entry.clone()),
+        Command::Refusal { .. } | Command::Trim { .. } => None,
+    }
+}

@@ -1,0 +1,229 @@
+//! Segments: consecutive entries of one group in checksummed blocks, followed by a sparse index.
+
+use std::{io, ops::ControlFlow};
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Entry, LogIndex};
+
+use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::{Disk, ReadError};
+use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, put_entry};
+use crate::command::{Command, get_command};
+
+const INDEX_ROW_BYTES: usize = 24;
+/// The size of one read of a long scan.
+const SCAN_BYTES: u64 = 1 << 20;
+
+/// The location and the bounds of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub extent: Extent,
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+    /// Above every offset in this segment and the earlier ones, and not above any in a later one.
+    pub end_offset: u64,
+    pub record_count: u64,
+    /// The lowest and the highest timestamp of the appends.
+    pub timestamps_ms: Option<(u64, u64)>,
+    block_count: u64,
+    index_checksum: u32,
+}
+
+/// One row of the sparse index.
+#[derive(Clone, Copy)]
+struct Block {
+    last_index: LogIndex,
+    end_offset: u64,
+    end_position: u64,
+    checksum: u32,
+}
+
+/// Builds segments from entries in ascending order.
+pub(crate) struct SegmentBuilder<'a, 'b> {
+    writer: &'a mut DataWriter<'b>,
+    /// The bytes that are still to come, as far as they are known.
+    expected_bytes: u64,
+    has_own_file: bool,
+    segments: Vec<Segment>,
+    /// The unfinished segment, without its extent.
+    current: Option<Segment>,
+    end_offset: u64,
+    block: Vec<u8>,
+    index: Vec<u8>,
+}
+
+impl<'a, 'b> SegmentBuilder<'a, 'b> {
+    pub fn new(writer: &'a mut DataWriter<'b>, expected_bytes: u64) -> Self {
+        let (segments, block, index) = Default::default();
+        Self { writer, expected_bytes, has_own_file: false, segments, current: None, end_offset: 0, block, index }
+    }
+
+    pub fn push_entry(&mut self, entry: &Entry) -> io::Result<()> {
+        let config = &self.writer.disk.config;
+        if self.current.is_none() {
+            self.has_own_file = self.expected_bytes >= config.get_large_segment_bytes();
+            if self.has_own_file {
+                self.writer.close_file()?;
+            }
+            self.writer.start_extent();
+        }
+        let segment = self.current.get_or_insert(Segment {
+            extent: Extent { file_id: 0, position: 0, length: 0 },
+            first_index: entry.index,
+            last_index: entry.index,
+            end_offset: 0,
+            record_count: 0,
+            timestamps_ms: None,
+            block_count: 0,
+            index_checksum: 0,
+        });
+        segment.last_index = entry.index;
+        if let Some(Command::Append { timestamp_ms, records, .. }) = get_command(entry) {
+            let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
+            segment.timestamps_ms = Some((first.min(timestamp_ms), last.max(timestamp_ms)));
+            segment.record_count += records.count() as u64;
+            self.end_offset = records.get_offsets().end;
+        }
+        put_entry(&mut self.block, entry);
+        if self.block.len() as u64 >= config.block_bytes {
+            self.finish_block()?;
+            if self.writer.get_extent_length() >= config.segment_bytes {
+                self.finish_segment()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_block(&mut self) -> io::Result<()> {
+        let Some(segment) = self.current.as_mut().filter(|_| !self.block.is_empty()) else { return Ok(()) };
+        self.writer.append_bytes(&self.block)?;
+        segment.block_count += 1;
+        self.index.put_u64_le(segment.last_index.0);
+        self.index.put_u64_le(self.end_offset);
+        self.index.put_u32_le(self.writer.get_extent_length() as u32);
+        self.index.put_u32_le(compute_checksum(&self.block));
+        self.block.clear();
+        Ok(())
+    }
+
+    /// Ends the current segment, so that the next entry starts a new one.
+    pub fn finish_segment(&mut self) -> io::Result<()> {
+        self.finish_block()?;
+        let Some(segment) = self.current.take() else { return Ok(()) };
+        self.writer.append_bytes(&self.index)?;
+        let (end_offset, index_checksum) = (self.end_offset, compute_checksum(&self.index));
+        self.index.clear();
+        if let Some(extent) = self.writer.finish_extent() {
+            self.expected_bytes = self.expected_bytes.saturating_sub(extent.length);
+            self.segments.push(Segment { extent, end_offset, index_checksum, ..segment });
+        }
+        if self.has_own_file { self.writer.close_file() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> io::Result<Vec<Segment>> {
+        self.finish_segment().map(|()| self.segments)
+    }
+}
+
+/// Where a scan starts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ScanStart {
+    Index(LogIndex),
+    /// The scan can also return earlier entries of the same block.
+    Offset(u64),
+}
+
+impl ScanStart {
+    fn is_after(self, last_index: LogIndex, end_offset: u64) -> bool {
+        match self {
+            Self::Index(index) => last_index < index,
+            Self::Offset(offset) => end_offset <= offset,
+        }
+    }
+}
+
+/// The part of a log that a scan reads. The limits only size its reads: the visitor ends it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Scan {
+    pub start: ScanStart,
+    pub expected_bytes: u64,
+    pub expected_end_offset: u64,
+}
+
+impl Scan {
+    pub fn new_from_index(index: LogIndex) -> Self {
+        Self { start: ScanStart::Index(index), expected_bytes: u64::MAX, expected_end_offset: u64::MAX }
+    }
+
+    /// Verifies and visits entries of `segments` in order. The entries share the read buffers.
+    pub fn visit_entries<E: From<ReadError>>(
+        self,
+        disk: &Disk,
+        segments: &[Segment],
+        mut visit: impl FnMut(Entry) -> Result<ControlFlow<()>, E>,
+    ) -> Result<(), E> {
+        let first = segments.partition_point(|segment| self.start.is_after(segment.last_index, segment.end_offset));
+        for segment in &segments[first..] {
+            let reader = ExtentReader::open(disk, segment.extent)?;
+            if self.visit_segment(&reader, &read_index(&reader, segment)?, &mut visit)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn visit_segment<E: From<ReadError>>(
+        self,
+        reader: &ExtentReader,
+        blocks: &[Block],
+        visit: &mut impl FnMut(Entry) -> Result<ControlFlow<()>, E>,
+    ) -> Result<ControlFlow<()>, E> {
+        let describe_damage = |error| reader.extent.describe_damage(error);
+        let first = blocks.partition_point(|block| self.start.is_after(block.last_index, block.end_offset));
+        let mut position = blocks[..first].last().map_or(0, |block| block.end_position);
+        let mut buffer = Bytes::new();
+        for (block_number, block) in blocks.iter().enumerate().skip(first) {
+            if buffer.is_empty() {
+                let target_position = position + self.expected_bytes.min(SCAN_BYTES);
+                let is_last = |block: &&Block| {
+                    block.end_position >= target_position || block.end_offset >= self.expected_end_offset
+                };
+                let last = blocks[block_number..].iter().find(is_last).unwrap_or(&blocks[blocks.len() - 1]);
+                buffer = reader.read_range(position, last.end_position - position)?;
+            }
+            let bytes = buffer.split_to((block.end_position - position) as usize);
+            position = block.end_position;
+            if compute_checksum(&bytes) != block.checksum {
+                return Err(describe_damage(DecodeError("the checksum of a block does not match")).into());
+            }
+            for entry in decode_entries(&bytes) {
+                let entry = entry.map_err(describe_damage)?;
+                if !self.start.is_after(entry.index, u64::MAX) && visit(entry)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+fn read_index(reader: &ExtentReader, segment: &Segment) -> Result<Vec<Block>, ReadError> {
+    let length = segment.block_count.saturating_mul(INDEX_ROW_BYTES as u64);
+    let index = reader.read_range(segment.extent.length.saturating_sub(length), length)?;
+    let parse_row = |row| {
+        let mut decoder = Decoder::new(row);
+        Ok(Block {
+            last_index: LogIndex(decoder.read_u64()?),
+            end_offset: decoder.read_u64()?,
+            end_position: decoder.read_u32()?.into(),
+            checksum: decoder.read_u32()?,
+        })
+    };
+    let blocks = if compute_checksum(&index) == segment.index_checksum {
+        index.chunks(INDEX_ROW_BYTES).map(parse_row).collect()
+    } else {
+        Err(DecodeError("the checksum of a sparse index does not match"))
+    };
+    blocks.map_err(|error| segment.extent.describe_damage(error))
+}

@@ -1,0 +1,25 @@
+//! Allocation of entry payloads.
+
+use bytes::{Bytes, BytesMut};
+
+/// Packs small byte strings into shared chunks. A chunk is freed with its last string.
+#[derive(Debug, Default)]
+pub(crate) struct Arena {
+    chunk: BytesMut,
+}
+
+impl Arena {
+    /// Below the size at which allocators map fresh pages for each allocation.
+    const CHUNK_BYTES: usize = 32 << 10;
+
+    pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
+        if bytes.len() > Self::CHUNK_BYTES / 8 {
+            return Bytes::copy_from_slice(bytes);
+        }
+        if self.chunk.capacity() < bytes.len() && !self.chunk.try_reclaim(bytes.len()) {
+            self.chunk = BytesMut::with_capacity(Self::CHUNK_BYTES);
+        }
+        self.chunk.extend_from_slice(bytes);
+        self.chunk.split().freeze()
+    }
+}

@@ -1,0 +1,289 @@
+//! The log and the applied state of one replica.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary};
+
+use super::Arena;
+use super::key_table::KeyTable;
+use super::memtable::{LogEnd, Memtable, Slot};
+use crate::codec::{decode_value, encode_value};
+use crate::collector::RecordCollector;
+use crate::command::{Command, get_command, iterate_records};
+use crate::disk::key_run::KeyHasher;
+use crate::disk::layout::Layout;
+use crate::disk::manifest::{Checkpoint, StoredReplica};
+use crate::{DecodeError, DiskStatus, GroupState, RetentionLimits, StorageError, WriteSequence};
+
+/// The most applied entries that a key lookup may have to index first.
+const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
+
+/// The log and the applied state of one replica.
+pub struct GroupLog {
+    pub(crate) memtable: Memtable,
+    summary: LogSummary,
+    state: GroupState,
+    applied: LogEnd,
+    /// True if the replica has changed since its state was last captured for a checkpoint.
+    pub(super) is_dirty: bool,
+    pub(crate) keys: Option<Box<KeyTable>>,
+    pub(crate) hard_state: Bytes,
+    pub(crate) disk_status: DiskStatus,
+    /// The write that created the replica or installed its snapshot. Results of jobs for an earlier one are void.
+    pub(crate) incarnation: WriteSequence,
+    pub(crate) stored: StoredReplica,
+}
+
+impl GroupLog {
+    pub(super) fn load(stored: StoredReplica, arena: &mut Arena) -> Result<Self, DecodeError> {
+        let checkpoint = stored.checkpoint.clone();
+        let state: GroupState = decode_value(&checkpoint.state)?;
+        if checkpoint.summary.validate().is_err() || checkpoint.summary.get_last_index() != stored.layout.last_index {
+            return Err(DecodeError("the summary of a checkpoint does not match its segments"));
+        }
+        let applied = LogEnd { index: stored.layout.last_index, offset: state.get_next_offset(), byte_count: 0 };
+        let mut log = Self {
+            memtable: Memtable::new(applied),
+            summary: checkpoint.summary.clone(),
+            state,
+            applied,
+            is_dirty: false,
+            keys: None,
+            hard_state: checkpoint.hard_state.clone(),
+            disk_status: checkpoint.disk_status,
+            incarnation: checkpoint.sequence,
+            stored,
+        };
+        log.summary.compact(log.stored.layout.compacted_index);
+        log.append_entries(&checkpoint.unapplied_entries, arena)
+            .map_err(|_| DecodeError("an unapplied entry of a checkpoint is invalid"))?;
+        Ok(log)
+    }
+
+    /// Returns the state at the applied index.
+    pub fn get_state(&self) -> &GroupState {
+        &self.state
+    }
+
+    /// Returns the bounds and epochs of the whole log.
+    pub fn get_summary(&self) -> &LogSummary {
+        &self.summary
+    }
+
+    /// Returns the index up to which entries are applied.
+    pub fn get_applied_index(&self) -> LogIndex {
+        self.applied.index
+    }
+
+    /// Returns the index of the last entry, durable or not.
+    pub fn get_last_index(&self) -> LogIndex {
+        self.memtable.get_end().index
+    }
+
+    /// Returns the lowest index that can be read as an entry. A peer that needs an earlier one needs a transfer.
+    pub fn get_first_index(&self) -> LogIndex {
+        self.summary.get_compacted_index().get_next()
+    }
+
+    /// Returns the last index in segments. Later entries are in memory.
+    pub fn get_checkpoint_index(&self) -> LogIndex {
+        self.memtable.get_start().index
+    }
+
+    /// Iterates over the entries after the applied index.
+    pub fn get_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.memtable.get_entries_after(self.applied.index)
+    }
+
+    /// Returns the approximate size of the entries after `index`.
+    pub fn get_bytes_after(&self, index: LogIndex) -> u64 {
+        let memory_bytes = self.memtable.get_end().byte_count - self.memtable.get_end_at(index).byte_count;
+        if index >= self.get_checkpoint_index() {
+            return memory_bytes;
+        }
+        let layout = &self.stored.layout;
+        let segment_bytes = layout.segments[layout.find_segment_after(index)..].iter().map(|segment| {
+            let entry_count = segment.last_index.0 - segment.first_index.0 + 1;
+            let later_count = entry_count.min(segment.last_index.0 - index.0);
+            (u128::from(segment.extent.length) * u128::from(later_count) / u128::from(entry_count)) as u64
+        });
+        memory_bytes + segment_bytes.sum::<u64>()
+    }
+
+    /// Returns the next offset after the entry at `index`: exact from the checkpoint index on, and a lower bound before.
+    pub fn get_end_offset_at(&self, index: LogIndex) -> u64 {
+        if index >= self.get_checkpoint_index() {
+            return self.memtable.get_end_at(index).offset;
+        }
+        self.stored.layout.get_offset_before(self.stored.layout.find_segment_after(index))
+    }
+
+    /// Returns the offset to trim to, if `limits` allow dropping a whole segment or more.
+    pub fn get_retention_offset(&self, limits: RetentionLimits) -> Option<u64> {
+        let layout = &self.stored.layout;
+        let start_offset = self.state.get_start_offset();
+        let segments =
+            &layout.segments[layout.segments.partition_point(|segment| segment.end_offset <= start_offset)..];
+        let mut remaining_bytes = segments.iter().map(|segment| segment.extent.length).sum::<u64>()
+            + (self.applied.byte_count - self.memtable.get_start().byte_count);
+        let expired = segments.iter().take_while(|segment| {
+            remaining_bytes -= segment.extent.length;
+            let is_too_old = |min_timestamp_ms| segment.timestamps_ms.is_none_or(|(_, last)| last < min_timestamp_ms);
+            limits.min_timestamp_ms.is_some_and(is_too_old)
+                || limits.max_bytes.is_some_and(|max_bytes| remaining_bytes >= max_bytes)
+        });
+        expired.last().map(|segment| segment.end_offset)
+    }
+
+    pub(crate) fn get_group_id(&self) -> GroupId {
+        self.stored.group_id
+    }
+
+    pub(super) fn get_memtable_bytes(&self) -> u64 {
+        self.memtable.get_end().get_memory_since(self.memtable.get_start())
+    }
+
+    pub(crate) fn get_cache_bytes(&self) -> u64 {
+        self.keys.as_ref().map_or(0, |keys| keys.get_cache_bytes())
+    }
+
+    /// Fails unless `index` is in `minimum..=maximum`.
+    pub(crate) fn check_index(
+        &self,
+        index: LogIndex,
+        minimum: LogIndex,
+        maximum: LogIndex,
+    ) -> Result<(), StorageError> {
+        if (minimum..=maximum).contains(&index) {
+            return Ok(());
+        }
+        Err(StorageError::IndexOutOfRange { group_id: self.get_group_id(), index, minimum, maximum })
+    }
+
+    /// Appends all of `entries`, or none.
+    pub(super) fn append_entries(&mut self, entries: &[Entry], arena: &mut Arena) -> Result<(), StorageError> {
+        let last_index = self.get_last_index();
+        let result = entries.iter().try_for_each(|entry| self.append_entry(entry, arena));
+        result.inspect_err(|_| self.remove_entries_after(last_index))
+    }
+
+    fn append_entry(&mut self, entry: &Entry, arena: &mut Arena) -> Result<(), StorageError> {
+        let end = self.memtable.get_end();
+        self.check_index(entry.index, end.index.get_next(), end.index.get_next())?;
+        let group_id = self.get_group_id();
+        let describe_error = |error| StorageError::InvalidEntry { group_id, index: entry.index, error };
+        if let EntryPayload::Command(bytes) = &entry.payload
+            && let Command::Append { records, .. } = Command::verify(bytes).map_err(describe_error)?
+            && records.get_offsets().start != end.offset
+        {
+            return Err(describe_error(DecodeError("its first offset is not the next offset of the log")));
+        }
+        self.summary
+            .push(entry)
+            .map_err(|_| describe_error(DecodeError("its epoch does not follow that of the log")))?;
+        self.memtable.push_entry(entry, arena);
+        Ok(())
+    }
+
+    pub(super) fn truncate_log(&mut self, last_kept_index: LogIndex) -> Result<(), StorageError> {
+        self.check_index(last_kept_index, self.applied.index, self.get_last_index())?;
+        self.remove_entries_after(last_kept_index);
+        Ok(())
+    }
+
+    fn remove_entries_after(&mut self, last_kept_index: LogIndex) {
+        self.summary.truncate(last_kept_index);
+        self.memtable.truncate(last_kept_index);
+    }
+
+    /// Applies the entries up to `commit_index`, which is after the applied index. Returns their memory.
+    pub(super) fn apply_entries(
+        &mut self,
+        commit_index: LogIndex,
+        key_hasher: &KeyHasher,
+    ) -> Result<u64, StorageError> {
+        self.check_index(commit_index, self.applied.index, self.get_last_index())?;
+        for entry in
+            self.memtable.get_entries_after(self.applied.index).take((commit_index.0 - self.applied.index.0) as usize)
+        {
+            if let Some(command) = get_command(entry) {
+                self.state.apply(entry.index, &command);
+            }
+        }
+        let previous = std::mem::replace(&mut self.applied, self.memtable.get_end_at(commit_index));
+        let has_backlog = |indexed_index: LogIndex| commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT;
+        if has_backlog(self.get_checkpoint_index())
+            && self.keys.as_ref().is_none_or(|keys| has_backlog(keys.get_indexed_index()))
+        {
+            self.index_keys(key_hasher);
+        }
+        Ok(self.applied.get_memory_since(previous))
+    }
+
+    /// Brings the key table up to the applied index.
+    pub(crate) fn index_keys(&mut self, key_hasher: &KeyHasher) -> &mut KeyTable {
+        let keys = self.keys.get_or_insert_default();
+        keys.index_entries(&self.memtable, self.applied.index, key_hasher);
+        keys
+    }
+
+    /// Iterates over the applied entries in memory, from the one that holds `offset`.
+    fn get_entries_from_offset(&self, offset: u64) -> impl Iterator<Item = &Entry> {
+        let previous_index = self.memtable.find_last_index(|end| end.offset <= offset);
+        self.memtable.get_entries_after(previous_index).take_while(|entry| entry.index <= self.applied.index)
+    }
+
+    /// Continues `collector` with the applied records in memory. Returns false if its next offset is on disk.
+    pub(crate) fn collect_records(&self, collector: &mut RecordCollector) -> bool {
+        let is_in_memory = collector.next_offset >= self.memtable.get_start().offset;
+        if is_in_memory {
+            let _ =
+                self.get_entries_from_offset(collector.next_offset).try_for_each(|entry| collector.push_entry(entry));
+        }
+        is_in_memory
+    }
+
+    /// Returns the value of the record at `offset`, which the key table names.
+    pub(crate) fn get_memtable_value(&self, offset: u64) -> Bytes {
+        let record =
+            self.get_entries_from_offset(offset).next().and_then(|entry| iterate_records(entry, offset).next());
+        record.expect("the key table names only applied records of the memtable").value
+    }
+
+    /// Freezes the applied entries, and returns them with the state after the write `sequence`.
+    pub(super) fn capture_checkpoint(
+        &mut self,
+        sequence: WriteSequence,
+        arena: &mut Arena,
+        key_hasher: &KeyHasher,
+    ) -> (Checkpoint, Arc<Vec<Slot>>) {
+        if self.get_cache_bytes() > 0 {
+            // The entries must invalidate the cache before they leave memory.
+            self.index_keys(key_hasher);
+        }
+        let frozen = self.memtable.freeze(self.applied.index, arena);
+        if let Some(keys) = &mut self.keys {
+            keys.freeze();
+        }
+        let mut summary = self.summary.clone();
+        summary.truncate(self.applied.index);
+        let checkpoint = Checkpoint {
+            sequence,
+            hard_state: self.hard_state.clone(),
+            disk_status: self.disk_status,
+            summary,
+            state: encode_value(&self.state),
+            start_offset: self.state.get_start_offset(),
+            unapplied_entries: self.get_unapplied_entries().cloned().collect(),
+        };
+        (checkpoint, frozen)
+    }
+
+    /// Changes the layout. Jobs that hold the previous one are not affected.
+    pub(crate) fn update_layout<T>(&mut self, update: impl FnOnce(&mut Layout) -> T) -> T {
+        let result = update(Arc::make_mut(&mut self.stored.layout));
+        self.summary.compact(self.stored.layout.compacted_index);
+        result
+    }
+}

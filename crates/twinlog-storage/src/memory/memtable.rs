@@ -1,0 +1,145 @@
+//! The entries of one group that are not in segments yet.
+
+use std::sync::Arc;
+
+use twinlog_consensus::{Entry, EntryPayload, LogIndex};
+
+use super::Arena;
+use crate::command::{Command, get_command, get_payload_bytes};
+
+/// The memory of one entry besides its payload: its slot, spare capacity and a row of the key table.
+pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 160;
+
+/// The end of a log prefix.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LogEnd {
+    pub index: LogIndex,
+    /// The group's next offset.
+    pub offset: u64,
+    /// The payload bytes since an arbitrary origin.
+    pub byte_count: u64,
+}
+
+impl LogEnd {
+    /// Returns the memory that the entries between `earlier` and `self` take.
+    pub fn get_memory_since(self, earlier: Self) -> u64 {
+        self.byte_count - earlier.byte_count + (self.index.0 - earlier.index.0) * ENTRY_OVERHEAD_BYTES
+    }
+}
+
+pub(crate) struct Slot {
+    pub entry: Entry,
+    end_offset: u64,
+    end_byte_count: u64,
+}
+
+impl Slot {
+    fn get_end(&self) -> LogEnd {
+        LogEnd { index: self.entry.index, offset: self.end_offset, byte_count: self.end_byte_count }
+    }
+}
+
+/// Consecutive entries. The frozen ones come first, and a checkpoint job is writing them.
+pub(crate) struct Memtable {
+    start: LogEnd,
+    end: LogEnd,
+    frozen: Option<Arc<Vec<Slot>>>,
+    active: Vec<Slot>,
+}
+
+impl Memtable {
+    pub fn new(start: LogEnd) -> Self {
+        Self { start, end: start, frozen: None, active: Vec::new() }
+    }
+
+    /// Returns the end of the log before the first entry.
+    pub fn get_start(&self) -> LogEnd {
+        self.start
+    }
+
+    pub fn get_end(&self) -> LogEnd {
+        self.end
+    }
+
+    fn get_frozen(&self) -> &[Slot] {
+        self.frozen.as_ref().map_or(&[], |frozen| frozen)
+    }
+
+    /// Returns the last index that is frozen or in segments.
+    pub fn get_frozen_index(&self) -> LogIndex {
+        LogIndex(self.end.index.0 - self.active.len() as u64)
+    }
+
+    fn get_slots_after(&self, index: LogIndex) -> impl Iterator<Item = &Slot> {
+        let get_suffix = |slots: &'_ [Slot], previous_index: LogIndex| -> std::ops::RangeFrom<usize> {
+            (index.0.saturating_sub(previous_index.0).min(slots.len() as u64) as usize)..
+        };
+        let frozen = if index < self.get_frozen_index() { self.get_frozen() } else { &[] };
+        let active = &self.active[get_suffix(&self.active, self.get_frozen_index())];
+        frozen[get_suffix(frozen, self.start.index)].iter().chain(active)
+    }
+
+    /// Iterates over the entries after `index`.
+    pub fn get_entries_after(&self, index: LogIndex) -> impl Iterator<Item = &Entry> {
+        self.get_slots_after(index).map(|slot| &slot.entry)
+    }
+
+    /// Returns the end of the log at `index`, which is clamped to the memtable.
+    pub fn get_end_at(&self, index: LogIndex) -> LogEnd {
+        if index <= self.start.index {
+            self.start
+        } else if index >= self.end.index {
+            self.end
+        } else {
+            self.get_slots_after(index.get_previous()).next().map_or(self.end, Slot::get_end)
+        }
+    }
+
+    /// Returns the last index whose end satisfies `is_before`, which must hold for a prefix of the entries.
+    pub fn find_last_index(&self, is_before: impl Fn(LogEnd) -> bool) -> LogIndex {
+        let count_slots = |slots: &[Slot]| slots.partition_point(|slot| is_before(slot.get_end())) as u64;
+        LogIndex(self.start.index.0 + count_slots(self.get_frozen()) + count_slots(&self.active))
+    }
+
+    /// Appends a copy of `entry`, whose payload then pins no buffer of the caller.
+    pub fn push_entry(&mut self, entry: &Entry, arena: &mut Arena) {
+        self.end.index = entry.index;
+        self.end.byte_count += get_payload_bytes(entry) as u64;
+        if let Some(Command::Append { records, .. }) = get_command(entry) {
+            self.end.offset = records.get_offsets().end;
+        }
+        let entry = copy_entry(entry, arena);
+        self.active.push(Slot { entry, end_offset: self.end.offset, end_byte_count: self.end.byte_count });
+    }
+
+    /// Removes the entries after `last_kept_index`, none of which is frozen.
+    pub fn truncate(&mut self, last_kept_index: LogIndex) {
+        let (end, frozen_index) = (self.get_end_at(last_kept_index), self.get_frozen_index());
+        self.active.truncate((end.index.0 - frozen_index.0) as usize);
+        self.end = end;
+    }
+
+    /// Freezes and returns the entries up to `applied_index`. The later ones move to new chunks of
+    /// `arena`, or each would keep a chunk of checkpointed entries alive.
+    pub fn freeze(&mut self, applied_index: LogIndex, arena: &mut Arena) -> Arc<Vec<Slot>> {
+        let frozen_count = (applied_index.0 - self.start.index.0) as usize;
+        let mut frozen = std::mem::take(&mut self.active);
+        let unapplied = frozen.drain(frozen_count..);
+        self.active = unapplied.map(|slot| Slot { entry: copy_entry(&slot.entry, arena), ..slot }).collect();
+        self.frozen.insert(Arc::new(frozen)).clone()
+    }
+
+    /// Removes and returns the frozen entries.
+    pub fn release_frozen(&mut self) -> Option<Arc<Vec<Slot>>> {
+        self.start = self.get_end_at(self.get_frozen_index());
+        self.frozen.take()
+    }
+}
+
+fn copy_entry(entry: &Entry, arena: &mut Arena) -> Entry {
+    let payload = match &entry.payload {
+        EntryPayload::Command(bytes) => EntryPayload::Command(arena.copy_bytes(bytes)),
+        start @ EntryPayload::EpochStart(_) => start.clone(),
+    };
+    Entry { index: entry.index, epoch: entry.epoch, payload }
+}

@@ -1,0 +1,11 @@
+//! The in-memory state of the replicas. Nothing here does I/O.
+
+mod arena;
+mod group_log;
+pub(crate) mod key_table;
+pub(crate) mod memtable;
+mod replica_table;
+
+pub(crate) use arena::Arena;
+pub use group_log::GroupLog;
+pub(crate) use replica_table::{Capture, ReplicaTable};

@@ -1,0 +1,219 @@
+//! All replicas of a node, and their memory. Calls and the replay of the WAL change them through the same methods.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use twinlog_consensus::{Entry, GroupId, LogIndex};
+
+use super::memtable::Slot;
+use super::{Arena, GroupLog};
+use crate::codec::encode_value;
+use crate::disk::key_run::KeyHasher;
+use crate::disk::layout::LayoutExtension;
+use crate::disk::manifest::{ArchivedReplica, Checkpoint, Manifest, StoredReplica, WalStart};
+use crate::{DecodeError, DiskStatus, GroupState, StorageError, WriteSequence};
+
+/// Values that take long to drop. A background job drops them.
+pub(crate) type Garbage = Vec<Box<dyn Send>>;
+
+pub(crate) struct ReplicaTable {
+    logs: HashMap<GroupId, GroupLog, FixedState>,
+    pub archived: Vec<Arc<ArchivedReplica>>,
+    /// The groups that the next checkpoint must capture. A removed group can remain.
+    pub dirty_group_ids: Vec<GroupId>,
+    pub garbage: Garbage,
+    pub memtable_bytes: u64,
+    pub cache_bytes: u64,
+    /// The memory of the entries that were applied since the last checkpoint started.
+    pub applied_bytes: u64,
+    /// True if a trim was applied since the last checkpoint started.
+    pub has_new_trim: bool,
+    arena: Arena,
+    key_hasher: KeyHasher,
+}
+
+impl StoredReplica {
+    /// Returns a replica with an empty log, which the write `sequence` creates.
+    pub fn new_empty(group_id: GroupId, sequence: WriteSequence, hard_state: Bytes) -> Self {
+        let checkpoint =
+            Checkpoint { sequence, hard_state, state: encode_value(&GroupState::default()), ..Checkpoint::default() };
+        Self { group_id, checkpoint: Arc::new(checkpoint), layout: Arc::default(), staged: None }
+    }
+}
+
+impl ReplicaTable {
+    pub fn new(key_hasher: KeyHasher) -> Self {
+        Self {
+            logs: HashMap::default(),
+            archived: Vec::new(),
+            dirty_group_ids: Vec::new(),
+            garbage: Vec::new(),
+            memtable_bytes: 0,
+            cache_bytes: 0,
+            applied_bytes: 0,
+            has_new_trim: false,
+            arena: Arena::default(),
+            key_hasher,
+        }
+    }
+
+    pub fn get_log(&self, group_id: GroupId) -> Result<&GroupLog, StorageError> {
+        self.logs.get(&group_id).ok_or(StorageError::UnknownGroup(group_id))
+    }
+
+    pub fn get_log_mut(&mut self, group_id: GroupId) -> Result<&mut GroupLog, StorageError> {
+        self.logs.get_mut(&group_id).ok_or(StorageError::UnknownGroup(group_id))
+    }
+
+    /// Returns the replica, unless it was removed or replaced after a job started on `incarnation`.
+    pub fn get_incarnation(&mut self, group_id: GroupId, incarnation: WriteSequence) -> Option<&mut GroupLog> {
+        self.logs.get_mut(&group_id).filter(|log| log.incarnation == incarnation)
+    }
+
+    pub fn get_logs(&self) -> impl ExactSizeIterator<Item = &GroupLog> {
+        self.logs.values()
+    }
+
+    /// Returns the IDs of all groups in ascending order.
+    pub fn list_group_ids(&self) -> Vec<GroupId> {
+        let mut group_ids: Vec<_> = self.logs.keys().copied().collect();
+        group_ids.sort_unstable();
+        group_ids
+    }
+
+    /// Runs `change` on a replica that the next checkpoint must then capture, and accounts for its memory.
+    fn change_log<T>(
+        &mut self,
+        group_id: GroupId,
+        change: impl FnOnce(&mut GroupLog, &mut Arena) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let log = self.logs.get_mut(&group_id).ok_or(StorageError::UnknownGroup(group_id))?;
+        if !std::mem::replace(&mut log.is_dirty, true) {
+            self.dirty_group_ids.push(group_id);
+        }
+        let previous_bytes = log.get_memtable_bytes();
+        let result = change(log, &mut self.arena);
+        self.memtable_bytes = self.memtable_bytes + log.get_memtable_bytes() - previous_bytes;
+        result
+    }
+
+    /// Creates or replaces a replica.
+    pub fn insert_replica(&mut self, stored: StoredReplica) -> Result<(), DecodeError> {
+        let log = GroupLog::load(stored, &mut self.arena)?;
+        let _ = self.remove_replica(log.get_group_id());
+        self.memtable_bytes += log.get_memtable_bytes();
+        self.logs.insert(log.get_group_id(), log);
+        Ok(())
+    }
+
+    pub fn remove_replica(&mut self, group_id: GroupId) -> Result<(), StorageError> {
+        let log = self.logs.remove(&group_id).ok_or(StorageError::UnknownGroup(group_id))?;
+        self.memtable_bytes -= log.get_memtable_bytes();
+        self.cache_bytes -= log.get_cache_bytes();
+        self.garbage.push(Box::new(log));
+        Ok(())
+    }
+
+    pub fn archive_replica(&mut self, group_id: GroupId, sequence: WriteSequence) -> Result<(), StorageError> {
+        let log = self.get_log(group_id)?;
+        let entries = log.memtable.get_entries_after(LogIndex(0)).cloned().collect();
+        let archived = ArchivedReplica { sequence, group_id, layout: log.stored.layout.clone(), entries };
+        if self.archived.iter().all(|earlier| earlier.sequence != sequence) {
+            self.archived.push(Arc::new(archived));
+        }
+        self.remove_replica(group_id)
+    }
+
+    /// Also resets the disk status, which the new hard state reflects.
+    pub fn set_hard_state(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<(), StorageError> {
+        self.change_log(group_id, |log, _| {
+            (log.hard_state, log.disk_status) = (hard_state, DiskStatus::Intact);
+            Ok(())
+        })
+    }
+
+    /// Returns the resulting status, which is never less severe than before.
+    pub fn raise_disk_status(
+        &mut self,
+        group_id: GroupId,
+        disk_status: DiskStatus,
+    ) -> Result<DiskStatus, StorageError> {
+        self.change_log(group_id, |log, _| {
+            log.disk_status = log.disk_status.max(disk_status);
+            Ok(log.disk_status)
+        })
+    }
+
+    /// Returns the applied index.
+    pub fn append_entries(&mut self, group_id: GroupId, entries: &[Entry]) -> Result<LogIndex, StorageError> {
+        self.change_log(group_id, |log, arena| log.append_entries(entries, arena).map(|()| log.get_applied_index()))
+    }
+
+    pub fn truncate_log(&mut self, group_id: GroupId, last_kept_index: LogIndex) -> Result<(), StorageError> {
+        self.change_log(group_id, |log, _| log.truncate_log(last_kept_index))
+    }
+
+    pub fn apply_entries(&mut self, group_id: GroupId, commit_index: LogIndex) -> Result<(), StorageError> {
+        let log = self.get_log(group_id)?;
+        if commit_index <= log.get_applied_index() {
+            return Ok(());
+        }
+        let (key_hasher, start_offset) = (self.key_hasher, log.get_state().get_start_offset());
+        let (applied_bytes, new_start_offset) = self.change_log(group_id, |log, _| {
+            Ok((log.apply_entries(commit_index, &key_hasher)?, log.get_state().get_start_offset()))
+        })?;
+        self.applied_bytes += applied_bytes;
+        self.has_new_trim |= new_start_offset != start_offset;
+        Ok(())
+    }
+
+    /// Freezes a replica's applied entries after the write `sequence`, unless it is gone or unchanged.
+    pub fn capture_replica(&mut self, group_id: GroupId, sequence: WriteSequence) -> Option<Capture> {
+        let log = self.logs.get_mut(&group_id).filter(|log| log.is_dirty)?;
+        log.is_dirty = false;
+        let start = log.memtable.get_start();
+        let (checkpoint, slots) = log.capture_checkpoint(sequence, &mut self.arena, &self.key_hasher);
+        let byte_count = log.memtable.get_end_at(log.get_applied_index()).byte_count - start.byte_count;
+        Some(Capture { group_id, incarnation: log.incarnation, checkpoint: Arc::new(checkpoint), slots, byte_count })
+    }
+
+    /// Replaces the frozen entries of a replica by the segments that hold them.
+    pub fn release_capture(&mut self, capture: Capture, extension: LayoutExtension) {
+        let Some(log) = self.logs.get_mut(&capture.group_id).filter(|log| log.incarnation == capture.incarnation)
+        else {
+            return self.garbage.push(Box::new(capture));
+        };
+        self.memtable_bytes -= log.get_memtable_bytes();
+        drop(log.memtable.release_frozen());
+        self.memtable_bytes += log.get_memtable_bytes();
+        let frozen_index = log.get_checkpoint_index();
+        let frozen_keys = log.keys.as_mut().map(|keys| keys.release_frozen(frozen_index));
+        log.update_layout(|layout| layout.apply_extension(extension));
+        let previous_checkpoint = std::mem::replace(&mut log.stored.checkpoint, capture.checkpoint);
+        self.garbage.push(Box::new((capture.slots, frozen_keys, previous_checkpoint)));
+    }
+
+    /// Evicts the keys of a group that were not used since the previous call. Returns the memory of the rest.
+    pub fn rotate_cache(&mut self, group_id: GroupId) -> u64 {
+        let Some(keys) = self.logs.get_mut(&group_id).and_then(|log| log.keys.as_mut()) else { return 0 };
+        self.cache_bytes -= keys.get_cache_bytes();
+        self.garbage.push(Box::new(keys.rotate_cache()));
+        self.cache_bytes += keys.get_cache_bytes();
+        keys.get_cache_bytes()
+    }
+
+    pub fn create_manifest(&self, wal_start: WalStart, durable_sequence: WriteSequence) -> Manifest {
+        let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
+        Manifest { wal_start, durable_sequence, replicas, archived_replicas: self.archived.clone() }
+    }
+}
+
+/// The frozen entries of one replica, and its state after them.
+pub(crate) struct Capture {
+    pub group_id: GroupId,
+    incarnation: WriteSequence,
+    pub checkpoint: Arc<Checkpoint>,
+    pub slots: Arc<Vec<Slot>>,
+    pub byte_count: u64,
+}

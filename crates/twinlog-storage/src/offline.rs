@@ -1,0 +1,86 @@
+//! Reads the data directory of a stopped node, without changing it.
+
+use std::ops::ControlFlow;
+
+use twinlog_consensus::{Entry, GroupId, LogIndex};
+
+use crate::disk::layout::Layout;
+use crate::disk::node_file::NodeFile;
+use crate::disk::segment::Scan;
+use crate::disk::{Disk, ReadError};
+use crate::recovery::{RecoveredDirectory, recover_directory};
+use crate::{DiskStatus, GroupLog, OpenError, SharedFileSystem, StorageConfig, StorageError};
+
+/// The replicas of a stopped node.
+pub struct OfflineReader {
+    directory: RecoveredDirectory,
+}
+
+impl OfflineReader {
+    /// Reads the manifest and the WAL.
+    pub fn open(file_system: SharedFileSystem) -> Result<Self, OpenError> {
+        let identity = NodeFile::read_identity(&*file_system)?;
+        Ok(Self { directory: recover_directory(file_system, StorageConfig::default(), identity, None)? })
+    }
+
+    /// Returns the groups that have a replica, in ascending order.
+    pub fn list_group_ids(&self) -> Vec<GroupId> {
+        self.directory.replicas.list_group_ids()
+    }
+
+    /// Returns the bounds and the state of a replica.
+    pub fn get_log(&self, group_id: GroupId) -> Result<&GroupLog, StorageError> {
+        self.directory.replicas.get_log(group_id)
+    }
+
+    /// Returns whether the replica has lost writes that its peer has not restored yet, as far as the disk shows.
+    pub fn has_lost_writes(&self, group_id: GroupId) -> bool {
+        self.get_log(group_id).is_ok_and(|log| log.disk_status == DiskStatus::Old)
+    }
+
+    /// Visits a replica's entries from `first_index`. Below [`GroupLog::get_first_index`] they hold
+    /// only the records that have outlived a trim.
+    pub fn visit_entries(
+        &self,
+        group_id: GroupId,
+        first_index: LogIndex,
+        visit: impl FnMut(&Entry) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let log = self.get_log(group_id)?;
+        let later_entries = log.memtable.get_entries_after(LogIndex(0));
+        visit_log(&self.directory.disk, group_id, &log.stored.layout, later_entries, first_index, visit)
+    }
+
+    /// Visits the entries of the group's most recently archived replica (R12) from `first_index`.
+    pub fn visit_archived_entries(
+        &self,
+        group_id: GroupId,
+        first_index: LogIndex,
+        visit: impl FnMut(&Entry) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let replica = self.directory.replicas.archived.iter().rfind(|replica| replica.group_id == group_id);
+        let replica = replica.ok_or(StorageError::UnknownGroup(group_id))?;
+        visit_log(&self.directory.disk, group_id, &replica.layout, replica.entries.iter(), first_index, visit)
+    }
+}
+
+fn visit_log<'a>(
+    disk: &Disk,
+    group_id: GroupId,
+    layout: &Layout,
+    later_entries: impl Iterator<Item = &'a Entry>,
+    first_index: LogIndex,
+    mut visit: impl FnMut(&Entry) -> ControlFlow<()>,
+) -> Result<(), StorageError> {
+    let mut flow = ControlFlow::Continue(());
+    Scan::new_from_index(first_index)
+        .visit_entries(disk, &layout.segments, |entry| {
+            flow = visit(&entry);
+            Ok(flow)
+        })
+        .map_err(|error: ReadError| StorageError::Damaged { group_id, detail: error.to_string() })?;
+    if flow.is_continue() {
+        let _ = later_entries.filter(|entry| entry.index >= first_index).try_for_each(visit);
+    }
+    Ok(())
+}

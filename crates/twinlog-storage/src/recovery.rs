@@ -1,0 +1,190 @@
+//! Rebuilds the replicas from the manifest and the WAL. It only reads.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, GroupId};
+
+use crate::disk::key_run::KeyHasher;
+use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
+use crate::disk::node_file::Identity;
+use crate::disk::{Disk, data_file, parse_file_number};
+use crate::memory::ReplicaTable;
+use crate::wal::format::WalRecord;
+use crate::wal::reader::{WalItem, WalReader, WalTail};
+use crate::wal::restart_marker::RestartMarker;
+use crate::wal::writer::WalFileInfo;
+use crate::{DecodeError, DiskStatus, OpenError, OpenMode, SharedFileSystem, StorageConfig, WriteSequence, wal};
+
+/// The contents of a data directory.
+pub(crate) struct RecoveredDirectory {
+    pub disk: Arc<Disk>,
+    pub replicas: ReplicaTable,
+    pub has_manifest: bool,
+    pub wal_start: WalStart,
+    /// In ascending order of number.
+    pub wal_files: Vec<WalFileInfo>,
+    pub wal_tail: Option<WalTail>,
+    pub last_sequence: WriteSequence,
+    /// True if any write was lost to corruption.
+    pub has_damage: bool,
+    /// True if writes of unknown groups were lost.
+    pub has_gap: bool,
+}
+
+pub(crate) fn recover_directory(
+    file_system: SharedFileSystem,
+    config: StorageConfig,
+    identity: Identity,
+    marker: Option<RestartMarker>,
+) -> Result<RecoveredDirectory, OpenError> {
+    let files = file_system.list_files()?;
+    let list_numbered =
+        |extension| files.iter().filter_map(move |(name, size)| Some((parse_file_number(name, extension)?, *size)));
+    let mut wal_files: Vec<_> =
+        list_numbered(wal::FILE_EXTENSION).map(|(number, size)| WalFileInfo { number, size }).collect();
+    wal_files.sort_unstable_by_key(|file| file.number);
+    let last_file_id = list_numbered(data_file::FILE_EXTENSION).map(|(file_id, _)| file_id).max();
+
+    let describe_damage = |error| OpenError::Damaged { file_name: manifest::FILE_NAME.to_owned(), error };
+    let manifest = Manifest::read(&*file_system)?;
+    let has_manifest = manifest.is_some();
+    if !has_manifest && (last_file_id.is_some() || !wal_files.is_empty()) {
+        return Err(describe_damage(DecodeError("it is missing")));
+    }
+    let manifest = manifest.unwrap_or_default();
+    let key_hasher = KeyHasher::new(identity.key_hash_secret);
+    let mut replay = Replay::new(key_hasher);
+    replay.replicas.archived = manifest.archived_replicas;
+    for replica in manifest.replicas {
+        replay.replicas.insert_replica(replica).map_err(describe_damage)?;
+    }
+
+    let wal_start = manifest.wal_start;
+    let mut reader = WalReader::new(identity.wal_magic, wal_start.sequence, |item| replay.apply_item(item));
+    for file in wal_files.iter().filter(|file| file.number >= wal_start.file_number) {
+        let handle = file_system.open_file(&wal::format_file_name(file.number), OpenMode::Read)?;
+        let mut contents = vec![0; file.size as usize];
+        handle.read_at(&mut contents, 0)?;
+        // Direct writes would otherwise have to evict these pages one by one.
+        handle.evict_cache(0, file.size);
+        reader.read_file(file.number, &contents.into());
+    }
+    let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
+    let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
+    for group_id in damaged_group_ids {
+        tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
+        let _ = replicas.raise_disk_status(group_id, DiskStatus::Old);
+    }
+
+    // A file that is referred to but missing keeps its ID, so that no new file is mistaken for it.
+    let last_referenced_id =
+        replicas.create_manifest(wal_start, last_sequence).get_extents().map(|extent| extent.file_id).max();
+    let next_file_id = last_file_id.max(last_referenced_id).map_or(1, |file_id| file_id.saturating_add(1)).into();
+    let disk = Arc::new(Disk { file_system, config, key_hasher, next_file_id, written_bytes: 0.into() });
+    Ok(RecoveredDirectory {
+        disk,
+        replicas,
+        has_manifest,
+        wal_start,
+        wal_files,
+        wal_tail,
+        last_sequence,
+        has_damage,
+        has_gap,
+    })
+}
+
+/// Applies the items of the WAL to the replicas of the manifest.
+pub(crate) struct Replay {
+    replicas: ReplicaTable,
+    /// The groups that have lost a write. Each keeps the log that it had before that write.
+    damaged_group_ids: BTreeSet<GroupId>,
+    has_damage: bool,
+    has_gap: bool,
+}
+
+impl Replay {
+    pub fn new(key_hasher: KeyHasher) -> Self {
+        Self {
+            replicas: ReplicaTable::new(key_hasher),
+            damaged_group_ids: BTreeSet::new(),
+            has_damage: false,
+            has_gap: false,
+        }
+    }
+
+    pub fn apply_item(&mut self, item: WalItem) {
+        match item {
+            WalItem::Gap(sequence) => {
+                tracing::warn!(last_sequence = sequence.0, "WAL records of unknown groups are damaged or missing");
+                let affected = self.replicas.get_logs().filter(|log| log.stored.checkpoint.sequence < sequence);
+                self.damaged_group_ids.extend(affected.map(|log| log.get_group_id()));
+                (self.has_damage, self.has_gap) = (true, true);
+            }
+            WalItem::Record(_, (_, Ok(WalRecord::Empty))) => {}
+            WalItem::Record(sequence, (group_id, record)) => {
+                match self.replicas.get_log(group_id) {
+                    Ok(log) if sequence <= log.stored.checkpoint.sequence => return,
+                    Ok(_) => {}
+                    // Either a later record removes this group again, or its creation was lost.
+                    Err(_) => {
+                        let _ = self.replicas.insert_replica(StoredReplica::new_empty(
+                            group_id,
+                            WriteSequence(0),
+                            Bytes::new(),
+                        ));
+                        self.damaged_group_ids.insert(group_id);
+                    }
+                }
+                if let Err(error) =
+                    record.map_err(Into::into).and_then(|record| self.apply_record(sequence, group_id, record))
+                {
+                    tracing::warn!(%group_id, sequence = sequence.0, %error, "a WAL record is damaged");
+                    self.damaged_group_ids.insert(group_id);
+                    self.has_damage = true;
+                }
+            }
+        }
+    }
+
+    fn apply_record(
+        &mut self,
+        sequence: WriteSequence,
+        group_id: GroupId,
+        record: WalRecord<Vec<Entry>>,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let is_damaged = self.damaged_group_ids.contains(&group_id);
+        match record {
+            WalRecord::Empty => {}
+            WalRecord::Append { .. } | WalRecord::Truncate { .. } if is_damaged => {}
+            WalRecord::Append { applied_index, entries } => {
+                self.replicas.append_entries(group_id, &entries)?;
+                self.replicas.apply_entries(group_id, applied_index)?;
+            }
+            WalRecord::Truncate { last_kept_index } => self.replicas.truncate_log(group_id, last_kept_index)?,
+            WalRecord::HardState(hard_state) => self.replicas.set_hard_state(group_id, hard_state)?,
+            WalRecord::Resume { position, disk_status } => {
+                self.replicas.raise_disk_status(group_id, disk_status)?;
+                if self.replicas.get_log(group_id)?.get_summary().get_last_position() != position {
+                    return Err(DecodeError("the log differs from the one that an earlier recovery found").into());
+                }
+                self.damaged_group_ids.remove(&group_id);
+            }
+            WalRecord::Replace(replica) => {
+                self.replicas.insert_replica(StoredReplica { group_id, ..replica })?;
+                self.damaged_group_ids.remove(&group_id);
+            }
+            WalRecord::Remove => {
+                self.replicas.remove_replica(group_id)?;
+                self.damaged_group_ids.remove(&group_id);
+            }
+            WalRecord::Archive => {
+                self.replicas.archive_replica(group_id, sequence)?;
+                self.damaged_group_ids.remove(&group_id);
+            }
+        }
+        self.replicas.garbage.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Checkpoints move applied entries from memory to segments, after which the WAL can be recycled.
+//!
+//! Groups are captured and released a few at a time, so that no poll takes long. Each capture has its
+//! own sequence, and recovery skips the group's WAL records up to it.
+
+use std::{io, time::Duration};
+
+use twinlog_consensus::{BootId, GroupId, MonotonicTime};
+
+use super::{RETRY_DELAY, Storage};
+use crate::Lane;
+use crate::disk::layout::{LayoutExtension, LayoutWriter};
+use crate::disk::{Disk, manifest::WalStart};
+use crate::memory::Capture;
+use crate::recovery::RecoveredDirectory;
+use crate::timer::Timer;
+
+const GROUPS_PER_POLL: usize = 32;
+/// The time from a trim to the checkpoint that lets compaction act on it. Trims within it share one checkpoint.
+const TRIM_DELAY: Duration = Duration::from_secs(2);
+/// The longest time that applied entries stay in memory, where retention by age does not see them.
+const MAX_DELAY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Capturing {
+        group_ids: Vec<GroupId>,
+        captures: Vec<Capture>,
+    },
+    Writing,
+    Releasing(Vec<(Capture, LayoutExtension)>),
+}
+
+#[derive(Default)]
+pub(super) struct CheckpointState {
+    phase: Phase,
+    /// Where recovery can start once the current checkpoint is in the manifest.
+    wal_start: WalStart,
+    /// The WAL bytes since the last checkpoint started.
+    pub logged_bytes: u64,
+    start_time: MonotonicTime,
+    /// The rate of writes between the last two checkpoints.
+    logged_bytes_per_second: u64,
+    /// Varies the threshold, so that nodes on one disk do not checkpoint in step.
+    jitter: u64,
+    pub delay_timer: Timer,
+    pub retry_timer: Timer,
+    is_requested: bool,
+    /// Set while files of this checkpoint may exist that no layout refers to.
+    pub first_file_id: Option<u64>,
+}
+
+impl CheckpointState {
+    pub fn new(directory: &RecoveredDirectory, boot_id: BootId) -> Self {
+        let needed_files = directory.wal_files.iter().filter(|file| file.number >= directory.wal_start.file_number);
+        Self {
+            logged_bytes: needed_files.map(|file| file.size).sum::<u64>() / 2,
+            jitter: boot_id.0,
+            // The checkpoint takes the damaged part of the WAL out of use.
+            delay_timer: if directory.has_damage { Timer::Starting(Duration::ZERO) } else { Timer::Stopped },
+            ..Self::default()
+        }
+    }
+}
+
+impl Storage {
+    /// Starts a checkpoint within two seconds, however little has been written.
+    pub fn request_checkpoint(&mut self) {
+        self.needs_poll = true;
+        if !std::mem::replace(&mut self.checkpoint.is_requested, true) {
+            self.checkpoint.delay_timer = Timer::Starting(TRIM_DELAY);
+        }
+    }
+
+    /// Returns the pace of a background job, which must keep up with the writes.
+    pub(super) fn get_background_rate(&self) -> u64 {
+        self.disk.config.compaction_bytes_per_second.max(self.checkpoint.logged_bytes_per_second.saturating_mul(3))
+    }
+
+    pub(super) fn poll_checkpoint(&mut self) {
+        if std::mem::take(&mut self.replicas.has_new_trim) {
+            self.request_checkpoint();
+        }
+        if self.replicas.applied_bytes > 0 {
+            self.checkpoint.delay_timer.ensure_started(MAX_DELAY);
+        }
+        let config = &self.disk.config;
+        let max_bytes = config.checkpoint_bytes.min(config.memory_budget_bytes / 8);
+        if self.checkpoint.delay_timer.poll_expiry(self.now) {
+            // Keeps the checkpoint due if another one is still running.
+            self.replicas.applied_bytes += max_bytes;
+        }
+        let is_ready = self.checkpoint.retry_timer.poll_ready(self.now);
+        let threshold_bytes = max_bytes - max_bytes / 1024 * (self.checkpoint.jitter % 256);
+        self.checkpoint.phase = match std::mem::take(&mut self.checkpoint.phase) {
+            Phase::Idle if self.checkpoint.logged_bytes.max(self.replicas.applied_bytes) >= threshold_bytes => {
+                self.start_checkpoint()
+            }
+            Phase::Capturing { group_ids, captures } if is_ready => self.capture_groups(group_ids, captures),
+            Phase::Releasing(results) => self.release_groups(results),
+            phase => phase,
+        };
+    }
+
+    fn start_checkpoint(&mut self) -> Phase {
+        let wal_start =
+            WalStart { file_number: self.wal.get_current_file_number(), sequence: self.get_last_sequence() };
+        let state = &mut self.checkpoint;
+        let elapsed_ms = self.now.duration_since(state.start_time).as_millis().max(100) as u64;
+        state.logged_bytes_per_second = std::mem::take(&mut state.logged_bytes) * 1000 / elapsed_ms;
+        (state.wal_start, state.start_time) = (wal_start, self.now);
+        (state.delay_timer, state.is_requested) = (Timer::Stopped, false);
+        state.jitter = xxhash_rust::xxh3::xxh3_64(&state.jitter.to_le_bytes());
+        self.replicas.applied_bytes = 0;
+        self.needs_poll = true;
+        let mut group_ids = std::mem::take(&mut self.replicas.dirty_group_ids);
+        // A group whose replica was replaced can be listed twice, but must be frozen only once.
+        group_ids.sort_unstable();
+        group_ids.dedup();
+        Phase::Capturing { captures: Vec::with_capacity(group_ids.len()), group_ids }
+    }
+
+    fn capture_groups(&mut self, mut group_ids: Vec<GroupId>, mut captures: Vec<Capture>) -> Phase {
+        let sequence = self.get_last_sequence();
+        let batch = group_ids.drain(group_ids.len().saturating_sub(GROUPS_PER_POLL)..);
+        captures.extend(batch.filter_map(|group_id| self.replicas.capture_replica(group_id, sequence)));
+        if !group_ids.is_empty() {
+            self.needs_poll = true;
+            return Phase::Capturing { group_ids, captures };
+        }
+        self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
+        let bytes_per_second = self.get_background_rate();
+        let write = move |disk: &Disk| {
+            let result = write_captures(disk, &mut captures, bytes_per_second);
+            (captures, result)
+        };
+        self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
+            storage.checkpoint.phase = match result {
+                Ok(extensions) => Phase::Releasing(captures.into_iter().zip(extensions).collect()),
+                Err(error) => {
+                    storage.report_write_error("a checkpoint", &error);
+                    storage.checkpoint.retry_timer.ensure_started(4 * RETRY_DELAY);
+                    storage.checkpoint.first_file_id = None;
+                    Phase::Capturing { group_ids: Vec::new(), captures }
+                }
+            };
+        });
+        Phase::Writing
+    }
+
+    fn release_groups(&mut self, mut results: Vec<(Capture, LayoutExtension)>) -> Phase {
+        for (capture, extension) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
+            self.compaction.add_candidates([capture.group_id]);
+            self.replicas.release_capture(capture, extension);
+        }
+        self.needs_poll = true;
+        if !results.is_empty() {
+            return Phase::Releasing(results);
+        }
+        self.checkpoint.first_file_id = None;
+        self.counters.checkpoints += 1;
+        self.publisher.set_wal_start(self.checkpoint.wal_start);
+        Phase::Idle
+    }
+}
+
+fn write_captures(disk: &Disk, captures: &mut [Capture], bytes_per_second: u64) -> io::Result<Vec<LayoutExtension>> {
+    // The small groups come first, so that they share one file.
+    captures.sort_by_key(|capture| capture.byte_count);
+    let mut writer = LayoutWriter::new(disk, bytes_per_second);
+    let write_capture = |capture: &Capture| {
+        let entries = capture.slots.iter().map(|slot| &slot.entry);
+        writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index())
+    };
+    let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;
+    writer.finish().map(|()| extensions)
+}

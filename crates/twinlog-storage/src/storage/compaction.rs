@@ -1,0 +1,301 @@
+//! Plans the rewrites of [`crate::disk::rewrite`], and runs them in batches whose small outputs share files.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
+
+use twinlog_consensus::{GroupId, LogIndex};
+
+use super::{RETRY_DELAY, Storage};
+use crate::disk::key_run::{KeyRun, Tombstones};
+use crate::disk::layout::{Layout, LayoutWriter};
+use crate::disk::rewrite::{Task, TaskOutput};
+use crate::disk::segment::Segment;
+use crate::disk::{Disk, JobError, ReadError};
+use crate::timer::Timer;
+use crate::{Lane, StorageConfig, WriteSequence};
+
+const GROUPS_PER_POLL: usize = 64;
+const MAX_BATCH_TASK_COUNT: usize = 256;
+const MIN_MERGED_RUN_COUNT: usize = 4;
+const MAX_MERGED_RUN_COUNT: usize = 64;
+/// Retention drops whole segments, so a merge must not mix records of very different ages.
+const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A compaction of one group, which takes several tasks if the trimmed range is large.
+#[derive(Clone, Copy)]
+struct CompactionPass {
+    incarnation: WriteSequence,
+    /// The entries up to this index are done.
+    done_index: LogIndex,
+    trim_offset: u64,
+    /// A pass from the start of the log also drops the older records of a deleted key, so it can drop the tombstone.
+    tombstones: Tombstones,
+}
+
+struct PlannedTask {
+    group_id: GroupId,
+    incarnation: WriteSequence,
+    layout: Arc<Layout>,
+    task: Task,
+}
+
+#[derive(Default)]
+pub(super) struct CompactionState {
+    /// The groups whose layout has changed since they were last examined.
+    candidates: BTreeSet<GroupId>,
+    /// Candidates are examined in a cycle, so that a busy group does not starve the others.
+    next_group_id: GroupId,
+    passes: BTreeMap<GroupId, CompactionPass>,
+    sparse_file_ids: BTreeSet<u64>,
+    /// Examined only when there is no other work, since that work often empties the sparse files anyway.
+    sparse_group_ids: Vec<GroupId>,
+    batch: Vec<PlannedTask>,
+    batch_bytes: u64,
+    /// Set while a job runs.
+    pub first_file_id: Option<u64>,
+    pub retry_timer: Timer,
+}
+
+impl CompactionState {
+    pub fn add_candidates(&mut self, group_ids: impl IntoIterator<Item = GroupId>) {
+        self.candidates.extend(group_ids);
+    }
+
+    pub fn set_sparse_files(&mut self, file_ids: BTreeSet<u64>, group_ids: Vec<GroupId>) {
+        (self.sparse_file_ids, self.sparse_group_ids) = (file_ids, group_ids);
+    }
+
+    pub fn cancel_pass(&mut self, group_id: GroupId) {
+        self.passes.remove(&group_id);
+    }
+
+    fn take_candidate(&mut self) -> Option<GroupId> {
+        let group_id = *self.candidates.range(self.next_group_id..).next().or(self.candidates.first())?;
+        self.next_group_id = GroupId(group_id.0.wrapping_add(1));
+        self.candidates.take(&group_id)
+    }
+}
+
+impl Storage {
+    pub(super) fn poll_compaction(&mut self) {
+        if !self.compaction.retry_timer.poll_ready(self.now) || self.compaction.first_file_id.is_some() {
+            return;
+        }
+        for _ in 0..GROUPS_PER_POLL {
+            let state = &mut self.compaction;
+            let is_full =
+                state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= 2 * self.disk.config.segment_bytes;
+            let allows_move = state.candidates.is_empty();
+            let group_id = if is_full { None } else { state.take_candidate().or_else(|| state.sparse_group_ids.pop()) };
+            match group_id {
+                Some(group_id) => self.examine_group(group_id, allows_move),
+                None if state.batch.is_empty() => return,
+                None => return self.start_batch(),
+            }
+        }
+        self.needs_poll = true;
+    }
+
+    fn examine_group(&mut self, group_id: GroupId, allows_move: bool) {
+        self.drop_obsolete_staged_data(group_id);
+        let (config, state) = (&self.disk.config, &mut self.compaction);
+        let Ok(log) = self.replicas.get_log(group_id) else { return state.cancel_pass(group_id) };
+        if state.batch.iter().any(|planned| planned.group_id == group_id) {
+            // The group is examined again when its task ends.
+            return;
+        }
+        let (layout, incarnation) = (&log.stored.layout, log.incarnation);
+        let mut task = plan_run_merge(&layout.runs);
+        if task.is_none() && !self.scrub.damaged_extents.contains_key(&group_id) {
+            if !layout.is_indexed() {
+                task = Some(Task::IndexSegments(select_step(
+                    layout,
+                    layout.find_segment_after(layout.indexed_index),
+                    config,
+                    |_| true,
+                )));
+            } else if !self.transfers.is_compaction_held(group_id) {
+                let pass = state.passes.remove(&group_id).filter(|pass| pass.incarnation == incarnation);
+                let pass = pass.or_else(|| plan_pass(layout, log.stored.checkpoint.start_offset, incarnation));
+                task = pass.map(|pass| plan_compaction_step(layout, pass, config));
+                state.passes.extend(pass.map(|pass| (group_id, pass)));
+            }
+            task = task.or_else(|| plan_segment_merge(layout, config));
+            task = task.or_else(|| plan_move(layout, &state.sparse_file_ids, config).filter(|_| allows_move));
+        }
+        if let Some(task) = task {
+            state.batch_bytes += task.get_input_bytes(layout);
+            state.batch.push(PlannedTask { group_id, incarnation, layout: layout.clone(), task });
+        }
+    }
+
+    fn start_batch(&mut self) {
+        let mut batch = std::mem::take(&mut self.compaction.batch);
+        self.compaction.batch_bytes = 0;
+        self.compaction.first_file_id = Some(self.disk.get_next_file_id());
+        let bytes_per_second = self.get_background_rate();
+        let run = move |disk: &Disk| {
+            let result = run_batch(disk, &mut batch, bytes_per_second);
+            (batch, result)
+        };
+        self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
+            storage.compaction.first_file_id = None;
+            storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));
+            storage.publisher.is_dirty = true;
+            match result {
+                Ok(outputs) => {
+                    batch.iter().zip(outputs).for_each(|(planned, output)| storage.finish_task(planned, output))
+                }
+                Err(error) => {
+                    storage.compaction.retry_timer.ensure_started(4 * RETRY_DELAY);
+                    storage.report_write_error("a rewrite of segments", &error);
+                }
+            }
+            storage.replicas.garbage.push(Box::new(batch));
+        });
+    }
+
+    fn finish_task(&mut self, planned: &PlannedTask, output: Result<TaskOutput, ReadError>) {
+        let group_id = planned.group_id;
+        let output = match output {
+            Ok(output) => output,
+            Err(error) => {
+                self.compaction.retry_timer.ensure_started(RETRY_DELAY);
+                return self.report_read_error(group_id, &error);
+            }
+        };
+        let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
+        let TaskOutput::Segments { compacted_index: Some(compacted_index), .. } = output else {
+            self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));
+            return;
+        };
+        // A transfer that started meanwhile needs the compacted prefix as it was.
+        let pass = self.compaction.passes.remove(&group_id).filter(|_| !self.transfers.is_compaction_held(group_id));
+        let Some(pass) = pass.filter(|_| log.update_layout(|layout| output.apply(&planned.layout, layout))) else {
+            return;
+        };
+        self.counters.rewrites += 1;
+        let pass = CompactionPass { done_index: compacted_index, ..pass };
+        let layout = &log.stored.layout;
+        let next_position = layout.find_segment_after(compacted_index);
+        let was_cut = layout
+            .segments
+            .get(next_position)
+            .is_some_and(|next| !planned.layout.segments.iter().any(|old| old.extent == next.extent));
+        if !was_cut && is_worth_compacting(layout, next_position, pass.trim_offset) {
+            self.compaction.passes.insert(group_id, pass);
+        } else if pass.tombstones == Tombstones::Drop {
+            log.update_layout(|layout| layout.full_compaction_offset = pass.trim_offset);
+        }
+    }
+}
+
+fn run_batch(
+    disk: &Disk,
+    batch: &mut [PlannedTask],
+    bytes_per_second: u64,
+) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
+    // The small outputs come first, so that they share one file.
+    batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
+    let mut writer = LayoutWriter::new(disk, bytes_per_second);
+    let run_task = |planned: &PlannedTask| match planned.task.clone().run(&planned.layout, &mut writer) {
+        Ok(output) => Ok(Ok(output)),
+        Err(JobError::Read(error)) => Ok(Err(error)),
+        Err(JobError::Write(error)) => Err(error),
+    };
+    let outputs = batch.iter().map(run_task).collect::<io::Result<_>>()?;
+    writer.finish().map(|()| outputs)
+}
+
+/// Merges the newest runs once they outweigh an older one, which keeps the number of runs logarithmic.
+fn plan_run_merge(runs: &[KeyRun]) -> Option<Task> {
+    let mut later_row_count: u64 = runs.iter().map(|run| run.row_count).sum();
+    let start = runs[..(runs.len() + 1).saturating_sub(MIN_MERGED_RUN_COUNT)].iter().position(|run| {
+        later_row_count -= run.row_count;
+        run.row_count <= later_row_count
+    })?;
+    Some(Task::MergeRuns(start.max(runs.len().saturating_sub(MAX_MERGED_RUN_COUNT))..runs.len()))
+}
+
+/// Returns the segments from `start` that `accepts`, up to about one segment size.
+fn select_step(layout: &Layout, start: usize, config: &StorageConfig, accepts: impl Fn(usize) -> bool) -> Range<usize> {
+    let mut byte_count = 0;
+    let selected = (start..layout.segments.len()).take_while(|position| {
+        byte_count += layout.segments[*position].extent.length;
+        *position == start || (byte_count <= config.segment_bytes && accepts(*position))
+    });
+    start..start + selected.count()
+}
+
+/// Returns whether the segment at `position` holds only retained records, or is at least half trimmed.
+fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bool {
+    layout.segments.get(position).is_some_and(|segment| {
+        segment.last_index <= layout.compacted_index || segment.end_offset <= trim_offset + segment.record_count / 2
+    })
+}
+
+fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSequence) -> Option<CompactionPass> {
+    let position = layout.find_segment_after(layout.compacted_index);
+    let trimmed_offset = |segment: &Segment| segment.end_offset - segment.record_count;
+    // Segments without records are compacted only on the way to trimmed records.
+    let first_with_records =
+        position + layout.segments[position..].iter().position(|segment| segment.record_count > 0)?;
+    if trim_offset <= trimmed_offset(&layout.segments[first_with_records])
+        || !is_worth_compacting(layout, first_with_records, trim_offset)
+    {
+        return None;
+    }
+    // A pass over the retained records costs at most two rewritten records for each trimmed one.
+    let is_full = trim_offset.saturating_sub(layout.full_compaction_offset) >= layout.count_retained_records() / 2;
+    let (done_index, tombstones) =
+        if is_full { (LogIndex(0), Tombstones::Drop) } else { (layout.compacted_index, Tombstones::Keep) };
+    Some(CompactionPass { incarnation, done_index, trim_offset, tombstones })
+}
+
+fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
+    let start = layout.find_segment_after(pass.done_index);
+    let positions =
+        select_step(layout, start, config, |position| is_worth_compacting(layout, position, pass.trim_offset));
+    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones: pass.tombstones }
+}
+
+fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {
+    let is_compacted = |segment: &Segment| segment.last_index <= layout.compacted_index;
+    let time_span_ms =
+        first.timestamps_ms.zip(last.timestamps_ms).map_or(0, |((start, _), (_, end))| end.saturating_sub(start));
+    is_compacted(first) == is_compacted(last) && (is_compacted(first) || time_span_ms <= MAX_MERGED_TIME_SPAN_MS)
+}
+
+/// Merges adjacent small segments once they fill half a segment, or are many and at least double the first.
+fn plan_segment_merge(layout: &Layout, config: &StorageConfig) -> Option<Task> {
+    let segments = &layout.segments;
+    let is_small = |position: usize| segments[position].extent.length < config.get_large_segment_bytes();
+    (0..segments.len()).filter(|start| is_small(*start)).find_map(|start| {
+        let positions = select_step(layout, start, config, |position| {
+            is_small(position) && can_merge(layout, &segments[start], &segments[position])
+        });
+        let (segment_count, task) = (positions.len(), Task::MergeSegments(positions));
+        let byte_count = task.get_input_bytes(layout);
+        let are_many = segment_count >= config.segment_merge_count && byte_count >= 2 * segments[start].extent.length;
+        (are_many || byte_count >= config.segment_bytes / 2).then_some(task)
+    })
+}
+
+/// Moves extents out of mostly unused files, so that those can be deleted.
+fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config: &StorageConfig) -> Option<Task> {
+    if sparse_file_ids.is_empty() {
+        return None;
+    }
+    let segments = &layout.segments;
+    let is_sparse = |position: usize| sparse_file_ids.contains(&segments[position].extent.file_id);
+    if let Some(start) = (0..segments.len()).find(|position| is_sparse(*position)) {
+        let accepts = |position| is_sparse(position) && can_merge(layout, &segments[start], &segments[position]);
+        return Some(Task::MergeSegments(select_step(layout, start, config, accepts)));
+    }
+    let position = layout.runs.iter().position(|run| sparse_file_ids.contains(&run.extent.file_id))?;
+    Some(Task::MergeRuns(position..position + 1))
+}

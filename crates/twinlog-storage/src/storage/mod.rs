@@ -1,0 +1,219 @@
+//! The front of storage. Each submodule schedules one kind of job and applies its results.
+
+mod checkpoint;
+mod compaction;
+mod metrics;
+mod open;
+mod publish;
+mod reads;
+mod scrub;
+mod transfer;
+mod wal_queue;
+
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
+
+use crate::disk::manifest::StoredReplica;
+use crate::disk::{Disk, is_device_error, node_file::Identity};
+use crate::file_system::is_disk_full_error;
+use crate::memory::ReplicaTable;
+use crate::wal::format::WalRecord;
+use crate::{Event, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
+
+/// The pause after a failed job, before the same work is tried again.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The storage of one node. It does no I/O itself: it hands out [`Job`]s and takes back their results.
+///
+/// Each loop iteration: `complete_job` for each result, `poll_event` until `None`, then `poll_jobs`.
+pub struct Storage {
+    disk: Arc<Disk>,
+    identity: Identity,
+    replicas: ReplicaTable,
+    wal: wal_queue::WalQueue,
+    checkpoint: checkpoint::CheckpointState,
+    publisher: publish::Publisher,
+    reads: reads::ReadQueue,
+    compaction: compaction::CompactionState,
+    scrub: scrub::ScrubState,
+    transfers: transfer::Transfers,
+    counters: metrics::Counters,
+    events: VecDeque<Event>,
+    jobs: Vec<Job>,
+    /// The time of the latest `poll_jobs`.
+    now: MonotonicTime,
+    /// True if something has happened that `poll_jobs` has not seen.
+    needs_poll: bool,
+    has_failed: bool,
+}
+
+impl Storage {
+    /// Creates a replica with an empty log.
+    pub fn create_replica(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<WriteSequence, StorageError> {
+        if self.replicas.get_log(group_id).is_ok() {
+            return Err(StorageError::ReplicaExists(group_id));
+        }
+        self.replace_replica(StoredReplica::new_empty(group_id, self.wal.get_next_sequence(), hard_state))
+    }
+
+    fn replace_replica(&mut self, replica: StoredReplica) -> Result<WriteSequence, StorageError> {
+        let (group_id, index) = (replica.group_id, replica.layout.last_index);
+        self.replicas.insert_replica(replica.clone()).map_err(|error| StorageError::InvalidEntry {
+            group_id,
+            index,
+            error,
+        })?;
+        Ok(self.write_record(group_id, &WalRecord::Replace(replica)))
+    }
+
+    /// Deletes a replica and all its data.
+    pub fn remove_replica(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+        self.replicas.remove_replica(group_id)?;
+        Ok(self.finish_removal(group_id, &WalRecord::Remove))
+    }
+
+    /// Removes a replica but keeps its data on disk for `twinlog dump --archived` (R12).
+    pub fn archive_replica(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+        self.replicas.archive_replica(group_id, self.wal.get_next_sequence())?;
+        Ok(self.finish_removal(group_id, &WalRecord::Archive))
+    }
+
+    fn finish_removal(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
+        self.cancel_transfer(group_id);
+        self.discard_snapshot(group_id);
+        self.publisher.is_dirty = true;
+        self.write_record(group_id, record)
+    }
+
+    /// Replaces the replica's hard state, which is opaque to storage.
+    pub fn save_hard_state(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<WriteSequence, StorageError> {
+        self.replicas.set_hard_state(group_id, Bytes::copy_from_slice(&hard_state))?;
+        Ok(self.write_record(group_id, &WalRecord::HardState(hard_state)))
+    }
+
+    /// Appends consecutive entries at the end of the log. Verifies each command's checksum and
+    /// first offset, and copies the payloads, so they pin no buffer of the caller.
+    pub fn append_entries(&mut self, group_id: GroupId, entries: &[Entry]) -> Result<WriteSequence, StorageError> {
+        let applied_index = self.replicas.append_entries(group_id, entries)?;
+        self.counters.appended_entries += entries.len() as u64;
+        Ok(self.write_record(group_id, &WalRecord::Append { applied_index, entries }))
+    }
+
+    /// Removes the entries after `last_kept_index`, which must not be below the applied index.
+    pub fn truncate_log(
+        &mut self,
+        group_id: GroupId,
+        last_kept_index: LogIndex,
+    ) -> Result<WriteSequence, StorageError> {
+        self.replicas.truncate_log(group_id, last_kept_index)?;
+        Ok(self.write_record(group_id, &WalRecord::Truncate { last_kept_index }))
+    }
+
+    /// Applies the entries up to `commit_index`. A lower index than the applied one has no effect.
+    pub fn commit(&mut self, group_id: GroupId, commit_index: LogIndex) -> Result<(), StorageError> {
+        self.needs_poll = true;
+        self.replicas.apply_entries(group_id, commit_index)
+    }
+
+    /// Returns a view of a replica's log and applied state.
+    pub fn get_log(&self, group_id: GroupId) -> Option<&GroupLog> {
+        self.replicas.get_log(group_id).ok()
+    }
+
+    /// Appends the jobs that are due to `jobs`. Every job must be run, and its result passed to `complete_job`.
+    pub fn poll_jobs(&mut self, now: MonotonicTime, jobs: &mut Vec<Job>) {
+        (self.now, self.needs_poll) = (now, false);
+        if !self.has_failed {
+            self.poll_wal();
+            self.poll_reads();
+            self.poll_checkpoint();
+            self.poll_transfers();
+            self.poll_compaction();
+            self.poll_scrub();
+            self.poll_publisher();
+        }
+        if !self.replicas.garbage.is_empty() {
+            let garbage = std::mem::take(&mut self.replicas.garbage);
+            self.start_job(Lane::Background, "free memory", move |_| drop(garbage), |_, ()| {});
+        }
+        jobs.append(&mut self.jobs);
+    }
+
+    /// Applies the result of a job.
+    pub fn complete_job(&mut self, result: JobResult) {
+        self.needs_poll = true;
+        (result.complete)(self);
+    }
+
+    /// Returns the next event. Handle it before you take another. `poll_jobs` can queue events too.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front().or_else(|| self.poll_read_event())
+    }
+
+    /// Returns when `poll_event` and `poll_jobs` must be called next. A time in the past means at once.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if self.needs_poll || !self.events.is_empty() || self.reads.has_results() {
+            return Some(self.now);
+        }
+        let timers = [
+            &self.wal.retry_timer,
+            &self.wal.idle_timer,
+            &self.wal.prepare_retry_timer,
+            &self.reads.retry_timer,
+            &self.checkpoint.delay_timer,
+            &self.checkpoint.retry_timer,
+            &self.compaction.retry_timer,
+            &self.scrub.timer,
+            &self.publisher.interval_timer,
+            &self.publisher.space_check_timer,
+            &self.transfers.tick_timer,
+            &self.transfers.sender.rate_timer,
+            &self.transfers.receiver.rate_timer,
+        ];
+        timers.into_iter().filter_map(|timer| timer.get_deadline(self.now)).min().filter(|_| !self.has_failed)
+    }
+
+    /// Returns the state that admission control needs.
+    pub fn get_pressure(&self) -> Pressure {
+        Pressure {
+            unflushed_bytes: self.wal.get_unflushed_bytes(),
+            is_memory_full: self.replicas.memtable_bytes >= self.disk.config.memory_budget_bytes / 8 * 3,
+            is_disk_full: self.publisher.is_disk_full || self.wal.is_waiting_for_space,
+        }
+    }
+
+    /// Queues a job that runs `work`. `complete_job` passes its output to `complete`.
+    fn start_job<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        name: &'static str,
+        work: impl FnOnce(&Disk) -> T + Send + 'static,
+        complete: impl FnOnce(&mut Self, T) + Send + 'static,
+    ) {
+        let disk = self.disk.clone();
+        let work = Box::new(move || {
+            let output = work(&disk);
+            JobResult { name, complete: Box::new(move |storage| complete(storage, output)) }
+        });
+        self.jobs.push(Job { lane, name, work });
+    }
+
+    /// Handles the failure of a background write, whose caller starts again from the data in memory.
+    fn report_write_error(&mut self, activity: &str, error: &io::Error) {
+        if is_device_error(error) {
+            self.stop_after_failure(activity, error);
+        } else if is_disk_full_error(error) {
+            self.set_disk_full(true);
+        } else {
+            tracing::warn!(%error, "{activity} failed and will be tried again");
+        }
+    }
+
+    fn stop_after_failure(&mut self, activity: &str, error: &io::Error) {
+        if !std::mem::replace(&mut self.has_failed, true) {
+            self.events.push_back(Event::Failed { cause: format!("{activity} failed: {error}") });
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Opens a data directory for writing.
+
+use std::collections::VecDeque;
+
+use twinlog_consensus::{BootId, GroupId, MonotonicTime};
+
+use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
+use crate::disk::node_file::Identity;
+use crate::recovery::{RecoveredDirectory, recover_directory};
+use crate::wal::format::WalRecord;
+use crate::wal::restart_marker::RestartMarker;
+use crate::wal::writer::{WalFile, WalWriter};
+use crate::{
+    DiskStatus, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem, StorageConfig,
+    WriteSequence,
+};
+
+impl Storage {
+    /// Formats an empty directory, or recovers an existing one. Blocks on I/O. Recovery needs no free disk space.
+    pub fn open(
+        file_system: SharedFileSystem,
+        config: StorageConfig,
+        options: OpenOptions,
+    ) -> Result<(Self, Recovery), OpenError> {
+        config.validate()?;
+        // The previous process may have died between a rename and its flush.
+        file_system.sync_directory()?;
+        let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options)?;
+        let identity = node_file.get_identity();
+        let marker = RestartMarker::decode(&file_system.read_restart_marker()?);
+        let mut directory = recover_directory(file_system.clone(), config, identity, marker)?;
+        let last_sequence = directory.last_sequence;
+        if !directory.has_manifest {
+            directory.replicas.create_manifest(directory.wal_start, last_sequence).write(&*file_system)?;
+        }
+        let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
+        let writer = resume_wal(&mut directory, identity, options.boot_id)?;
+
+        let marker_status = match marker {
+            _ if is_new => DiskStatus::Intact,
+            Some(marker) => marker.check_disk(identity.storage_id, writer_boot_id, last_sequence),
+            None => DiskStatus::Unverified,
+        };
+        // Otherwise the first flush updates the marker, and that flush makes the replicas' status durable.
+        if marker_status == DiskStatus::Intact {
+            let (storage_id, boot_id) = (identity.storage_id, options.boot_id);
+            let marker = RestartMarker { storage_id, writer_boot_id, boot_id, sequence: last_sequence };
+            file_system.write_restart_marker(&marker.encode())?;
+        }
+
+        let mut storage = Self {
+            wal: WalQueue::new(writer, &directory),
+            checkpoint: CheckpointState::new(&directory, options.boot_id),
+            publisher: Publisher::new(directory.wal_start),
+            scrub: ScrubState::new(&directory.disk.config, options.boot_id),
+            transfers: super::transfer::Transfers::new(options.boot_id),
+            disk: directory.disk,
+            identity,
+            replicas: directory.replicas,
+            reads: Default::default(),
+            compaction: Default::default(),
+            counters: Default::default(),
+            events: VecDeque::new(),
+            jobs: Vec::new(),
+            now: MonotonicTime(0),
+            needs_poll: true,
+            has_failed: false,
+        };
+        storage.set_available_bytes(file_system.get_available_bytes()?);
+        if marker_status != DiskStatus::Intact && last_sequence > WriteSequence(0) {
+            storage.write_record(GroupId(0), &WalRecord::Empty);
+        }
+        let group_ids = storage.replicas.list_group_ids();
+        storage.compaction.add_candidates(group_ids.iter().copied());
+        let replicas =
+            group_ids.into_iter().filter_map(|group_id| storage.resume_replica(group_id, marker_status)).collect();
+        let disk_status = if directory.has_gap { DiskStatus::Old } else { marker_status };
+        Ok((storage, Recovery { storage_id: identity.storage_id, disk_status, node_file, replicas }))
+    }
+
+    /// Logs the status of a replica that is not intact, so that no later restart forgets it (R10).
+    fn resume_replica(&mut self, group_id: GroupId, marker_status: DiskStatus) -> Option<RecoveredReplica> {
+        if marker_status != DiskStatus::Intact {
+            self.replicas.raise_disk_status(group_id, marker_status).ok()?;
+        }
+        let log = self.get_log(group_id)?;
+        let replica = RecoveredReplica {
+            group_id,
+            hard_state: log.hard_state.clone(),
+            summary: log.get_summary().clone(),
+            applied_index: log.get_applied_index(),
+            disk_status: log.disk_status,
+        };
+        if replica.disk_status != DiskStatus::Intact {
+            let position = replica.summary.get_last_position();
+            self.write_record(group_id, &WalRecord::Resume { position, disk_status: replica.disk_status });
+        }
+        Some(replica)
+    }
+}
+
+/// Returns a writer that continues after the last accepted frame.
+fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: BootId) -> Result<WalWriter, OpenError> {
+    let disk = &directory.disk;
+    let (file_number, position, tail) = match directory.wal_tail.take() {
+        Some(tail) if tail.is_cut_off => (tail.file_number + 1, 0, Vec::new()),
+        Some(tail) => (tail.file_number, tail.position, tail.bytes),
+        None => (directory.wal_start.file_number, 0, Vec::new()),
+    };
+    let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
+        Some(info) => WalFile::open(&*disk.file_system, *info)?,
+        None => WalFile::create(disk, file_number, disk.config.min_wal_file_bytes, u64::MAX)?,
+    };
+    Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
+}

@@ -1,0 +1,128 @@
+//! Publishes changed layouts in the manifest, which frees the files that they replaced, and watches the free space.
+
+use std::time::Duration;
+
+use super::Storage;
+use crate::Lane;
+use crate::disk::manifest::{Manifest, WalStart};
+use crate::timer::Timer;
+
+/// Changes within this time share one manifest.
+const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    /// True if the next manifest would differ from the last.
+    pub is_dirty: bool,
+    wal_start: WalStart,
+    durable_wal_start: WalStart,
+    /// A manifest that waits for the WAL, and its first protected file ID. It reflects writes that
+    /// are not durable yet, and after a crash their sequences would be used again.
+    waiting: Option<(Manifest, u64)>,
+    is_writing: bool,
+    pub interval_timer: Timer,
+
+    pub is_disk_full: bool,
+    pub available_bytes: u64,
+    pub space_check_timer: Timer,
+    is_checking_space: bool,
+}
+
+impl Publisher {
+    pub fn new(wal_start: WalStart) -> Self {
+        Self { wal_start, durable_wal_start: wal_start, ..Self::default() }
+    }
+
+    pub fn set_wal_start(&mut self, wal_start: WalStart) {
+        (self.wal_start, self.is_dirty) = (wal_start, true);
+    }
+
+    /// Returns the number below which WAL files can be recycled.
+    pub fn get_first_needed_wal_file(&self) -> u64 {
+        self.durable_wal_start.file_number
+    }
+
+    pub fn schedule_space_check(&mut self) {
+        self.space_check_timer.ensure_started(SPACE_CHECK_INTERVAL);
+    }
+}
+
+impl Storage {
+    pub(super) fn poll_publisher(&mut self) {
+        let publisher = &self.publisher;
+        let is_idle = !publisher.is_writing && publisher.waiting.is_none();
+        if self.publisher.interval_timer.poll_ready(self.now) && is_idle && std::mem::take(&mut self.publisher.is_dirty)
+        {
+            let writers = [
+                self.checkpoint.first_file_id,
+                self.compaction.first_file_id,
+                self.transfers.receiver.get_first_file_id(),
+            ];
+            let first_protected_file_id = writers.into_iter().flatten().fold(self.disk.get_next_file_id(), u64::min);
+            let manifest = self.replicas.create_manifest(self.publisher.wal_start, self.get_last_sequence());
+            self.publisher.waiting = Some((manifest, first_protected_file_id));
+        }
+        let durable_sequence = self.get_durable_sequence();
+        if let Some((manifest, first_protected_file_id)) =
+            self.publisher.waiting.take_if(|(manifest, _)| manifest.durable_sequence <= durable_sequence)
+        {
+            self.start_manifest_write(manifest, first_protected_file_id);
+        }
+        if self.publisher.space_check_timer.poll_expiry(self.now)
+            && !std::mem::replace(&mut self.publisher.is_checking_space, true)
+        {
+            self.start_job(
+                Lane::Background,
+                "check free space",
+                |disk| disk.file_system.get_available_bytes(),
+                |storage, result| {
+                    storage.publisher.is_checking_space = false;
+                    storage.set_available_bytes(result.unwrap_or(storage.publisher.available_bytes));
+                },
+            );
+        }
+    }
+
+    fn start_manifest_write(&mut self, manifest: Manifest, first_protected_file_id: u64) {
+        self.publisher.is_writing = true;
+        let wal_start = manifest.wal_start;
+        let publish = move |disk: &_| manifest.publish(disk, first_protected_file_id);
+        self.start_job(Lane::Background, "publish manifest", publish, move |storage, result| {
+            let publisher = &mut storage.publisher;
+            publisher.is_writing = false;
+            publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
+            publisher.schedule_space_check();
+            match result {
+                Ok(usage) => {
+                    publisher.durable_wal_start = wal_start;
+                    storage.compaction.set_sparse_files(usage.sparse_file_ids, usage.sparse_group_ids);
+                }
+                Err(error) => {
+                    publisher.is_dirty = true;
+                    storage.report_write_error("a write of the manifest", &error);
+                }
+            }
+        });
+    }
+
+    pub(super) fn set_available_bytes(&mut self, available_bytes: u64) {
+        self.publisher.available_bytes = available_bytes;
+        self.set_disk_full(available_bytes < self.disk.config.min_free_disk_bytes.max(1));
+    }
+
+    pub(super) fn set_disk_full(&mut self, is_disk_full: bool) {
+        let (available_bytes, min_free_disk_bytes) =
+            (self.publisher.available_bytes, self.disk.config.min_free_disk_bytes);
+        match (std::mem::replace(&mut self.publisher.is_disk_full, is_disk_full), is_disk_full) {
+            (false, true) => {
+                tracing::warn!(available_bytes, min_free_disk_bytes, "the disk is full, so writes are refused")
+            }
+            (true, false) => tracing::info!(available_bytes, "the disk has free space again"),
+            _ => {}
+        }
+        if is_disk_full {
+            self.publisher.schedule_space_check();
+        }
+    }
+}

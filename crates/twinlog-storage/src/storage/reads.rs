@@ -1,0 +1,405 @@
+//! Reads of entries, records and keys. Each is tried in memory, and otherwise becomes a job.
+//!
+//! A read whose job has ended is evaluated again when its event is taken, so that it reflects what
+//! was applied meanwhile.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, GroupId, LogIndex};
+
+use super::Storage;
+use crate::collector::{EntryCollector, RecordCollector};
+use crate::disk::key_run::{KeyHash, Version, find_versions};
+use crate::disk::{Disk, ReadError, layout::Layout};
+use crate::memory::key_table::StoredKey;
+use crate::timer::Timer;
+use crate::{
+    Event, KeyDetail, Lane, LatestRecord, Lookup, ProducerId, ReadLimits, Record, StorageError, Ticket, WriteSequence,
+};
+
+const MAX_PENDING_READ_COUNT: usize = 16_384;
+/// Bounds the memory of results that wait for the shard.
+const MAX_RUNNING_READ_COUNT: usize = 32;
+/// A read of damaged data waits this many times for a repair or an index rebuild before it fails.
+const MAX_RETRY_COUNT: u32 = 40;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds the time that growing one group's cache table can take.
+const MAX_RECENT_KEY_COUNT: usize = 28_000;
+
+type KeyResults = Vec<Option<LatestRecord>>;
+
+struct KeyRead {
+    keys: Vec<RequestedKey>,
+    detail: KeyDetail,
+    is_producer: bool,
+    /// The incarnation and the checkpoint index for which the keys' `stored` fields are valid.
+    stored_version: (WriteSequence, LogIndex),
+}
+
+struct RequestedKey {
+    hash: KeyHash,
+    length: usize,
+    /// What the segments hold, once it is known.
+    stored: Option<StoredKey>,
+    /// True if neither the memtable nor `stored` answers the request.
+    needs_disk: bool,
+}
+
+enum Request {
+    Keys(KeyRead),
+    Records { from_offset: u64, limits: ReadLimits, result: Option<RecordCollector> },
+    Entries { first_index: LogIndex, max_bytes: usize, result: Option<Vec<Entry>> },
+}
+
+struct PendingRead {
+    ticket: Ticket,
+    group_id: GroupId,
+    request: Request,
+    retry_count: u32,
+    failure: Option<StorageError>,
+}
+
+#[derive(Default)]
+pub(super) struct ReadQueue {
+    last_ticket: u64,
+    pending_count: usize,
+    running_count: usize,
+    /// Reads that wait for a job, with the layout that they were evaluated against.
+    waiting: VecDeque<(PendingRead, Arc<Layout>)>,
+    /// Reads that are evaluated at the next `poll_event`.
+    ready: VecDeque<PendingRead>,
+    delayed: Vec<PendingRead>,
+    pub retry_timer: Timer,
+    /// The groups that have cached keys, in the order of eviction. A group whose replica was replaced can repeat.
+    cached_group_ids: VecDeque<GroupId>,
+}
+
+impl ReadQueue {
+    pub fn has_results(&self) -> bool {
+        !self.ready.is_empty()
+    }
+}
+
+impl Storage {
+    /// Appends entries from `first_index` to `entries`: at least one if any exists, then up to `max_bytes` of payload.
+    /// Returns a ticket instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_index`].
+    pub fn read_entries(
+        &mut self,
+        group_id: GroupId,
+        first_index: LogIndex,
+        max_bytes: usize,
+        entries: &mut Vec<Entry>,
+    ) -> Result<Lookup<()>, StorageError> {
+        if self.read_memory_entries(group_id, first_index, max_bytes, entries)? {
+            return Ok(Lookup::Ready(()));
+        }
+        self.hold_compaction(group_id);
+        self.defer_read(group_id, Request::Entries { first_index, max_bytes, result: None })
+    }
+
+    /// Returns applied records from `from_offset`, which must be between the start offset and the next offset.
+    pub fn read_records(
+        &mut self,
+        group_id: GroupId,
+        from_offset: u64,
+        limits: ReadLimits,
+    ) -> Result<Lookup<Vec<Record>>, StorageError> {
+        match self.read_memory_records(group_id, from_offset, limits)? {
+            Some(records) => Ok(Lookup::Ready(records)),
+            None => self.defer_read(group_id, Request::Records { from_offset, limits, result: None }),
+        }
+    }
+
+    /// Returns the latest applied record of each key, or `None` for an absent or deleted key.
+    pub fn read_keys(
+        &mut self,
+        group_id: GroupId,
+        keys: &[impl AsRef<[u8]>],
+        detail: KeyDetail,
+    ) -> Result<Lookup<KeyResults>, StorageError> {
+        let keys = keys.iter().map(|key| (self.disk.key_hasher.hash_key(key.as_ref()), key.as_ref().len()));
+        self.start_key_read(group_id, KeyRead::new(keys, detail))
+    }
+
+    /// Returns whether an applied entry has expired the producer.
+    pub fn read_producer_expiry(
+        &mut self,
+        group_id: GroupId,
+        producer_id: ProducerId,
+    ) -> Result<Lookup<bool>, StorageError> {
+        let keys = [(self.disk.key_hasher.hash_producer(producer_id), 0)];
+        let read = KeyRead { is_producer: true, ..KeyRead::new(keys.into_iter(), KeyDetail::Version) };
+        Ok(match self.start_key_read(group_id, read)? {
+            Lookup::Ready(results) => Lookup::Ready(results[0].is_some()),
+            Lookup::Pending(ticket) => Lookup::Pending(ticket),
+        })
+    }
+
+    fn start_key_read(&mut self, group_id: GroupId, mut read: KeyRead) -> Result<Lookup<KeyResults>, StorageError> {
+        let Some(results) = self.read_memory_keys(group_id, &mut read)? else {
+            return self.defer_read(group_id, Request::Keys(read));
+        };
+        self.counters.memory_key_reads += 1;
+        Ok(Lookup::Ready(results))
+    }
+
+    fn read_memory_entries(
+        &self,
+        group_id: GroupId,
+        first_index: LogIndex,
+        max_bytes: usize,
+        entries: &mut Vec<Entry>,
+    ) -> Result<bool, StorageError> {
+        let log = self.replicas.get_log(group_id)?;
+        log.check_index(first_index, log.get_first_index(), log.get_last_index().get_next())?;
+        let is_in_memory = first_index > log.get_checkpoint_index();
+        if is_in_memory {
+            let mut collector = EntryCollector::new(entries, max_bytes);
+            let _ = log
+                .memtable
+                .get_entries_after(first_index.get_previous())
+                .try_for_each(|entry| collector.push_entry(entry));
+        }
+        Ok(is_in_memory)
+    }
+
+    fn read_memory_records(
+        &self,
+        group_id: GroupId,
+        offset: u64,
+        limits: ReadLimits,
+    ) -> Result<Option<Vec<Record>>, StorageError> {
+        let log = self.replicas.get_log(group_id)?;
+        let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
+        if !(start_offset..=end_offset).contains(&offset) {
+            return Err(StorageError::OffsetOutOfRange { group_id, offset, start_offset, end_offset });
+        }
+        let mut collector = RecordCollector::new(offset, limits);
+        Ok(log.collect_records(&mut collector).then_some(collector.records))
+    }
+
+    /// Answers from the memtable, from what a job has read and from the cache. Otherwise marks the keys that need a job.
+    fn read_memory_keys(&mut self, group_id: GroupId, read: &mut KeyRead) -> Result<Option<KeyResults>, StorageError> {
+        let log = self.replicas.get_log_mut(group_id)?;
+        let version = (log.incarnation, log.get_checkpoint_index());
+        let is_stored_current = std::mem::replace(&mut read.stored_version, version) == version;
+        let is_disk_empty = log.stored.layout.runs.is_empty() && log.stored.layout.is_indexed();
+        let previous_cache_bytes = log.get_cache_bytes();
+        let needs_value = read.detail != KeyDetail::Version;
+        let mut results = Vec::with_capacity(read.keys.len());
+        for key in &mut read.keys {
+            let keys = log.index_keys(&self.disk.key_hasher);
+            let was_read = std::mem::take(&mut key.needs_disk);
+            key.stored.take_if(|_| !is_stored_current);
+            if let Some(version) = keys.get_memtable_version(key.hash) {
+                let read_value = |offset| if needs_value { log.get_memtable_value(offset) } else { Bytes::new() };
+                results
+                    .push(version.get_live_offset().map(|offset| LatestRecord { offset, value: read_value(offset) }));
+                continue;
+            }
+            match &key.stored {
+                Some(stored) if was_read => keys.cache_key(key.hash, stored.clone()),
+                Some(_) => {}
+                None if is_disk_empty => key.stored = Some(StoredKey { offset: None, value: None }),
+                None => key.stored = keys.get_cached_key(key.hash),
+            }
+            let stored = key
+                .stored
+                .as_ref()
+                .filter(|stored| !(needs_value && stored.offset.is_some() && stored.value.is_none()));
+            key.needs_disk = stored.is_none();
+            let value = stored.and_then(|stored| stored.value.clone()).filter(|_| needs_value).unwrap_or_default();
+            results.push(stored.and_then(|stored| stored.offset).map(|offset| LatestRecord { offset, value }));
+        }
+        let cache_bytes = log.get_cache_bytes();
+        let is_cache_large = log.keys.as_ref().is_some_and(|keys| keys.get_recent_key_count() >= MAX_RECENT_KEY_COUNT);
+        self.replicas.cache_bytes = self.replicas.cache_bytes + cache_bytes - previous_cache_bytes;
+        if previous_cache_bytes == 0 && cache_bytes > 0 {
+            self.reads.cached_group_ids.push_back(group_id);
+        }
+        if is_cache_large {
+            self.replicas.rotate_cache(group_id);
+        }
+
+        if let KeyDetail::Value { max_bytes } = read.detail {
+            let sizes = read
+                .keys
+                .iter()
+                .zip(&results)
+                .filter_map(|(key, result)| Some(key.length + result.as_ref()?.value.len()));
+            if sizes.sum::<usize>() > max_bytes {
+                return Err(StorageError::ValuesTooLarge { group_id, max_bytes });
+            }
+        }
+        Ok(read.keys.iter().all(|key| !key.needs_disk).then_some(results))
+    }
+
+    fn defer_read<T>(&mut self, group_id: GroupId, request: Request) -> Result<Lookup<T>, StorageError> {
+        if self.reads.pending_count >= MAX_PENDING_READ_COUNT {
+            return Err(StorageError::TooManyReads(MAX_PENDING_READ_COUNT));
+        }
+        self.reads.pending_count += 1;
+        self.reads.last_ticket += 1;
+        let ticket = Ticket(self.reads.last_ticket);
+        self.queue_disk_read(PendingRead { ticket, group_id, request, retry_count: 0, failure: None });
+        Ok(Lookup::Pending(ticket))
+    }
+
+    fn queue_disk_read(&mut self, read: PendingRead) {
+        self.needs_poll = true;
+        match self.get_log(read.group_id).map(|log| log.stored.layout.clone()) {
+            Some(layout) if layout.is_indexed() || !matches!(read.request, Request::Keys(_)) => {
+                self.reads.waiting.push_back((read, layout))
+            }
+            _ => self.delay_read(read, "the key index is being rebuilt".to_owned()),
+        }
+    }
+
+    fn delay_read(&mut self, mut read: PendingRead, detail: String) {
+        read.retry_count += 1;
+        if read.retry_count > MAX_RETRY_COUNT {
+            read.failure = Some(StorageError::Damaged { group_id: read.group_id, detail });
+            self.reads.ready.push_back(read);
+        } else {
+            self.reads.delayed.push(read);
+            self.reads.retry_timer.ensure_started(RETRY_DELAY);
+        }
+    }
+
+    pub(super) fn poll_reads(&mut self) {
+        if self.reads.retry_timer.poll_expiry(self.now) {
+            self.reads.ready.extend(self.reads.delayed.drain(..));
+        }
+        while self.reads.running_count < MAX_RUNNING_READ_COUNT
+            && let Some((mut read, layout)) = self.reads.waiting.pop_front()
+        {
+            self.reads.running_count += 1;
+            self.counters.disk_reads += 1;
+            let run = move |disk: &Disk| {
+                let result = read.request.read_disk(disk, &layout);
+                (read, layout, result)
+            };
+            self.start_job(Lane::Read, "read segments", run, |storage, (read, layout, result)| {
+                storage.finish_disk_read(read, &layout, result)
+            });
+        }
+        self.evict_cached_keys();
+    }
+
+    fn finish_disk_read(&mut self, read: PendingRead, layout: &Arc<Layout>, result: Result<(), ReadError>) {
+        self.reads.running_count -= 1;
+        match result {
+            // With another layout, the failure may only mean that a replaced file has been deleted.
+            Err(error) if self.get_log(read.group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, layout)) => {
+                self.report_read_error(read.group_id, &error);
+                self.delay_read(read, error.to_string());
+            }
+            _ => self.reads.ready.push_back(read),
+        }
+    }
+
+    /// Rotates the cache of a few groups while the cache exceeds its share of the budget.
+    fn evict_cached_keys(&mut self) {
+        const GROUPS_PER_POLL: usize = 32;
+        for _ in 0..GROUPS_PER_POLL {
+            if self.replicas.cache_bytes <= self.disk.config.memory_budget_bytes / 8 {
+                break;
+            }
+            let Some(group_id) = self.reads.cached_group_ids.pop_front() else { break };
+            if self.replicas.rotate_cache(group_id) > 0 {
+                self.reads.cached_group_ids.push_back(group_id);
+            }
+        }
+    }
+
+    pub(super) fn poll_read_event(&mut self) -> Option<Event> {
+        while let Some(mut read) = self.reads.ready.pop_front() {
+            if let Some(event) = self.evaluate_read(&mut read) {
+                self.reads.pending_count -= 1;
+                return Some(event);
+            }
+            self.queue_disk_read(read);
+        }
+        None
+    }
+
+    /// Returns the event of `read`, or `None` if it needs the disk.
+    fn evaluate_read(&mut self, read: &mut PendingRead) -> Option<Event> {
+        let (ticket, group_id) = (read.ticket, read.group_id);
+        let status = read.failure.take().map_or_else(|| self.replicas.get_log(group_id).map(drop), Err);
+        match &mut read.request {
+            Request::Keys(keys) => {
+                let result = status.and_then(|()| self.read_memory_keys(group_id, keys)).transpose()?;
+                Some(if keys.is_producer {
+                    Event::ProducerExpiryRead { ticket, result: result.map(|results| results[0].is_some()) }
+                } else {
+                    Event::KeysRead { ticket, result }
+                })
+            }
+            Request::Records { from_offset, limits, result } => {
+                let result = status.and_then(|()| match result.take() {
+                    Some(mut collector) => {
+                        self.replicas.get_log(group_id)?.collect_records(&mut collector);
+                        Ok(Some(collector.records))
+                    }
+                    None => self.read_memory_records(group_id, *from_offset, *limits),
+                });
+                Some(Event::RecordsRead { ticket, result: result.transpose()? })
+            }
+            Request::Entries { first_index, max_bytes, result } => {
+                let is_read = result.is_some();
+                let mut entries = result.take().unwrap_or_default();
+                let result = status.and_then(|()| {
+                    Ok(is_read || self.read_memory_entries(group_id, *first_index, *max_bytes, &mut entries)?)
+                });
+                Some(Event::EntriesRead {
+                    ticket,
+                    result: result.map(|is_read| is_read.then_some(entries)).transpose()?,
+                })
+            }
+        }
+    }
+}
+
+impl Request {
+    fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
+        match self {
+            Self::Keys(read) => read.read_disk(disk, layout)?,
+            Self::Records { from_offset, limits, result } => {
+                let mut collector = RecordCollector::new(*from_offset, *limits);
+                layout.read_records(disk, &mut collector)?;
+                *result = Some(collector);
+            }
+            Self::Entries { first_index, max_bytes, result } => {
+                *result = Some(layout.read_entries(disk, *first_index, *max_bytes)?)
+            }
+        }
+        Ok(())
+    }
+}
+
+impl KeyRead {
+    fn new(keys: impl Iterator<Item = (KeyHash, usize)>, detail: KeyDetail) -> Self {
+        let keys = keys.map(|(hash, length)| RequestedKey { hash, length, stored: None, needs_disk: false }).collect();
+        Self { keys, detail, is_producer: false, stored_version: Default::default() }
+    }
+
+    fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
+        let is_unknown = |key: &RequestedKey| key.needs_disk && key.stored.is_none();
+        let hashes: Vec<_> = self.keys.iter().filter(|key| is_unknown(key)).map(|key| key.hash).collect();
+        let versions = find_versions(disk, &layout.runs, &hashes)?;
+        for (key, version) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(versions) {
+            key.stored = Some(StoredKey { offset: version.and_then(Version::get_live_offset), value: None });
+        }
+        let KeyDetail::Value { max_bytes } = self.detail else { return Ok(()) };
+        let mut byte_count = 0;
+        for stored in self.keys.iter_mut().filter(|key| key.needs_disk).filter_map(|key| key.stored.as_mut()) {
+            // Beyond the limit the lookup fails, so the remaining values are not needed.
+            if let Some(offset) = stored.offset.filter(|_| byte_count <= max_bytes) {
+                byte_count += stored.value.insert(layout.read_value(disk, offset)?).len();
+            }
+        }
+        Ok(())
+    }
+}

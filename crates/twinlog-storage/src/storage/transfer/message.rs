@@ -1,0 +1,88 @@
+//! The messages of bulk catch-up and repair: a format version, a header, and the entries of a chunk.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Generation, GroupId, LogIndex, LogSummary};
+
+use crate::codec::put_value;
+use crate::{DecodeError, FORMAT_VERSION};
+
+/// What compaction has done to the start of the sender's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Prefix {
+    /// Changes with the contents of the prefix. Chunks of different prefixes must not be combined.
+    pub id: u64,
+    pub compacted_index: LogIndex,
+    pub reference_index: LogIndex,
+    pub full_compaction_offset: u64,
+}
+
+/// A snapshot, except for its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub transfer_id: u64,
+    pub summary: LogSummary,
+    /// The encoded `GroupState`.
+    pub state: Bytes,
+    pub prefix: Prefix,
+    pub context: Bytes,
+}
+
+/// Identifies a request, and is repeated in its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkRequest {
+    pub download_id: u64,
+    pub first_index: LogIndex,
+    /// The end of the whole download.
+    pub last_index: LogIndex,
+}
+
+/// Describes all entries that the sender has from the requested index to `last_index`.
+/// They lie on one side of the prefix's `compacted_index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ChunkHeader {
+    pub request: ChunkRequest,
+    pub last_index: LogIndex,
+    pub prefix: Prefix,
+    pub generation: Option<Generation>,
+    pub checksum: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    Offer(Offer),
+    /// Asks whether the receiver still works on the transfer.
+    Probe {
+        transfer_id: u64,
+    },
+    InProgress {
+        transfer_id: u64,
+    },
+    /// `installed_index` is `None` after a failure.
+    Ended {
+        transfer_id: u64,
+        installed_index: Option<LogIndex>,
+    },
+    RequestChunk(ChunkRequest),
+    Chunk(ChunkHeader),
+    ChunkUnavailable(ChunkRequest),
+}
+
+impl Message {
+    pub fn encode(&self, group_id: GroupId, entries: &[u8]) -> Bytes {
+        let mut bytes = Vec::with_capacity(128 + entries.len());
+        put_value(&mut bytes, &(FORMAT_VERSION, group_id, self));
+        bytes.extend_from_slice(entries);
+        bytes.into()
+    }
+
+    /// Returns the group, the message and the entries.
+    pub fn decode(bytes: &Bytes) -> Result<(GroupId, Self, Bytes), DecodeError> {
+        let Ok((FORMAT_VERSION, rest)) = postcard::take_from_bytes(bytes) else {
+            return Err(DecodeError("the version of a transfer message is not supported"));
+        };
+        let ((group_id, message), entries) =
+            postcard::take_from_bytes(rest).map_err(|_| DecodeError("a transfer message is malformed"))?;
+        Ok((group_id, message, bytes.slice_ref(entries)))
+    }
+}

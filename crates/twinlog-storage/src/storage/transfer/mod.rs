@@ -1,0 +1,105 @@
+//! Bulk catch-up (R14) and repair. In both, the receiver pulls chunks of committed entries by index,
+//! stages them as segments of its own with a key index of its own, and installs them at the end.
+
+mod download;
+mod message;
+mod receiver;
+mod sender;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use twinlog_consensus::{BootId, GroupId, NodeId};
+
+use super::Storage;
+use crate::timer::Timer;
+use crate::{DecodeError, Event};
+use message::Message;
+
+/// The unit of all timeouts here. The timer runs only while there is a transfer, a hold or damage.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// The ticks without a message after which either side gives a transfer up.
+const MAX_SILENT_TICK_COUNT: u32 = 120;
+/// The ticks for which compaction waits after a peer last read from disk. Otherwise the entries
+/// after a snapshot could be compacted before they are sent, and transfers would never end.
+const HOLD_TICK_COUNT: u32 = 60;
+
+pub(super) struct Transfers {
+    pub sender: sender::Sender,
+    pub receiver: receiver::Receiver,
+    pub tick_timer: Timer,
+    /// The remaining ticks for which each group's trimmed entries must stay.
+    holds: BTreeMap<GroupId, u32>,
+    last_id: u64,
+}
+
+impl Transfers {
+    pub fn new(boot_id: BootId) -> Self {
+        // A message for an earlier process must not match an ID of this one.
+        let last_id = xxhash_rust::xxh3::xxh3_64(&boot_id.0.to_le_bytes());
+        Self {
+            sender: Default::default(),
+            receiver: Default::default(),
+            tick_timer: Timer::Stopped,
+            holds: BTreeMap::new(),
+            last_id,
+        }
+    }
+
+    pub fn is_compaction_held(&self, group_id: GroupId) -> bool {
+        self.holds.contains_key(&group_id) || self.sender.is_sending(group_id)
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+}
+
+impl Storage {
+    /// Handles a message that storage on `peer` sent. A malformed message is an error and changes nothing.
+    pub fn handle_transfer_message(&mut self, peer: NodeId, message: Bytes) -> Result<(), DecodeError> {
+        self.needs_poll = true;
+        let (group_id, message, entries) = Message::decode(&message)?;
+        match message {
+            Message::Offer(offer) => self.handle_offer(group_id, peer, offer)?,
+            Message::Probe { transfer_id } => self.handle_probe(group_id, peer, transfer_id),
+            Message::InProgress { transfer_id } => self.transfers.sender.record_progress(group_id, peer, transfer_id),
+            Message::Ended { transfer_id, installed_index } => {
+                self.handle_transfer_end(group_id, peer, transfer_id, installed_index)
+            }
+            Message::RequestChunk(request) => self.transfers.sender.queue_request(group_id, peer, request),
+            Message::Chunk(header) => self.handle_chunk(group_id, peer, header, entries),
+            Message::ChunkUnavailable(request) => self.handle_unavailable_chunk(group_id, peer, request),
+        }
+        Ok(())
+    }
+
+    pub(super) fn hold_compaction(&mut self, group_id: GroupId) {
+        self.transfers.holds.insert(group_id, HOLD_TICK_COUNT);
+    }
+
+    fn send_message(&mut self, group_id: GroupId, peer: NodeId, message: &Message) {
+        self.events.push_back(Event::SendTransferMessage { peer, message: message.encode(group_id, &[]) });
+    }
+
+    pub(super) fn poll_transfers(&mut self) {
+        if self.transfers.tick_timer.poll_expiry(self.now) {
+            self.tick_sender();
+            self.tick_receiver();
+            self.review_damage();
+            self.transfers.holds.retain(|group_id, tick_count| {
+                *tick_count -= 1;
+                self.compaction.add_candidates((*tick_count == 0).then_some(*group_id));
+                *tick_count > 0
+            });
+        }
+        self.poll_sender();
+        self.poll_receiver();
+        let transfers = &mut self.transfers;
+        let is_active = transfers.sender.has_transfers() || transfers.receiver.count_downloads() > 0;
+        if is_active || !transfers.holds.is_empty() || !self.scrub.damaged_extents.is_empty() {
+            transfers.tick_timer.ensure_started(TICK_INTERVAL);
+        }
+    }
+}

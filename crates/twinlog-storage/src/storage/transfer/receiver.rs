@@ -1,0 +1,453 @@
+//! Requests chunks within the node's rate and memory limits, and stages them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
+
+use super::MAX_SILENT_TICK_COUNT;
+use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
+use super::sender::get_generation;
+use crate::codec::{compute_checksum, decode_entries};
+use crate::disk::layout::{LayoutExtension, LayoutWriter};
+use crate::disk::{Disk, manifest::StagedData};
+use crate::timer::Timer;
+use crate::{Command, DecodeError, Lane, Storage, WriteSequence};
+
+const MAX_REQUESTS_PER_PEER: usize = 4;
+const MAX_STAGING_JOB_COUNT: usize = 2;
+/// The ticks after which a request is repeated. They double each time, for the sake of slow links.
+const INITIAL_TIMEOUT_TICK_COUNT: u32 = 4;
+
+pub(super) enum Goal {
+    Snapshot {
+        offer: Box<Offer>,
+        start_offset: u64,
+    },
+    /// `compacted_index` is that of the damaged replica when the repair started.
+    Repair {
+        first_index: LogIndex,
+        compacted_index: LogIndex,
+    },
+}
+
+struct Chunk {
+    header: ChunkHeader,
+    entries: Bytes,
+}
+
+impl Chunk {
+    fn is_compacted(&self) -> bool {
+        self.header.last_index <= self.header.prefix.compacted_index
+    }
+}
+
+/// The reception of a range of one group's log. Its staged data is part of the replica.
+pub(super) struct Download {
+    pub peer: NodeId,
+    pub goal: Goal,
+    /// The next chunk.
+    request: ChunkRequest,
+    /// The sender's prefix, once a compacted chunk or the offer has named it.
+    prefix: Option<Prefix>,
+    /// Received, and not yet given to a job.
+    chunks: Vec<Chunk>,
+    is_staging: bool,
+    /// The ticks since `request` was sent.
+    request_tick_count: Option<u32>,
+    timeout_tick_count: u32,
+    silent_tick_count: u32,
+}
+
+impl Download {
+    fn is_received(&self) -> bool {
+        self.request.first_index > self.request.last_index
+    }
+
+    fn get_buffered_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.entries.len() as u64).sum()
+    }
+}
+
+#[derive(Default)]
+struct PeerQueue {
+    /// The groups that need to request a chunk. One whose download has ended can remain.
+    waiting: VecDeque<GroupId>,
+    request_count: usize,
+}
+
+/// The answer to an offer whose snapshot is installed.
+struct Confirmation {
+    sequence: WriteSequence,
+    group_id: GroupId,
+    peer: NodeId,
+    transfer_id: u64,
+    installed_index: LogIndex,
+}
+
+#[derive(Default)]
+pub(in crate::storage) struct Receiver {
+    downloads: BTreeMap<GroupId, Download>,
+    peers: BTreeMap<NodeId, PeerQueue>,
+    /// The downloads that have buffered chunks.
+    buffered_group_ids: BTreeSet<GroupId>,
+    /// Includes the chunks that jobs are staging.
+    buffered_bytes: u64,
+    /// The lowest file ID of each running job.
+    staging_file_ids: Vec<u64>,
+    confirmations: VecDeque<Confirmation>,
+    pub rate_timer: Timer,
+}
+
+impl Receiver {
+    pub fn count_downloads(&self) -> u64 {
+        self.downloads.len() as u64
+    }
+
+    /// Returns the ID from which data files may belong to a running job.
+    pub fn get_first_file_id(&self) -> Option<u64> {
+        self.staging_file_ids.iter().copied().min()
+    }
+
+    pub(super) fn get_download(&self, group_id: GroupId) -> Option<&Download> {
+        self.downloads.get(&group_id)
+    }
+
+    pub(super) fn confirm_when_durable(
+        &mut self,
+        sequence: WriteSequence,
+        group_id: GroupId,
+        peer: NodeId,
+        transfer_id: u64,
+        installed_index: LogIndex,
+    ) {
+        self.remove_download(group_id);
+        self.confirmations.push_back(Confirmation { sequence, group_id, peer, transfer_id, installed_index });
+    }
+
+    fn remove_download(&mut self, group_id: GroupId) -> Option<Download> {
+        self.end_request(group_id);
+        self.buffered_group_ids.remove(&group_id);
+        self.downloads.remove(&group_id).inspect(|download| self.buffered_bytes -= download.get_buffered_bytes())
+    }
+
+    /// Frees the slot of the group's request, if it has one.
+    fn end_request(&mut self, group_id: GroupId) {
+        if let Some(download) = self.downloads.get_mut(&group_id)
+            && download.request_tick_count.take().is_some()
+        {
+            self.peers.entry(download.peer).or_default().request_count -= 1;
+        }
+    }
+
+    /// Takes a group that may request a chunk, from the peer with the fewest requests.
+    fn take_waiting_group(&mut self) -> Option<GroupId> {
+        loop {
+            let queues = self
+                .peers
+                .iter_mut()
+                .filter(|(_, queue)| !queue.waiting.is_empty() && queue.request_count < MAX_REQUESTS_PER_PEER);
+            let (peer, queue) = queues.min_by_key(|(_, queue)| queue.request_count)?;
+            let group_id = queue.waiting.pop_front()?;
+            let is_waiting = |download: &&mut Download| {
+                download.peer == *peer && download.request_tick_count.is_none() && !download.is_received()
+            };
+            if let Some(download) = self.downloads.get_mut(&group_id).filter(is_waiting) {
+                download.request_tick_count = Some(0);
+                queue.request_count += 1;
+                return Some(group_id);
+            }
+        }
+    }
+}
+
+impl Storage {
+    /// Replaces the group's download by one that continues `staged` up to `last_index`.
+    pub(super) fn start_download(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        goal: Goal,
+        staged: StagedData,
+        last_index: LogIndex,
+    ) {
+        self.abandon_download(group_id);
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let request = ChunkRequest {
+            download_id: self.transfers.allocate_id(),
+            first_index: staged.layout.last_index.get_next(),
+            last_index,
+        };
+        log.stored.staged = Some(Arc::new(staged));
+        let prefix = match &goal {
+            Goal::Snapshot { offer, .. } => Some(offer.prefix),
+            Goal::Repair { .. } => None,
+        };
+        let download = Download {
+            peer,
+            goal,
+            request,
+            prefix,
+            chunks: Vec::new(),
+            is_staging: false,
+            request_tick_count: None,
+            timeout_tick_count: INITIAL_TIMEOUT_TICK_COUNT,
+            silent_tick_count: 0,
+        };
+        let (receiver, is_received) = (&mut self.transfers.receiver, download.is_received());
+        receiver.downloads.insert(group_id, download);
+        receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
+        self.needs_poll = true;
+        if is_received {
+            self.finish_download(group_id);
+        }
+    }
+
+    /// Ends the group's download and tells its sender. The staged data stays, for a later transfer to continue.
+    pub(super) fn abandon_download(&mut self, group_id: GroupId) {
+        if let Some(Download { peer, goal: Goal::Snapshot { offer, .. }, .. }) =
+            self.transfers.receiver.remove_download(group_id)
+        {
+            self.send_message(
+                group_id,
+                peer,
+                &Message::Ended { transfer_id: offer.transfer_id, installed_index: None },
+            );
+        }
+    }
+
+    pub(super) fn handle_probe(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) {
+        let receiver = &mut self.transfers.receiver;
+        let is_probed = |download: &&mut Download| matches!(&download.goal, Goal::Snapshot { offer, .. } if offer.transfer_id == transfer_id);
+        let download = receiver.downloads.get_mut(&group_id).filter(is_probed);
+        let is_known = download.map(|download| download.silent_tick_count = 0).is_some()
+            || receiver.confirmations.iter().any(|confirmation| confirmation.transfer_id == transfer_id);
+        let reply = if is_known {
+            Message::InProgress { transfer_id }
+        } else {
+            Message::Ended { transfer_id, installed_index: None }
+        };
+        self.send_message(group_id, peer, &reply);
+    }
+
+    fn is_expected_reply(&self, group_id: GroupId, peer: NodeId, request: ChunkRequest) -> bool {
+        self.transfers
+            .receiver
+            .get_download(group_id)
+            .is_some_and(|download| (download.peer, download.request) == (peer, request))
+    }
+
+    pub(super) fn handle_unavailable_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+        if self.is_expected_reply(group_id, peer, request) {
+            self.abandon_download(group_id);
+        }
+    }
+
+    pub(super) fn handle_chunk(&mut self, group_id: GroupId, peer: NodeId, header: ChunkHeader, entries: Bytes) {
+        let request = header.request;
+        if !self.is_expected_reply(group_id, peer, request) {
+            return;
+        }
+        let own_generation = self.get_log(group_id).and_then(get_generation);
+        let receiver = &mut self.transfers.receiver;
+        receiver.end_request(group_id);
+        let Some(download) = receiver.downloads.get_mut(&group_id) else { return };
+        let chunk = Chunk { header, entries };
+        let is_compacted = request.first_index <= header.prefix.compacted_index;
+        let mut is_valid = (request.first_index..=request.last_index).contains(&header.last_index)
+            && is_compacted == chunk.is_compacted();
+        if let Goal::Repair { first_index, .. } = download.goal {
+            is_valid &= header.generation == own_generation;
+            if is_valid && is_compacted && first_index > LogIndex(1) {
+                return self.start_range_repair(group_id, peer, LogIndex(1), request.last_index);
+            }
+        }
+        let prefix = *download.prefix.get_or_insert(header.prefix);
+        if !is_valid || (is_compacted && prefix.id != header.prefix.id) {
+            return self.abandon_download(group_id);
+        }
+        let byte_count = chunk.entries.len() as u64;
+        download.chunks.push(chunk);
+        (download.request.first_index, download.silent_tick_count) = (header.last_index.get_next(), 0);
+        // Finishing one group after another restores second copies soonest, and keeps few buffers open.
+        receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
+        receiver.buffered_group_ids.insert(group_id);
+        receiver.buffered_bytes += byte_count;
+        receiver.rate_timer.charge_bytes(byte_count, self.disk.config.transfer_bytes_per_second);
+        self.counters.transfer_received_bytes += byte_count;
+    }
+
+    pub(super) fn tick_receiver(&mut self) {
+        let receiver = &mut self.transfers.receiver;
+        let (mut timed_out, mut silent) = (Vec::new(), Vec::new());
+        for (group_id, download) in &mut receiver.downloads {
+            download.silent_tick_count += 1;
+            download.request_tick_count = download.request_tick_count.map(|tick_count| tick_count + 1);
+            if download.silent_tick_count >= MAX_SILENT_TICK_COUNT {
+                silent.push(*group_id);
+            } else if download.request_tick_count >= Some(download.timeout_tick_count) {
+                download.timeout_tick_count = (2 * download.timeout_tick_count).min(MAX_SILENT_TICK_COUNT);
+                timed_out.push((*group_id, download.peer));
+            }
+        }
+        for (group_id, peer) in timed_out {
+            receiver.end_request(group_id);
+            receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
+        }
+        silent.into_iter().for_each(|group_id| self.abandon_download(group_id));
+    }
+
+    pub(super) fn poll_receiver(&mut self) {
+        let durable_sequence = self.get_durable_sequence();
+        while let Some(confirmation) =
+            self.transfers.receiver.confirmations.pop_front_if(|confirmation| confirmation.sequence <= durable_sequence)
+        {
+            let message = Message::Ended {
+                transfer_id: confirmation.transfer_id,
+                installed_index: Some(confirmation.installed_index),
+            };
+            self.send_message(confirmation.group_id, confirmation.peer, &message);
+        }
+        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && !self.publisher.is_disk_full;
+        if self.transfers.receiver.downloads.is_empty() {
+            return self.transfers.receiver.peers.clear();
+        }
+        while is_ready
+            && self.has_buffer_space()
+            && let Some(group_id) = self.transfers.receiver.take_waiting_group()
+        {
+            let Download { peer, request, .. } = self.transfers.receiver.downloads[&group_id];
+            self.send_message(group_id, peer, &Message::RequestChunk(request));
+        }
+        while self.transfers.receiver.staging_file_ids.len() < MAX_STAGING_JOB_COUNT && self.start_staging() {}
+    }
+
+    fn has_buffer_space(&self) -> bool {
+        let (receiver, config) = (&self.transfers.receiver, &self.disk.config);
+        let request_count: usize = receiver.peers.values().map(|queue| queue.request_count).sum();
+        let limit = (4 * config.segment_bytes).min(config.memory_budget_bytes / 8);
+        receiver.buffered_bytes + request_count as u64 * config.transfer_chunk_bytes < limit
+    }
+
+    /// Starts a job for the downloads that are complete or have enough for a segment. Returns false if there are none.
+    fn start_staging(&mut self) -> bool {
+        let (is_buffer_full, segment_bytes) = (!self.has_buffer_space(), self.disk.config.segment_bytes);
+        let receiver = &mut self.transfers.receiver;
+        let is_stalled = is_buffer_full && receiver.staging_file_ids.is_empty();
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        receiver.buffered_group_ids.retain(|group_id| {
+            let Some(download) = receiver.downloads.get_mut(group_id) else { return false };
+            let byte_count = download.get_buffered_bytes();
+            let is_due = is_stalled || download.is_received() || byte_count >= segment_bytes / 2;
+            if !is_due || download.is_staging || batch_bytes >= segment_bytes / 2 {
+                return true;
+            }
+            download.is_staging = true;
+            batch_bytes += byte_count;
+            batch.push((*group_id, download.request.download_id, std::mem::take(&mut download.chunks)));
+            false
+        });
+        if batch.is_empty() {
+            return false;
+        }
+        let first_file_id = self.disk.get_next_file_id();
+        receiver.staging_file_ids.push(first_file_id);
+        let stage = move |disk: &Disk| {
+            let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
+            (downloads, stage_chunks(disk, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
+        };
+        self.start_job(Lane::Background, "stage chunks", stage, move |storage, (downloads, result)| {
+            let receiver = &mut storage.transfers.receiver;
+            receiver.buffered_bytes -= batch_bytes;
+            let position = receiver.staging_file_ids.iter().position(|file_id| *file_id == first_file_id);
+            position.map(|position| receiver.staging_file_ids.swap_remove(position));
+            storage.publisher.is_dirty = true;
+            let mut outputs = result
+                .inspect_err(|error| storage.report_write_error("staging a transfer", error))
+                .unwrap_or_default()
+                .into_iter();
+            for (group_id, download_id) in downloads {
+                storage.finish_staging(group_id, download_id, outputs.next().flatten());
+            }
+        });
+        true
+    }
+
+    fn finish_staging(&mut self, group_id: GroupId, download_id: u64, parts: Option<Vec<StagedPart>>) {
+        let download = self.transfers.receiver.downloads.get_mut(&group_id);
+        let Some(download) = download.filter(|download| download.request.download_id == download_id) else { return };
+        let staged = self.replicas.get_log_mut(group_id).ok().and_then(|log| log.stored.staged.as_mut());
+        let (Some(staged), Some(parts)) = (staged.map(Arc::make_mut), parts) else {
+            return self.abandon_download(group_id);
+        };
+        download.is_staging = false;
+        for (extension, prefix) in parts {
+            staged.layout.apply_extension(extension);
+            if let Some(prefix) = prefix {
+                (staged.layout.compacted_index, staged.layout.reference_index) =
+                    (staged.layout.last_index, prefix.reference_index);
+            }
+        }
+        if let Goal::Snapshot { offer, .. } = &download.goal {
+            staged.last_epoch = offer.summary.get_epoch(staged.layout.last_index);
+        }
+        if staged.layout.last_index == download.request.last_index {
+            self.finish_download(group_id);
+        }
+    }
+}
+
+/// Staged entries, and the sender's prefix if they are compacted.
+type StagedPart = (LayoutExtension, Option<Prefix>);
+
+/// Writes the chunks of each download. A download with an invalid chunk yields `None`.
+fn stage_chunks<'a>(
+    disk: &Disk,
+    downloads: impl Iterator<Item = &'a [Chunk]>,
+) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
+    let mut writer = LayoutWriter::new(disk, disk.config.transfer_bytes_per_second);
+    let mut stage_download = |chunks: &[Chunk]| {
+        let mut parts = Vec::new();
+        for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {
+            let mut entries = Vec::new();
+            if let Err(error) = part.iter().try_for_each(|chunk| decode_chunk(chunk, &mut entries)) {
+                tracing::warn!(%error, "a peer sent an invalid chunk");
+                return Ok(None);
+            }
+            let (last, byte_count) = (&part[part.len() - 1], part.iter().map(|chunk| chunk.entries.len() as u64).sum());
+            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index)?;
+            parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
+        }
+        Ok(Some(parts))
+    };
+    let outputs = downloads.map(&mut stage_download).collect::<io::Result<_>>()?;
+    writer.finish().map(|()| outputs)
+}
+
+fn decode_chunk(chunk: &Chunk, entries: &mut Vec<Entry>) -> Result<(), DecodeError> {
+    if compute_checksum(&chunk.entries) != chunk.header.checksum {
+        return Err(DecodeError("the checksum of a chunk does not match"));
+    }
+    let mut next_index = chunk.header.request.first_index;
+    for entry in decode_entries(&chunk.entries) {
+        let entry = entry?;
+        let last_allowed_index = if chunk.is_compacted() { chunk.header.last_index } else { next_index };
+        if !(next_index..=last_allowed_index).contains(&entry.index) {
+            return Err(DecodeError("the entries of a chunk are out of order"));
+        }
+        if let EntryPayload::Command(bytes) = &entry.payload {
+            Command::verify(bytes)?;
+        }
+        next_index = entry.index.get_next();
+        entries.push(entry);
+    }
+    if chunk.is_compacted() || next_index == chunk.header.last_index.get_next() {
+        Ok(())
+    } else {
+        Err(DecodeError("the entries of a chunk do not end at its last index"))
+    }
+}

@@ -1,0 +1,203 @@
+//! Offers snapshots and serves chunks.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::ControlFlow,
+};
+
+use bytes::Bytes;
+use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
+
+use super::MAX_SILENT_TICK_COUNT;
+use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
+use crate::codec::{compute_checksum, encode_value, put_entry};
+use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
+use crate::timer::Timer;
+use crate::{Event, GroupLog, Lane, Storage, StorageError, TransferOutcome};
+
+const PROBE_TICK_COUNT: u32 = 4;
+/// Further requests are dropped, and their senders repeat them.
+const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
+const MAX_RUNNING_JOB_COUNT: usize = 2;
+
+struct OutgoingTransfer {
+    peer: NodeId,
+    transfer_id: u64,
+    silent_tick_count: u32,
+}
+
+#[derive(Default)]
+pub(in crate::storage) struct Sender {
+    transfers: BTreeMap<GroupId, OutgoingTransfer>,
+    requests: VecDeque<(GroupId, NodeId, ChunkRequest)>,
+    running_job_count: usize,
+    pub rate_timer: Timer,
+}
+
+impl Sender {
+    pub(super) fn is_sending(&self, group_id: GroupId) -> bool {
+        self.transfers.contains_key(&group_id)
+    }
+
+    pub(super) fn has_transfers(&self) -> bool {
+        !self.transfers.is_empty()
+    }
+
+    fn get_transfer(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) -> Option<&mut OutgoingTransfer> {
+        self.transfers
+            .get_mut(&group_id)
+            .filter(|transfer| (transfer.peer, transfer.transfer_id) == (peer, transfer_id))
+    }
+
+    pub(super) fn record_progress(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) {
+        if let Some(transfer) = self.get_transfer(group_id, peer, transfer_id) {
+            transfer.silent_tick_count = 0;
+        }
+    }
+
+    pub(super) fn queue_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+        if self.requests.len() < MAX_QUEUED_REQUEST_COUNT && !self.requests.contains(&(group_id, peer, request)) {
+            self.requests.push_back((group_id, peer, request));
+        }
+    }
+}
+
+/// Returns the generation of the end of a log. Within one generation, committed entries agree on all replicas.
+pub(super) fn get_generation(log: &GroupLog) -> Option<Generation> {
+    log.get_summary().get_last_epoch_start().map(|start| start.generation)
+}
+
+impl Storage {
+    /// Starts or resumes sending the group's segments to `peer`, which must have a replica. The snapshot ends at
+    /// [`GroupLog::get_checkpoint_index`]. `context` reaches the peer's [`Event::SnapshotStaged`]. Replaces an
+    /// earlier transfer of the group.
+    pub fn start_transfer(&mut self, group_id: GroupId, peer: NodeId, context: Bytes) -> Result<(), StorageError> {
+        let transfer_id = self.transfers.allocate_id();
+        let stored = &self.replicas.get_log(group_id)?.stored;
+        let mut summary = stored.checkpoint.summary.clone();
+        summary.compact(stored.layout.compacted_index);
+        let (state, prefix) = (stored.checkpoint.state.clone(), self.describe_prefix(&stored.layout));
+        self.send_message(group_id, peer, &Message::Offer(Offer { transfer_id, summary, state, prefix, context }));
+        self.transfers.sender.transfers.insert(group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count: 0 });
+        self.needs_poll = true;
+        Ok(())
+    }
+
+    /// Ends the group's outgoing transfer, if any, without an event. The peer keeps what it has staged.
+    pub fn cancel_transfer(&mut self, group_id: GroupId) {
+        if self.transfers.sender.transfers.remove(&group_id).is_some() {
+            self.hold_compaction(group_id);
+            self.needs_poll = true;
+        }
+    }
+
+    fn describe_prefix(&self, layout: &Layout) -> Prefix {
+        let Layout { compacted_index, reference_index, full_compaction_offset, .. } = *layout;
+        let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records());
+        Prefix {
+            id: xxhash_rust::xxh3::xxh3_64(&encode_value(&contents)),
+            compacted_index,
+            reference_index,
+            full_compaction_offset,
+        }
+    }
+
+    pub(super) fn handle_transfer_end(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        transfer_id: u64,
+        installed_index: Option<LogIndex>,
+    ) {
+        if self.transfers.sender.get_transfer(group_id, peer, transfer_id).is_some() {
+            self.cancel_transfer(group_id);
+            let outcome = installed_index.map_or(TransferOutcome::Failed, TransferOutcome::Completed);
+            self.events.push_back(Event::TransferEnded { group_id, peer, outcome });
+        }
+    }
+
+    pub(super) fn tick_sender(&mut self) {
+        let mut due = Vec::new();
+        for (group_id, transfer) in &mut self.transfers.sender.transfers {
+            transfer.silent_tick_count += 1;
+            if transfer.silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
+                due.push((*group_id, transfer.peer, transfer.transfer_id, transfer.silent_tick_count));
+            }
+        }
+        for (group_id, peer, transfer_id, silent_tick_count) in due {
+            if silent_tick_count < MAX_SILENT_TICK_COUNT {
+                self.send_message(group_id, peer, &Message::Probe { transfer_id });
+            } else {
+                self.handle_transfer_end(group_id, peer, transfer_id, None);
+            }
+        }
+    }
+
+    pub(super) fn poll_sender(&mut self) {
+        while self.transfers.sender.rate_timer.poll_ready(self.now)
+            && self.transfers.sender.running_job_count < MAX_RUNNING_JOB_COUNT
+            && let Some((group_id, peer, request)) = self.transfers.sender.requests.pop_front()
+        {
+            self.serve_request(group_id, peer, request);
+        }
+    }
+
+    fn serve_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+        let Some(log) = self.get_log(group_id) else {
+            return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+        };
+        if request.first_index > request.last_index || request.last_index > log.get_checkpoint_index() {
+            if request.last_index <= log.get_applied_index() {
+                // A repair needs entries that are still in the memtable here.
+                self.request_checkpoint();
+            }
+            return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+        }
+        let layout = log.stored.layout.clone();
+        let (prefix, generation) = (self.describe_prefix(&layout), get_generation(log));
+        let config = &self.disk.config;
+        let expected_bytes = (log.get_bytes_after(request.first_index.get_previous())
+            - log.get_bytes_after(request.last_index))
+        .min(config.transfer_chunk_bytes);
+        self.transfers.sender.rate_timer.charge_bytes(expected_bytes, config.transfer_bytes_per_second);
+        self.transfers.sender.running_job_count += 1;
+        self.hold_compaction(group_id);
+        let read = move |disk: &Disk| {
+            let (last_index, entries) = read_chunk(disk, &layout, request)?;
+            let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
+            Ok(Message::Chunk(header).encode(group_id, &entries))
+        };
+        self.start_job(Lane::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
+            storage.transfers.sender.running_job_count -= 1;
+            match result {
+                Ok(message) => {
+                    storage.counters.transfer_sent_bytes += message.len() as u64;
+                    storage.events.push_back(Event::SendTransferMessage { peer, message });
+                }
+                Err(error) => {
+                    storage.report_read_error(group_id, &error);
+                    storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                }
+            }
+        });
+    }
+}
+
+/// Returns the last index that the chunk covers, and its encoded entries.
+fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(LogIndex, Vec<u8>), ReadError> {
+    let is_compacted = request.first_index <= layout.compacted_index;
+    let mut last_index = if is_compacted { request.last_index.min(layout.compacted_index) } else { request.last_index };
+    let mut entries = Vec::new();
+    // Damage in a later segment must not fail this chunk.
+    let segments = &layout.segments[..layout.segments.partition_point(|segment| segment.first_index <= last_index)];
+    Scan::new_from_index(request.first_index).visit_entries::<ReadError>(disk, segments, |entry| {
+        if entry.index <= last_index {
+            put_entry(&mut entries, &entry);
+            if entries.len() as u64 >= disk.config.transfer_chunk_bytes {
+                last_index = entry.index;
+            }
+        }
+        Ok(if entry.index >= last_index { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })?;
+    Ok((last_index, entries))
+}

@@ -1,0 +1,243 @@
+//! Group commit: the WAL is flushed at once when it is idle, and writes that arrive meanwhile form the next batch.
+
+use std::{collections::VecDeque, io, time::Duration};
+
+use twinlog_consensus::{Entry, GroupId, MonotonicTime};
+
+use super::{RETRY_DELAY, Storage};
+use crate::disk::Disk;
+use crate::recovery::RecoveredDirectory;
+use crate::timer::Timer;
+use crate::wal::format::WalRecord;
+use crate::wal::format_file_name;
+use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
+use crate::{Event, Lane, WriteSequence};
+
+/// After this long without a write, an empty frame marks the last one as complete. Without it,
+/// corruption in that frame would look like a torn write after a reboot.
+const IDLE_FRAME_DELAY: Duration = Duration::from_secs(1);
+/// A batch buffer that has grown beyond this is not reused.
+const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+
+pub(super) struct WalQueue {
+    /// The records that wait for the next flush.
+    records: Vec<u8>,
+    spare_records: Vec<u8>,
+    last_sequence: WriteSequence,
+    /// The last write that is in a flush or is durable.
+    submitted_sequence: WriteSequence,
+    durable_sequence: WriteSequence,
+    /// `None` while a job has it.
+    writer: Option<WalWriter>,
+    /// The start time and the size of the batch that is being flushed.
+    flush: Option<(MonotonicTime, u64)>,
+    /// True from a write that found the disk full until that write succeeds.
+    pub is_waiting_for_space: bool,
+    pub retry_timer: Timer,
+    pub idle_timer: Timer,
+    last_empty_sequence: WriteSequence,
+
+    current_file: WalFileInfo,
+    is_current_file_half_full: bool,
+    /// The files before the current one, in ascending order.
+    full_files: VecDeque<WalFileInfo>,
+    /// Files after the current one that an earlier process prepared.
+    inherited_files: VecDeque<WalFileInfo>,
+    prepared_file: Option<WalFile>,
+    is_preparing: bool,
+    pub prepare_retry_timer: Timer,
+}
+
+impl WalQueue {
+    pub fn new(writer: WalWriter, directory: &RecoveredDirectory) -> Self {
+        let (current_file, files) = (writer.get_file_info(), directory.wal_files.iter().copied());
+        Self {
+            records: Vec::new(),
+            spare_records: Vec::new(),
+            last_sequence: directory.last_sequence,
+            submitted_sequence: directory.last_sequence,
+            durable_sequence: directory.last_sequence,
+            flush: None,
+            is_waiting_for_space: false,
+            retry_timer: Timer::Stopped,
+            idle_timer: Timer::Stopped,
+            last_empty_sequence: directory.last_sequence,
+            current_file,
+            is_current_file_half_full: writer.get_position() >= current_file.size / 2,
+            writer: Some(writer),
+            full_files: files.clone().filter(|file| file.number < current_file.number).collect(),
+            inherited_files: files.filter(|file| file.number > current_file.number).collect(),
+            prepared_file: None,
+            is_preparing: false,
+            prepare_retry_timer: Timer::Stopped,
+        }
+    }
+
+    pub fn get_next_sequence(&self) -> WriteSequence {
+        WriteSequence(self.last_sequence.0 + 1)
+    }
+
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.records.len() as u64 + self.flush.map_or(0, |(_, byte_count)| byte_count)
+    }
+
+    /// Returns a file that no later write precedes.
+    pub fn get_current_file_number(&self) -> u64 {
+        self.current_file.number
+    }
+
+    /// Returns the size of all WAL files.
+    pub fn get_file_bytes(&self) -> u64 {
+        let prepared = self.prepared_file.iter().map(|file| &file.info);
+        let files = self.full_files.iter().chain(&self.inherited_files).chain(prepared);
+        self.current_file.size + files.map(|file| file.size).sum::<u64>()
+    }
+}
+
+impl Storage {
+    /// Returns the sequence of the latest write.
+    pub fn get_last_sequence(&self) -> WriteSequence {
+        self.wal.last_sequence
+    }
+
+    /// Returns the sequence up to which writes are durable.
+    pub fn get_durable_sequence(&self) -> WriteSequence {
+        self.wal.durable_sequence
+    }
+
+    /// Returns since when the WAL has been working on its current batch, for the detection of a stalled or full disk.
+    pub fn get_flush_start_time(&self) -> Option<MonotonicTime> {
+        self.wal.flush.map(|(start_time, _)| start_time)
+    }
+
+    pub(super) fn write_record(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
+        let previous_length = self.wal.records.len();
+        record.encode(group_id, &mut self.wal.records);
+        self.checkpoint.logged_bytes += (self.wal.records.len() - previous_length) as u64;
+        self.needs_poll = true;
+        self.wal.last_sequence = self.wal.get_next_sequence();
+        self.wal.last_sequence
+    }
+
+    pub(super) fn poll_wal(&mut self) {
+        if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
+            self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
+        }
+        let has_work = self.wal.is_waiting_for_space || !self.wal.records.is_empty();
+        if self.wal.retry_timer.poll_ready(self.now)
+            && let Some(writer) = self.wal.writer.take_if(|_| has_work)
+        {
+            self.start_flush(writer);
+        }
+        if self.wal.prepare_retry_timer.poll_ready(self.now)
+            && self.wal.is_current_file_half_full
+            && self.wal.prepared_file.is_none()
+            && !self.wal.is_preparing
+        {
+            self.start_file_preparation();
+        }
+    }
+
+    fn start_flush(&mut self, mut writer: WalWriter) {
+        let wal = &mut self.wal;
+        wal.idle_timer = Timer::Stopped;
+        // While the disk is full, the writer still has its frame.
+        let mut batch = (!wal.is_waiting_for_space).then(|| Batch {
+            records: std::mem::replace(&mut wal.records, std::mem::take(&mut wal.spare_records)),
+            first_sequence: WriteSequence(wal.submitted_sequence.0 + 1),
+            last_sequence: wal.last_sequence,
+        });
+        let mut previous_file = None;
+        if let Some(batch) = &batch {
+            wal.submitted_sequence = batch.last_sequence;
+            wal.flush = Some((self.now, batch.records.len() as u64));
+            // Without a prepared file the current one grows, which is slower but does not stall.
+            if let Some(file) = wal.prepared_file.take_if(|_| !writer.has_space(batch)) {
+                wal.full_files.push_back(writer.get_file_info());
+                (wal.current_file, wal.is_current_file_half_full) = (file.info, false);
+                previous_file = Some(writer.switch_file(file));
+            }
+        }
+        let flush = move |disk: &Disk| {
+            drop(previous_file);
+            if let Some(batch) = &mut batch {
+                writer.append_frame(batch);
+            }
+            let result = writer.flush(&*disk.file_system);
+            (
+                writer,
+                batch.map(|batch| batch.records).filter(|records| records.capacity() <= MAX_RETAINED_BUFFER_BYTES),
+                result,
+            )
+        };
+        self.start_job(Lane::Wal, "flush WAL", flush, |storage, (writer, records, result)| {
+            storage.wal.spare_records = records.unwrap_or_default();
+            storage.wal.spare_records.clear();
+            storage.finish_flush(writer, result);
+        });
+    }
+
+    fn finish_flush(&mut self, writer: WalWriter, result: Result<u64, FlushError>) {
+        let wal = &mut self.wal;
+        wal.is_waiting_for_space = matches!(result, Err(FlushError::DiskFull));
+        match result {
+            Ok(byte_count) => {
+                (wal.durable_sequence, wal.flush) = (wal.submitted_sequence, None);
+                self.counters.wal_flushes += 1;
+                self.counters.wal_written_bytes += byte_count;
+                self.events.push_back(Event::Durable(wal.durable_sequence));
+                if wal.last_empty_sequence != wal.durable_sequence {
+                    wal.idle_timer.ensure_started(IDLE_FRAME_DELAY);
+                }
+                self.publisher.schedule_space_check();
+            }
+            Err(FlushError::DiskFull) => wal.retry_timer.ensure_started(RETRY_DELAY),
+            // Dropping the writer guarantees that nothing is flushed again.
+            Err(FlushError::Fatal(error)) => return self.stop_after_failure("a flush of the WAL", &error),
+        }
+        wal.current_file = writer.get_file_info();
+        wal.is_current_file_half_full = writer.get_position() >= wal.current_file.size / 2;
+        wal.writer = Some(writer);
+    }
+
+    /// Prepares the next file. Files grow with the WAL, so that a node with little load stays small.
+    fn start_file_preparation(&mut self) {
+        let (config, bytes_per_second) = (&self.disk.config, self.get_background_rate().saturating_mul(2));
+        let wal = &mut self.wal;
+        let (number, size) = (
+            wal.current_file.number + 1,
+            (wal.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, config.max_wal_file_bytes),
+        );
+        let inherited = wal.inherited_files.pop_front();
+        let (mut recycled, mut obsolete) = (None, Vec::new());
+        let is_unused = |file: &mut WalFileInfo| file.number < self.publisher.get_first_needed_wal_file();
+        while inherited.is_none()
+            && recycled.is_none()
+            && let Some(file) = wal.full_files.pop_front_if(is_unused)
+        {
+            if file.size >= size / 2 { recycled = Some(file) } else { obsolete.push(file) }
+        }
+        wal.is_preparing = true;
+        let prepare = move |disk: &Disk| {
+            let file_system = &*disk.file_system;
+            // After a failure, the next start finds the remaining files again.
+            obsolete.iter().try_for_each(|file| file_system.remove_file(&format_file_name(file.number)))?;
+            match (inherited, recycled) {
+                (Some(file), _) => WalFile::open(file_system, file),
+                (None, Some(file)) => WalFile::recycle(file_system, file, number),
+                (None, None) => WalFile::create(disk, number, size, bytes_per_second),
+            }
+        };
+        self.start_job(Lane::Background, "prepare WAL file", prepare, move |storage, result: io::Result<WalFile>| {
+            storage.wal.is_preparing = false;
+            match result {
+                Ok(file) => storage.wal.prepared_file = Some(file),
+                Err(error) => {
+                    inherited.into_iter().for_each(|file| storage.wal.inherited_files.push_front(file));
+                    storage.wal.prepare_retry_timer.ensure_started(RETRY_DELAY);
+                    storage.report_write_error("the preparation of a WAL file", &error);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,161 @@
+//! Reads the WAL at recovery, and tells a torn tail from corruption.
+//!
+//! A frame is written only after the previous one is durable. So a defective frame is torn if it is
+//! the last one, and corrupt if a later frame or the restart marker shows that its flush had ended.
+
+use bytes::Bytes;
+use twinlog_consensus::BootId;
+
+use super::format::{DecodedRecord, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, decode_records};
+use super::restart_marker::RestartMarker;
+use crate::codec::compute_checksum;
+use crate::{PAGE_BYTES, WriteSequence};
+
+/// What the WAL holds for a write, or for a range of writes.
+#[derive(Debug)]
+pub(crate) enum WalItem {
+    Record(WriteSequence, DecodedRecord),
+    /// The writes after the previous item, up to this one, are lost. Their groups are unknown.
+    Gap(WriteSequence),
+}
+
+struct Frame {
+    header: FrameHeader,
+    /// The contents of the frame's file.
+    file: Bytes,
+    position: usize,
+}
+
+impl Frame {
+    fn get_records(&self) -> Bytes {
+        let start = self.position + FRAME_HEADER_BYTES;
+        let length = usize::try_from(self.header.records_length).unwrap_or(usize::MAX).min(self.file.len() - start);
+        self.file.slice(start..start + length)
+    }
+
+    fn get_end_position(&self) -> usize {
+        (self.position + FRAME_HEADER_BYTES + self.get_records().len()).next_multiple_of(FRAME_ALIGNMENT)
+    }
+
+    fn is_intact(&self) -> bool {
+        let records = self.get_records();
+        records.len() as u64 == self.header.records_length && compute_checksum(&records) == self.header.records_checksum
+    }
+}
+
+/// The last frame that recovery accepted.
+pub(crate) struct WalTail {
+    pub file_number: u64,
+    pub boot_id: BootId,
+    /// The start of the page in which the frame starts.
+    pub position: u64,
+    /// The bytes from `position` to the end of the frame.
+    pub bytes: Vec<u8>,
+    /// True if the file ends within the frame, so that no frame can follow in it.
+    pub is_cut_off: bool,
+}
+
+/// Decodes WAL files in ascending order of their numbers.
+pub(crate) struct WalReader<F> {
+    magic: [u8; 8],
+    /// The last write that was reported or is not needed.
+    last_sequence: WriteSequence,
+    last_frame: Option<Frame>,
+    defective_frame: Option<Frame>,
+    visit: F,
+}
+
+impl<F: FnMut(WalItem)> WalReader<F> {
+    /// Returns a reader that reports the writes after `last_sequence` to `visit`.
+    pub fn new(magic: [u8; 8], last_sequence: WriteSequence, visit: F) -> Self {
+        Self { magic, last_sequence, last_frame: None, defective_frame: None, visit }
+    }
+
+    pub fn read_file(&mut self, file_number: u64, file: &Bytes) {
+        let mut position = 0;
+        while let Some(bytes) = file.get(position..) {
+            let Some(header) =
+                FrameHeader::decode(bytes, self.magic).filter(|header| header.file_number == file_number)
+            else {
+                position += FRAME_ALIGNMENT;
+                continue;
+            };
+            let frame = Frame { header, file: file.clone(), position };
+            position = frame.get_end_position();
+            self.read_frame(frame);
+        }
+    }
+
+    fn read_frame(&mut self, frame: Frame) {
+        let first_sequence = frame.header.first_sequence;
+        if self.last_frame.as_ref().is_some_and(|last| first_sequence <= last.header.last_sequence) {
+            // A frame that was torn at an earlier crash, and whose sequences were used again in an earlier file.
+            return;
+        }
+        // Unless `frame` continues it directly, the defective frame could be a torn one that was replaced.
+        let is_continued = |defective: &Frame| defective.header.last_sequence.0 + 1 == first_sequence.0;
+        if let Some(defective) = self.defective_frame.take().filter(is_continued) {
+            self.accept_frame(defective);
+        }
+        if frame.is_intact() {
+            self.accept_frame(frame);
+        } else {
+            self.report_gap(WriteSequence(first_sequence.0 - 1));
+            self.defective_frame = Some(frame);
+        }
+    }
+
+    fn accept_frame(&mut self, frame: Frame) {
+        let header = frame.header;
+        self.report_gap(WriteSequence(header.first_sequence.0 - 1));
+        if header.last_sequence > self.last_sequence {
+            let records = frame.get_records();
+            let sequences = (header.first_sequence.0..=header.last_sequence.0).map(WriteSequence);
+            for (sequence, record) in sequences.zip(decode_records(&records)) {
+                if sequence > self.last_sequence {
+                    self.last_sequence = sequence;
+                    (self.visit)(WalItem::Record(sequence, record));
+                }
+            }
+        }
+        self.report_gap(header.last_sequence);
+        self.last_frame = Some(frame);
+    }
+
+    fn report_gap(&mut self, last_lost_sequence: WriteSequence) {
+        if last_lost_sequence > self.last_sequence {
+            self.last_sequence = last_lost_sequence;
+            (self.visit)(WalItem::Gap(last_lost_sequence));
+        }
+    }
+
+    /// Returns the last write and the last frame. The manifest proves that `durable_sequence` was durable.
+    pub fn finish(
+        mut self,
+        durable_sequence: WriteSequence,
+        marker: Option<RestartMarker>,
+    ) -> (WriteSequence, Option<WalTail>) {
+        let was_flushed = |frame: &Frame| {
+            marker.is_some_and(|marker| {
+                marker.writer_boot_id == frame.header.boot_id && marker.sequence == frame.header.last_sequence
+            })
+        };
+        if let Some(frame) = self.defective_frame.take().filter(was_flushed) {
+            self.accept_frame(frame);
+        }
+        self.report_gap(durable_sequence);
+        let tail = self.last_frame.map(|frame| {
+            let (position, end_position) = (frame.position / PAGE_BYTES * PAGE_BYTES, frame.get_end_position());
+            let mut bytes = frame.file[position..end_position.min(frame.file.len())].to_vec();
+            bytes.resize(end_position - position, 0);
+            WalTail {
+                file_number: frame.header.file_number,
+                boot_id: frame.header.boot_id,
+                position: position as u64,
+                bytes,
+                is_cut_off: frame.get_records().len() as u64 != frame.header.records_length,
+            }
+        });
+        (self.last_sequence, tail)
+    }
+}

@@ -1,0 +1,49 @@
+//! The restart marker (R10): the last durable WAL position, kept in memory-backed storage.
+
+use bytes::BufMut;
+use twinlog_consensus::{BootId, StorageId};
+
+use super::format::strip_checksum;
+use crate::codec::{Decoder, compute_checksum};
+use crate::{DiskStatus, FORMAT_VERSION, WriteSequence};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RestartMarker {
+    pub storage_id: StorageId,
+    /// The process that made `sequence` durable.
+    pub writer_boot_id: BootId,
+    /// The process that wrote the marker. It can crash between its first flush and the marker's update.
+    pub boot_id: BootId,
+    pub sequence: WriteSequence,
+}
+
+impl RestartMarker {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(40);
+        bytes.put_u32_le(FORMAT_VERSION);
+        for word in [self.storage_id.0, self.writer_boot_id.0, self.boot_id.0, self.sequence.0] {
+            bytes.put_u64_le(word);
+        }
+        bytes.put_u32_le(compute_checksum(&bytes));
+        bytes
+    }
+
+    /// Returns `None` for a marker that is empty, damaged or of another version, which proves nothing.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut decoder = Decoder::new(strip_checksum(bytes.get(..40)?)?);
+        decoder.read_u32().ok().filter(|version| *version == FORMAT_VERSION)?;
+        Some(Self {
+            storage_id: StorageId(decoder.read_u64().ok()?),
+            writer_boot_id: BootId(decoder.read_u64().ok()?),
+            boot_id: BootId(decoder.read_u64().ok()?),
+            sequence: WriteSequence(decoder.read_u64().ok()?),
+        })
+    }
+
+    /// Compares the marker with a disk whose WAL ends at `sequence`, in a frame of `writer_boot_id`.
+    pub fn check_disk(&self, storage_id: StorageId, writer_boot_id: BootId, sequence: WriteSequence) -> DiskStatus {
+        let is_same_history =
+            storage_id == self.storage_id && [self.writer_boot_id, self.boot_id].contains(&writer_boot_id);
+        if is_same_history && sequence >= self.sequence { DiskStatus::Intact } else { DiskStatus::Old }
+    }
+}
