@@ -44,7 +44,7 @@ impl Model for Scenario {
         if let Some(budget) = action.get_budget() {
             budgets[budget as usize] -= 1;
         }
-        match world.apply_action(action) {
+        match self.apply_action(&mut world, action) {
             Err(_) => Some(State::Violated),
             Ok(()) if action == Action::CheckLiveness => Some(State::Finished),
             Ok(()) => self.is_within_bounds(&world).then(|| State::Running { world: Arc::new(world), budgets }),
@@ -60,7 +60,9 @@ impl Model for Scenario {
 pub fn check_exhaustively(scenario: &Scenario, thread_count: usize) -> Result<Statistics, Counterexample> {
     let checker = scenario.clone().checker().threads(thread_count).spawn_dfs().join();
     match checker.discovery(PROPERTY_NAME) {
-        Some(path) => Err(Counterexample::replay(scenario.build_world(), &path.into_actions())),
+        Some(path) => Err(Counterexample::replay(scenario.build_world(), &path.into_actions(), |world, action| {
+            scenario.apply_action(world, action)
+        })),
         None => Ok(Statistics { state_count: checker.unique_state_count(), step_count: checker.state_count() }),
     }
 }

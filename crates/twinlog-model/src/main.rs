@@ -29,17 +29,18 @@ enum Command {
 }
 
 fn run_scenarios(names: &[String], thread_count: usize) -> Result<(), Counterexample> {
-    println!("| Scenario | Nodes | Links | Budgets | Terms | Liveness | States | Steps | Seconds |");
-    println!("|---|---|---|---|---|---|---|---|---|");
+    println!("| Scenario | Nodes | Links | Flushes | Budgets | Terms | Liveness | States | Steps | Seconds |");
+    println!("|---|---|---|---|---|---|---|---|---|---|");
     for scenario in list_scenarios().iter().filter(|it| names.is_empty() || names.iter().any(|name| name == it.name)) {
         let start_time = Instant::now();
         let statistics = check_exhaustively(scenario, thread_count)?;
         let budgets: Vec<_> = scenario.budgets.iter().map(|(budget, count)| format!("{budget:?} {count}")).collect();
         println!(
-            "| `{}` | {} | {:?} | {} | {} | {} | {} | {} | {:.0} |",
+            "| `{}` | {} | {:?} | {} | {} | {} | {} | {} | {} | {:.0} |",
             scenario.name,
             scenario.node_count,
             scenario.delivery,
+            if scenario.has_instant_flush { "instant" } else { "delayed" },
             budgets.join(", "),
             scenario.max_term,
             if scenario.checks_liveness { "yes" } else { "no" },

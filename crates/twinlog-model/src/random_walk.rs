@@ -75,7 +75,7 @@ pub fn check_random_walk(seed: u64) -> Result<(), Counterexample> {
         trace.push(action);
         if let Err(violation) = world.apply_action(action) {
             let trace = shrink_trace(&initial_world, trace, &violation);
-            return Err(Counterexample::replay(Ok(initial_world), &trace).with_seed(seed));
+            return Err(Counterexample::replay(Ok(initial_world), &trace, World::apply_action).with_seed(seed));
         }
     }
     Ok(())

@@ -1,6 +1,9 @@
 //! Register calls with their late and unknown replies (R4), and the back-off (R6).
 
-use std::time::Duration;
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
+};
 
 use super::Replica;
 use crate::{
@@ -30,13 +33,20 @@ pub(super) struct WitnessState {
     /// The highest term of another replica's witness vote for which this one has backed off (R6).
     pub rival_term: Term,
     call: Option<PendingCall>,
-    last_sequence: u64,
+    last_sequence: CallSequence,
     failure_count: u32,
+}
+
+/// Numbers the calls. It is not hashed, so that the model check merges states that behave alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct CallSequence(u64);
+
+impl Hash for CallSequence {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct PendingCall {
-    tag: RegisterCallTag,
     /// The value being written, or `None` for a read.
     written: Option<Register>,
     is_background: bool,
@@ -46,7 +56,7 @@ struct PendingCall {
 
 impl WitnessState {
     pub fn new(last_sequence: u64) -> Self {
-        Self { last_sequence, ..Self::default() }
+        Self { last_sequence: CallSequence(last_sequence), ..Self::default() }
     }
 
     /// Returns the last valid value, which may be out of date.
@@ -87,7 +97,8 @@ impl WitnessState {
 impl Replica {
     /// Handles the reply to an [`Output::CallRegister`].
     pub fn handle_register_reply(&mut self, context: &mut Context, tag: RegisterCallTag, reply: RegisterReply) {
-        self.process_input(context, |replica, context| match replica.witness.call.take_if(|call| call.tag == tag) {
+        let is_awaited = (tag.boot_id, tag.sequence) == (self.config.process_id.boot_id, self.witness.last_sequence.0);
+        self.process_input(context, |replica, context| match replica.witness.call.take_if(|_| is_awaited) {
             Some(call) if call.is_void => {}
             Some(call) => replica.complete_register_call(context, call, reply),
             None => replica.adopt_term_of_unexpected_reply(context, &reply),
@@ -204,10 +215,10 @@ impl Replica {
                 RegisterRequest::CompareAndSwap { expected_version: observed.version.clone(), register }
             }
         };
-        let sequence = self.witness.last_sequence.wrapping_add(1);
+        let sequence = self.witness.last_sequence.0.wrapping_add(1);
         let tag = RegisterCallTag { boot_id: self.config.process_id.boot_id, epoch: self.get_epoch(), sequence };
-        self.witness.last_sequence = sequence;
-        self.witness.call = Some(PendingCall { tag, written, is_background, is_void: false });
+        self.witness.last_sequence = CallSequence(sequence);
+        self.witness.call = Some(PendingCall { written, is_background, is_void: false });
         context.outputs.push(Output::CallRegister { tag, request, is_background });
     }
 }

@@ -1,0 +1,271 @@
+//! What one replica does with time, with encoded messages and with input that no correct peer sends.
+//! The races between replicas are in `twinlog-model`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use twinlog_consensus::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(40);
+const STORE_ID: StoreId = StoreId(7);
+const LOCAL: ProcessId = create_process_id(0);
+const REMOTE: ProcessId = create_process_id(1);
+
+const fn create_process_id(node: u32) -> ProcessId {
+    ProcessId { replica_id: ReplicaId { node_id: NodeId(node), storage_id: StorageId(1) }, boot_id: BootId(1) }
+}
+
+fn create_pair() -> Pair {
+    Pair::new(LOCAL.replica_id, REMOTE.replica_id)
+}
+
+fn create_position(term: u64, index: u64) -> LogPosition {
+    LogPosition { epoch: Epoch { term: Term(term), subterm: Subterm(0) }, index: LogIndex(index) }
+}
+
+/// Returns a log in which the entry at each index has the corresponding term.
+fn create_entries(terms: &[u64]) -> Vec<Entry> {
+    let start = EpochStart {
+        pair: create_pair(),
+        is_solo: false,
+        generation: Generation(1),
+        store_id: STORE_ID,
+        two_copy_index: LogIndex(0),
+    };
+    let create_entry = |(offset, term): (usize, &u64)| {
+        let LogPosition { epoch, index } = create_position(*term, offset as u64 + 1);
+        let payload = if offset > 0 && terms[offset - 1] == *term {
+            EntryPayload::Command(Bytes::from_static(b"debit"))
+        } else {
+            EntryPayload::EpochStart(Box::new(start.clone()))
+        };
+        Entry { index, epoch, payload }
+    };
+    terms.iter().enumerate().map(create_entry).collect()
+}
+
+fn create_log(terms: &[u64]) -> LogSummary {
+    let mut log = LogSummary::default();
+    create_entries(terms).iter().for_each(|entry| log.push(entry).unwrap());
+    log
+}
+
+fn create_message(term: u64, body: MessageBody) -> Message {
+    Message { generation: Generation(1), term: Term(term), body }
+}
+
+/// A replica whose writes are durable at once.
+struct Driver {
+    replica: Replica,
+    now: MonotonicTime,
+}
+
+impl Driver {
+    /// Returns a verified follower with a committed log of `terms`.
+    fn recover(terms: &[u64]) -> Self {
+        let log = create_log(terms);
+        let term = log.get_last_position().epoch.term;
+        let hard_state =
+            HardState { term, verification: Verification::Verified, ..HardState::new_member(create_pair()) };
+        let commit_index = log.get_last_index();
+        let state = RecoveredState { hard_state, log, commit_index, disk_verification: Verification::Verified };
+        let (now, config) = (MonotonicTime(0), ReplicaConfig { process_id: LOCAL, store_id: STORE_ID });
+        let context = &mut Context { now, witness_round_trip: ROUND_TRIP, random: 0, outputs: &mut Vec::new() };
+        Self { replica: Replica::recover(context, config, state), now }
+    }
+
+    /// Returns the leader of term 2, with a log of terms 1, 1 and 2 and an unanswered `Synchronize`.
+    fn elect() -> Self {
+        let mut driver = Self::recover(&[1, 1]);
+        driver.run(|replica, context| replica.campaign(context, PeerHealth::Healthy));
+        driver.receive(create_message(1, MessageBody::PreVoteReply { decision: VoteDecision::Granted }));
+        let reply = MessageBody::VoteReply { candidate_boot_id: LOCAL.boot_id, decision: VoteDecision::Granted };
+        driver.receive(create_message(2, reply));
+        assert!(driver.replica.is_leader());
+        driver
+    }
+
+    fn run(&mut self, call: impl FnOnce(&mut Replica, &mut Context)) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        // This jitter is half of the delay.
+        let context =
+            &mut Context { now: self.now, witness_round_trip: ROUND_TRIP, random: 512, outputs: &mut outputs };
+        call(&mut self.replica, context);
+        while self.replica.has_pending_writes() {
+            self.replica.handle_writes_durable(context, WriteId(u64::MAX));
+        }
+        self.replica.validate().unwrap();
+        outputs
+    }
+
+    fn receive(&mut self, message: Message) -> Vec<Output> {
+        self.run(|replica, context| replica.handle_message(context, REMOTE, message))
+    }
+
+    fn answer_call(&mut self, outputs: &[Output], reply: RegisterReply) -> Vec<Output> {
+        let tag = find_call_tag(outputs).unwrap();
+        self.run(|replica, context| replica.handle_register_reply(context, tag, reply))
+    }
+
+    /// Checks that nothing happens before the deadline in `outputs`. Returns the delay, and the outputs at its end.
+    fn wait_for_deadline(&mut self, outputs: &[Output]) -> (Duration, Vec<Output>) {
+        assert_eq!(find_call_tag(outputs), None);
+        let deadline = outputs.iter().find_map(|output| match output {
+            Output::SetDeadline(deadline) => Some(*deadline),
+            _ => None,
+        });
+        let (start_time, deadline) = (self.now, deadline.unwrap());
+        self.now = MonotonicTime(deadline.0 - 1);
+        assert_eq!(self.run(Replica::handle_deadline), []);
+        self.now = deadline;
+        (deadline.duration_since(start_time), self.run(Replica::handle_deadline))
+    }
+
+    fn get_stop_reason(&self) -> Option<StopReason> {
+        match self.replica.get_status().blocked_reason {
+            Some(BlockedReason::Stopped(reason)) => Some(reason),
+            _ => None,
+        }
+    }
+}
+
+fn find_call_tag(outputs: &[Output]) -> Option<RegisterCallTag> {
+    outputs.iter().find_map(|output| match output {
+        Output::CallRegister { tag, .. } => Some(*tag),
+        _ => None,
+    })
+}
+
+fn create_value_reply(register: Register) -> RegisterReply {
+    RegisterReply::Value(VersionedRegister { register, version: RegisterVersion(Bytes::new()) })
+}
+
+#[test]
+fn retry_delay_doubles_up_to_its_limit() {
+    let mut driver = Driver::recover(&[1]);
+    let mut outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let mut delays = Vec::new();
+    for _ in 0..6 {
+        let reply_outputs = driver.answer_call(&outputs, RegisterReply::Unknown);
+        let delay;
+        (delay, outputs) = driver.wait_for_deadline(&reply_outputs);
+        delays.push(delay.as_micros().div_ceil(1000));
+    }
+    assert_eq!(delays, [60, 120, 240, 480, 750, 750]);
+}
+
+#[test]
+fn rival_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
+    let mut driver = Driver::recover(&[1]);
+    let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let register =
+        Register { term: Term(2), voted_for: Some(REMOTE.into()), ..Register::new_initial(STORE_ID, create_pair()) };
+    let outputs = driver.answer_call(&outputs, create_value_reply(register));
+    let (delay, outputs) = driver.wait_for_deadline(&outputs);
+    assert_eq!((delay.as_micros().div_ceil(1000), driver.replica.get_epoch().term), (180, Term(2)));
+    assert!(matches!(outputs[..], [Output::CallRegister { request: RegisterRequest::Read, .. }]));
+}
+
+#[test]
+fn reply_for_an_earlier_boot_counts_only_for_its_term() {
+    let mut driver = Driver::recover(&[1]);
+    let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let tag = RegisterCallTag { boot_id: BootId(99), ..find_call_tag(&outputs).unwrap() };
+    let reply = create_value_reply(Register { term: Term(5), ..Register::new_initial(STORE_ID, create_pair()) });
+    let outputs = driver.run(|replica, context| replica.handle_register_reply(context, tag, reply));
+    assert_eq!((find_call_tag(&outputs), driver.replica.get_epoch().term), (None, Term(5)));
+}
+
+#[test]
+fn vote_for_an_earlier_boot_elects_nobody() {
+    let mut driver = Driver::recover(&[1]);
+    driver.run(|replica, context| replica.campaign(context, PeerHealth::Healthy));
+    driver.receive(create_message(1, MessageBody::PreVoteReply { decision: VoteDecision::Granted }));
+    let reply = MessageBody::VoteReply { candidate_boot_id: BootId(99), decision: VoteDecision::Granted };
+    driver.receive(create_message(2, reply));
+    assert!(!driver.replica.is_leader());
+}
+
+#[test]
+fn follower_stops_instead_of_truncating_a_committed_entry() {
+    let mut driver = Driver::recover(&[1, 1]);
+    let entries = create_entries(&[1, 2]).into();
+    let append = Append { previous: LogPosition::default(), commit_index: LogIndex(0), read_round: 0, entries };
+    driver.receive(create_message(2, MessageBody::Append(append)));
+    assert_eq!(driver.get_stop_reason(), Some(StopReason::CommittedEntryConflict { index: LogIndex(2) }));
+    assert_eq!(*driver.replica.get_log(), create_log(&[1, 1]));
+}
+
+#[test]
+fn leader_stops_if_it_lacks_an_entry_that_its_peer_has_committed() {
+    let mut driver = Driver::elect();
+    let reply = SynchronizeReply {
+        session: 1,
+        commit_position: create_position(1, 3),
+        uncommitted_run_ends: Vec::new(),
+        verification_nonce: None,
+        new_store_id: None,
+    };
+    driver.receive(create_message(2, MessageBody::SynchronizeReply(Box::new(reply))));
+    assert_eq!(driver.get_stop_reason(), Some(StopReason::CommittedEntryConflict { index: LogIndex(3) }));
+}
+
+#[test]
+fn steady_state_messages_are_small_and_one_entry_is_stored_inline() {
+    let entries = create_entries(&[1, 1])[1..].into();
+    let append = Append { previous: create_position(1, 1), commit_index: LogIndex(1), read_round: 1, entries };
+    let encoded = postcard::to_stdvec(&create_message(1, MessageBody::Append(append.clone()))).unwrap();
+    assert_eq!(encoded.len() - b"debit".len(), 14);
+    let MessageBody::Append(decoded) = postcard::from_bytes::<Message>(&encoded).unwrap().body else { panic!() };
+    assert!(decoded == append && !decoded.entries.spilled());
+
+    let acknowledgement = MessageBody::Acknowledge(Acknowledgement { durable_index: LogIndex(2), read_round: 1 });
+    assert_eq!(postcard::to_stdvec(&create_message(1, acknowledgement)).unwrap().len(), 5);
+}
+
+#[test]
+fn log_summary_rejects_entries_that_do_not_continue_it() {
+    let mut log = create_log(&[1, 2]);
+    let gap = create_entries(&[1, 2, 2, 2]).pop().unwrap();
+    assert!(matches!(log.push(&gap), Err(LogSummaryError::IndexNotConsecutive { .. })));
+    for terms in [[1, 1, 1], [1, 1, 2], [1, 3, 3]] {
+        let entry = create_entries(&terms).pop().unwrap();
+        assert!(matches!(log.push(&entry), Err(LogSummaryError::InvalidEpoch { .. })), "{terms:?}");
+    }
+    assert_eq!(log, create_log(&[1, 2]));
+}
+
+proptest! {
+    #[test]
+    fn log_summary_agrees_with_the_entries(
+        mut terms in prop::collection::vec(1..6u64, 0..20),
+        compacted_index in 0..25u64,
+        last_kept_index in 0..25u64,
+    ) {
+        terms.sort_unstable();
+        let mut log = create_log(&terms);
+        log.compact(LogIndex(compacted_index));
+        log.truncate(LogIndex(last_kept_index));
+        terms.truncate(last_kept_index.max(compacted_index) as usize);
+        prop_assert_eq!(log.validate(), Ok(()));
+        prop_assert_eq!(log.get_last_index().0, terms.len() as u64);
+        for (term, index) in terms.iter().zip(1..).filter(|(_, index)| *index >= log.get_compacted_index().0) {
+            prop_assert!(log.contains(create_position(*term, index)));
+        }
+    }
+
+    /// Small bytes decode to messages whose terms and indexes are near the replica's.
+    #[test]
+    fn arbitrary_messages_keep_the_invariants(
+        is_leader: bool,
+        messages in prop::collection::vec((1..4u8, 0..13u8, prop::collection::vec(0..4u8, 40)), 0..40),
+    ) {
+        let mut driver = if is_leader { Driver::elect() } else { Driver::recover(&[1, 1]) };
+        for (term, kind, fields) in messages {
+            if let Ok(message) = postcard::from_bytes(&[&[1, term, kind], &fields[..]].concat()) {
+                driver.receive(message);
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The short model checks. `docs/protocol.md` has the commands for the long ones.
+
+use twinlog_model::{check_exhaustively, check_random_walks, list_scenarios};
+
+const THREAD_COUNT: usize = 2;
+
+#[test]
+fn short_scenarios_have_no_violation() {
+    for scenario in list_scenarios().iter().filter(|scenario| scenario.is_short) {
+        let statistics = check_exhaustively(scenario, THREAD_COUNT)
+            .unwrap_or_else(|counterexample| panic!("scenario {}:\n{counterexample:?}", scenario.name));
+        assert!(statistics.state_count > 1_000, "scenario {} has only {statistics:?}", scenario.name);
+    }
+}
+
+#[test]
+fn random_walks_have_no_violation() {
+    check_random_walks(0..4_000, THREAD_COUNT).unwrap();
+}

@@ -1,0 +1,9 @@
+//! Scripted races of the consensus code. Every step also checks the safety properties of the model.
+
+mod elections;
+mod forgotten_leader;
+mod late_replies;
+mod operations;
+mod restarts;
+mod storm;
+mod test_group;
