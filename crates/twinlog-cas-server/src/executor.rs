@@ -86,7 +86,11 @@ impl Executor {
 
     async fn forward_request(&self, leader: u64, request: WitnessOperations) -> Reply {
         let can_resend = is_read_only(&request);
-        let call = self.peers.get_peer(leader).forwarding_session.call(witness_request::Kind::ExecuteAsLeader(request));
+        let call = self
+            .peers
+            .get_peer(leader)
+            .forwarding_session
+            .send_request(witness_request::Kind::ExecuteAsLeader(request));
         let reason = tokio::select! {
             result = call => match result {
                 Ok(reply) => return reply,

@@ -1,11 +1,18 @@
 //! The settings that select a store, shared by nodes and by the `cluster` commands.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use twinlog_net::{Network, TlsOptions, parse_address};
 
-use crate::{ProbeConfig, SchedulerConfig, Witness, WitnessError, cas::CasStore};
+use crate::{
+    ProbeConfig, SchedulerConfig, Store, Witness, WitnessError,
+    backend::{
+        cas::CasStore,
+        etcd::{EtcdStore, MAX_TRANSACTION_OPERATIONS},
+        s3::S3Store,
+    },
+};
 
 const MAX_PREFIX_BYTES: usize = 128;
 
@@ -38,12 +45,22 @@ pub struct WitnessConfig {
     pub contact_grace: Duration,
     /// The S3 bucket.
     pub bucket: Option<String>,
-    /// The etcd user.
+    /// The S3 region. The default is `AWS_REGION`, or `us-east-1`.
+    pub region: Option<String>,
+    /// Whether S3 credentials may come from the instance metadata service of EC2.
+    pub use_instance_credentials: bool,
+    /// The etcd user, or an S3 access key ID that replaces the `AWS_` environment variables.
     pub username: Option<String>,
-    /// A file with the password of `username`.
+    /// A file with the password or the secret access key of `username`.
     pub password_file: Option<PathBuf>,
     /// The certificates for etcd or S3. The CAS service uses those of the process.
     pub tls: TlsOptions,
+}
+
+/// Has no `Debug` implementation, so that it cannot reach a log.
+pub(crate) struct Credentials {
+    pub username: String,
+    pub password: String,
 }
 
 impl Default for WitnessConfig {
@@ -55,6 +72,8 @@ impl Default for WitnessConfig {
             probe_budget: None,
             contact_grace: Duration::ZERO,
             bucket: None,
+            region: None,
+            use_instance_credentials: false,
             username: None,
             password_file: None,
             tls: TlsOptions::default(),
@@ -67,11 +86,29 @@ impl WitnessConfig {
     /// while the store is down. Needs a Tokio runtime.
     pub fn connect(&self, network: &Network) -> Result<Witness, WitnessError> {
         self.validate()?;
-        match self.backend {
-            Backend::Cas => Ok(Witness::new(Arc::new(CasStore::new(network, &self.endpoints, &self.prefix)))),
-            Backend::Etcd | Backend::S3 => {
-                Err(WitnessError::InvalidConfig("this build has only the cas backend".into()))
+        self.create_store(network).map(Witness::new).map_err(WitnessError::InvalidConfig)
+    }
+
+    fn create_store(&self, network: &Network) -> Result<Arc<dyn Store>, String> {
+        let credentials = self.load_credentials()?;
+        let faults = network.get_faults().clone();
+        Ok(match self.backend {
+            Backend::Cas => Arc::new(CasStore::new(network, &self.endpoints, &self.prefix)),
+            Backend::Etcd => {
+                let network = Network::new(&self.tls).map_err(|error| format!("witness.tls: {error}"))?;
+                Arc::new(EtcdStore::new(network.with_faults(faults), &self.endpoints, &self.prefix, credentials))
             }
+            Backend::S3 => Arc::new(S3Store::new(self, credentials, faults)?),
+        })
+    }
+
+    fn load_credentials(&self) -> Result<Option<Credentials>, String> {
+        let (Some(username), Some(path)) = (&self.username, &self.password_file) else { return Ok(None) };
+        let text = fs::read_to_string(path)
+            .map_err(|error| format!("cannot read password_file {}: {error}", path.display()))?;
+        match text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']) {
+            "" => Err(format!("password_file {} is empty", path.display())),
+            password => Ok(Some(Credentials { username: username.clone(), password: password.into() })),
         }
     }
 
@@ -99,12 +136,15 @@ impl WitnessConfig {
         if self.username.is_some() != self.password_file.is_some() {
             return Err("username and password_file must be set together".into());
         }
-        if self.username.is_some() && self.backend != Backend::Etcd {
-            return Err("username applies only to the etcd backend".into());
+        if self.username.is_some() && self.backend == Backend::Cas {
+            return Err("username does not apply to the cas backend, which authenticates with certificates".into());
         }
         match self.backend {
             Backend::S3 if self.endpoints.len() > 1 => {
                 Err(format!("the s3 backend takes at most one endpoint, but got {}", self.endpoints.len()))
+            }
+            Backend::S3 if self.tls.cert.is_some() || self.tls.key.is_some() => {
+                Err("the s3 backend takes witness.tls.ca, but no client certificate".into())
             }
             Backend::S3 => Ok(()),
             Backend::Cas if self.tls != TlsOptions::default() => {
@@ -124,7 +164,7 @@ impl WitnessConfig {
         match self.backend {
             Backend::Cas => SchedulerConfig::default(),
             Backend::Etcd => SchedulerConfig {
-                max_batch_calls: 64,
+                max_batch_calls: MAX_TRANSACTION_OPERATIONS,
                 min_timeout: Duration::from_millis(400),
                 ..SchedulerConfig::default()
             },
@@ -166,10 +206,16 @@ pub struct WitnessArgs {
     /// The S3 bucket
     #[arg(long, env = "TWINLOG_WITNESS_BUCKET", value_name = "BUCKET")]
     pub witness_bucket: Option<String>,
-    /// The etcd user
+    /// The S3 region [default: AWS_REGION, or us-east-1]
+    #[arg(long, value_name = "REGION")]
+    pub witness_region: Option<String>,
+    /// Take the S3 credentials from the instance metadata service of EC2
+    #[arg(long)]
+    pub witness_use_instance_credentials: bool,
+    /// The etcd user, or the S3 access key ID [default for S3: the AWS_ environment variables]
     #[arg(long, value_name = "USER")]
     pub witness_username: Option<String>,
-    /// File with the password of the etcd user
+    /// File with the password or the secret access key of --witness-username
     #[arg(long, value_name = "FILE")]
     pub witness_password_file: Option<PathBuf>,
     /// PEM file with the CA certificates of etcd or S3. Turns TLS to etcd on
@@ -192,6 +238,8 @@ impl WitnessArgs {
             endpoints: if self.witness_endpoints.is_empty() { config.endpoints } else { self.witness_endpoints },
             prefix: self.witness_prefix.unwrap_or(config.prefix),
             bucket: self.witness_bucket.or(config.bucket),
+            region: self.witness_region.or(config.region),
+            use_instance_credentials: self.witness_use_instance_credentials || config.use_instance_credentials,
             username: self.witness_username.or(config.username),
             password_file: self.witness_password_file.or(config.password_file),
             tls: tls.merge_with(config.tls),

@@ -11,7 +11,7 @@ impl Witness {
     /// Races concurrent conditional writes on a temporary key, and fails unless each race has
     /// exactly one winner whose value the next read returns.
     pub async fn check_conditional_writes(&self) -> Result<(), WitnessError> {
-        let key = Key::Named(format!("checks/{:032x}", rand::random::<u128>()));
+        let key = Key::new_temporary();
         let result = self.run_races(&key).await;
         if !matches!(result, Err(WitnessError::Store(_))) {
             self.execute_with_retries(vec![(key, Operation::Delete)]).await?;

@@ -16,6 +16,11 @@ pub enum Key {
 }
 
 impl Key {
+    /// Returns a key that has never existed, for a check of the store.
+    pub(crate) fn new_temporary() -> Self {
+        Self::Named(format!("checks/{:032x}", rand::random::<u128>()))
+    }
+
     /// Returns the full name of this key in the store.
     pub(crate) fn get_path(&self, prefix: &str) -> String {
         format!("{prefix}/{self}")
@@ -41,6 +46,13 @@ pub struct ValueVersion(pub Bytes);
 pub struct StoredValue {
     pub value: Bytes,
     pub version: ValueVersion,
+}
+
+impl StoredValue {
+    /// For a store that compares values.
+    pub(crate) fn new_self_versioned(value: Bytes) -> Self {
+        Self { version: ValueVersion(value.clone()), value }
+    }
 }
 
 /// One linearizable operation on one key.
@@ -93,6 +105,12 @@ pub enum StoreError {
     /// The credentials, the configuration or the request must change first.
     #[error("the witness store refused the request: {0}")]
     Refused(String),
+}
+
+impl StoreError {
+    pub(crate) fn new_mismatch() -> Self {
+        Self::Unavailable("the reply does not match the request".into())
+    }
 }
 
 /// An external store with conditional writes. An implementation never resends a write.

@@ -101,20 +101,38 @@ impl Witness {
 
     async fn execute_calls(&self, calls: &[(GroupId, RegisterRequest)]) -> Result<Vec<RegisterReply>, StoreError> {
         let outcomes = self.store.execute(calls.iter().map(convert_call).collect()).await?;
-        let mut replies = self.convert_outcomes(calls, outcomes.clone()).await?;
-        for (((group_id, request), outcome), reply) in calls.iter().zip(outcomes).zip(&mut replies) {
-            // An invalid value counts as a missing register, so creating the register replaces it.
-            if let (RegisterRequest::Create { register }, Outcome::Found(stored), RegisterReply::Missing) =
-                (request, outcome, &*reply)
+        if let Some(Outcome::Unknown(error)) = outcomes.iter().find(|outcome| matches!(outcome, Outcome::Unknown(_))) {
+            tracing::warn!(%error, "a register call failed");
+        }
+        let mut replies = self.convert_outcomes(calls, outcomes).await?;
+        for ((group_id, request), reply) in calls.iter().zip(&mut replies) {
+            if let (RegisterRequest::Create { register }, RegisterReply::Missing | RegisterReply::Conflict) =
+                (request, &*reply)
             {
-                let expected_version = RegisterVersion(stored.version.0);
-                let call =
-                    [(*group_id, RegisterRequest::CompareAndSwap { expected_version, register: register.clone() })];
-                let outcomes = self.store.execute(call.iter().map(convert_call).collect()).await?;
-                *reply = self.convert_outcomes(&call, outcomes).await?.pop().unwrap_or(RegisterReply::Unknown);
+                *reply = self.replace_invalid_register(*group_id, register).await?;
             }
         }
         Ok(replies)
+    }
+
+    /// Completes a create that found a value. An invalid value counts as a missing register, so the
+    /// create replaces it.
+    async fn replace_invalid_register(
+        &self,
+        group_id: GroupId,
+        register: &Register,
+    ) -> Result<RegisterReply, StoreError> {
+        let Some(stored) = self.read_value(Key::Register(group_id)).await? else { return Ok(RegisterReply::Conflict) };
+        let expected_version = RegisterVersion(stored.version.0.clone());
+        let mut replies =
+            self.convert_outcomes(&[(group_id, RegisterRequest::Read)], vec![Outcome::Found(stored)]).await?;
+        if replies == [RegisterReply::Missing] {
+            let call = [(group_id, RegisterRequest::CompareAndSwap { expected_version, register: register.clone() })];
+            replies = self
+                .convert_outcomes(&call, self.store.execute(call.iter().map(convert_call).collect()).await?)
+                .await?;
+        }
+        Ok(replies.pop().unwrap_or(RegisterReply::Unknown))
     }
 
     async fn convert_outcomes(
@@ -263,9 +281,6 @@ fn convert_outcome(group_id: GroupId, outcome: Outcome) -> RegisterReply {
         Outcome::Absent => RegisterReply::Missing,
         Outcome::Written(version) => RegisterReply::Written(copy_version(version)),
         Outcome::Conflict => RegisterReply::Conflict,
-        Outcome::Unknown(error) => {
-            tracing::warn!(%error, %group_id, "a register call failed");
-            RegisterReply::Unknown
-        }
+        Outcome::Unknown(_) => RegisterReply::Unknown,
     }
 }

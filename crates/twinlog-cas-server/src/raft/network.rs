@@ -77,7 +77,7 @@ pub struct Peer {
 impl Peer {
     pub(super) async fn send_message<R: DeserializeOwned>(&self, body: MessageBody) -> io::Result<R> {
         let request = witness_request::Kind::Replicate(encode(&PeerMessage { target_index: self.index, body })?);
-        match timeout(CALL_TIMEOUT, self.replication_session.call(request)).await?.map_err(io::Error::other)? {
+        match timeout(CALL_TIMEOUT, self.replication_session.send_request(request)).await?.map_err(io::Error::other)? {
             witness_reply::Kind::Replication(reply) => decode(&reply),
             _ => Err(io::Error::other("the reply is not a Raft message")),
         }

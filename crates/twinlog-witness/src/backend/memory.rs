@@ -48,11 +48,7 @@ impl State {
                 self.values.remove(&key);
                 return Outcome::Absent;
             }
-            _ => {
-                let into_outcome =
-                    |value: Bytes| Outcome::Found(StoredValue { version: ValueVersion(value.clone()), value });
-                return current.map_or(Outcome::Absent, into_outcome);
-            }
+            _ => return current.map(StoredValue::new_self_versioned).map_or(Outcome::Absent, Outcome::Found),
         };
         self.values.insert(key, value.clone());
         Outcome::Written(ValueVersion(value))

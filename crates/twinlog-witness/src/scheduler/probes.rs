@@ -122,7 +122,7 @@ impl ProbeScheduler {
         if self.get_next_deadline()? > now {
             return None;
         }
-        if !self.has_uncovered_write() && !self.probes_in_flight.is_empty() {
+        if !self.can_pipeline_probe() && !self.probes_in_flight.is_empty() {
             self.failure_count = self.failure_count.saturating_add(1);
         }
         if self.probes_in_flight.len() >= 2 * MAX_PIPELINED_PROBES {
@@ -157,8 +157,7 @@ impl ProbeScheduler {
             return None;
         }
         let Some((_, last_send_time)) = self.last_probe else { return Some(MonotonicTime::default()) };
-        let is_store_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
-        if is_store_responsive && (self.probes_in_flight.is_empty() || self.has_uncovered_write()) {
+        if self.can_pipeline_probe() {
             // With a distant store, this adds at most a sixteenth to the wait.
             return Some(last_send_time + self.spacing.max(self.round_trip.get_value().min(MAX_RETRY_INTERVAL) / 16));
         }
@@ -175,6 +174,12 @@ impl ProbeScheduler {
 
     fn is_write_waiting(&self) -> bool {
         self.requested_ticket > self.proven_ticket
+    }
+
+    /// Returns whether the next probe is a new one to a responsive store, and not a retry.
+    fn can_pipeline_probe(&self) -> bool {
+        let is_store_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
+        is_store_responsive && (self.probes_in_flight.is_empty() || self.has_uncovered_write())
     }
 
     /// Returns whether a waiting write arrived after the last probe was sent.

@@ -20,7 +20,10 @@ use super::{
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
+const BACKOFF_BATCH_CALLS: usize = 16;
 const MAX_LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Multiplies `silence_timeout` and `MAX_LOSS_CHECK_INTERVAL` from a timeout until the next answer.
+const SILENCE_FACTOR: u32 = 4;
 /// The window is reset after the scheduler has been idle for this long.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
 /// The most batches that are remembered only to measure the latency of their reply.
@@ -39,7 +42,7 @@ pub struct SchedulerConfig {
     /// No batch is given up, and no loss check is sent, sooner than this.
     pub min_timeout: Duration,
     /// A batch is given up after the store has answered nothing for this long, or for four round
-    /// trips if that is longer.
+    /// trips if that is longer. Further batches wait four times as long.
     pub silence_timeout: Duration,
 }
 
@@ -115,6 +118,8 @@ pub struct RegisterScheduler {
     last_reply_time: MonotonicTime,
     /// Loss checks sent since the last reply.
     loss_check_count: u32,
+    /// Stretches the timeouts of a silent store, so that 600 nodes do not outpace a very slow one.
+    silence_factor: u32,
     /// Set from a failure until the next success.
     backoff: Option<Backoff>,
     random: SmallRng,
@@ -143,6 +148,7 @@ impl RegisterScheduler {
             last_send_time: MonotonicTime::default(),
             last_reply_time: MonotonicTime::default(),
             loss_check_count: 0,
+            silence_factor: 1,
             backoff: None,
             random: SmallRng::seed_from_u64(seed),
             statistics: SchedulerStatistics::default(),
@@ -195,13 +201,18 @@ impl RegisterScheduler {
 
     /// Gives up the batches whose deadline has passed. Their calls get [`RegisterReply::Unknown`].
     pub fn handle_timeouts(&mut self, now: MonotonicTime) {
+        let mut is_store_silent = false;
         while let Some((id, _)) = self.get_first_timeout().filter(|(_, deadline)| *deadline <= now) {
             let Some(batch) = self.batches_in_flight.remove(&id) else { return };
             if batch.loss_deadline.is_none() {
+                is_store_silent = true;
                 self.start_backoff(now, batch.sent_at);
             }
             self.remember_send_time(id, batch.sent_at);
             self.deliver_replies(batch, Vec::new());
+        }
+        if is_store_silent {
+            self.silence_factor = SILENCE_FACTOR;
         }
     }
 
@@ -234,8 +245,9 @@ impl RegisterScheduler {
     /// Returns how many more calls of `priority` may be in flight.
     fn count_free_slots(&self, priority: Priority) -> usize {
         let limit = match priority {
-            // A failing store gets one batch at a time.
+            // A failing store gets one small batch at a time.
             _ if self.backoff.is_some() && !self.batches_in_flight.is_empty() => 0,
+            _ if self.backoff.is_some() => BACKOFF_BATCH_CALLS,
             // Background calls leave room for urgent ones, in the window and in the store's queue.
             Priority::Background => self.window.get_size().div_ceil(8),
             Priority::Idle | Priority::ClientsWaiting => self.window.get_size(),
@@ -289,6 +301,7 @@ impl RegisterScheduler {
         self.round_trip.add_sample(latency);
         self.last_reply_time = now;
         self.loss_check_count = 0;
+        self.silence_factor = 1;
         self.backoff = None;
         let timeout = (latency.max(self.round_trip.get_value()) * 3 / 2).max(self.config.min_timeout);
         // If this node was paused, the overtaken reply may be next in its input queue.
@@ -319,7 +332,7 @@ impl RegisterScheduler {
     }
 
     fn get_first_timeout(&self) -> Option<(BatchId, MonotonicTime)> {
-        let silence_timeout = self.config.silence_timeout.max(self.round_trip.get_value() * 4);
+        let silence_timeout = (self.config.silence_timeout * self.silence_factor).max(self.round_trip.get_value() * 4);
         let get_deadline = |batch: &SentBatch| {
             batch.loss_deadline.unwrap_or(batch.sent_at.max(self.last_reply_time) + silence_timeout)
         };
@@ -331,6 +344,7 @@ impl RegisterScheduler {
         self.batches_in_flight.last_key_value().filter(|(_, batch)| batch.loss_deadline.is_none())?;
         let base_interval = (self.round_trip.get_value() / 2).max(self.config.min_timeout);
         let interval = base_interval * (1 << self.loss_check_count.min(8));
-        Some(self.last_send_time.max(self.last_reply_time) + interval.min(MAX_LOSS_CHECK_INTERVAL.max(base_interval)))
+        let max_interval = (MAX_LOSS_CHECK_INTERVAL * self.silence_factor).max(base_interval);
+        Some(self.last_send_time.max(self.last_reply_time) + interval.min(max_interval))
     }
 }

@@ -17,10 +17,10 @@ use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersio
 
 /// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
 pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
-    let connection = connection::CallConnection::open(network, address).await?;
-    match connection.call(witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
+    let connection = connection::CallConnection::open(network, address, Default::default()).await?;
+    match connection.send_request(witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
         witness_reply::Kind::Status(status) => Ok(status),
-        _ => Err(create_mismatch_error()),
+        _ => Err(StoreError::new_mismatch()),
     }
 }
 
@@ -62,18 +62,22 @@ impl Store for CasStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         let operation_count = operations.len();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        match self.operation_session.call(witness_request::Kind::Execute(WitnessOperations { operations })).await? {
+        match self
+            .operation_session
+            .send_request(witness_request::Kind::Execute(WitnessOperations { operations }))
+            .await?
+        {
             witness_reply::Kind::Outcomes(reply) if reply.outcomes.len() == operation_count => {
                 Ok(reply.outcomes.into_iter().map(decode_outcome).collect())
             }
-            _ => Err(create_mismatch_error()),
+            _ => Err(StoreError::new_mismatch()),
         }
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
-        match self.probe_session.call(witness_request::Kind::Probe(WitnessEmpty {})).await? {
+        match self.probe_session.send_request(witness_request::Kind::Probe(WitnessEmpty {})).await? {
             witness_reply::Kind::Acknowledgement(_) => Ok(()),
-            _ => Err(create_mismatch_error()),
+            _ => Err(StoreError::new_mismatch()),
         }
     }
 }
@@ -87,10 +91,6 @@ fn decode_outcome(outcome: WitnessOutcome) -> Outcome {
         Ok(Kind::LimitExceeded) => {
             Outcome::Unknown(StoreError::Refused("the store or the reply has reached its size limit".into()))
         }
-        Err(_) => Outcome::Unknown(create_mismatch_error()),
+        Err(_) => Outcome::Unknown(StoreError::new_mismatch()),
     }
-}
-
-fn create_mismatch_error() -> StoreError {
-    StoreError::Unavailable("the reply does not match the request".into())
 }

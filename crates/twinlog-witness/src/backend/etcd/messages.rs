@@ -1,0 +1,129 @@
+//! The subset of etcd's v3 API (package `etcdserverpb`) that the backend uses. The tags are those of
+//! etcd's `rpc.proto` and `kv.proto`.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+
+pub const RANGE_PATH: &str = "/etcdserverpb.KV/Range";
+pub const TRANSACTION_PATH: &str = "/etcdserverpb.KV/Txn";
+pub const AUTHENTICATE_PATH: &str = "/etcdserverpb.Auth/Authenticate";
+
+/// `Compare.target` for the revision that created the key, which is 0 for an absent key.
+pub const TARGET_CREATE_REVISION: i32 = 1;
+/// `Compare.target` for the value. The comparison fails for an absent key.
+pub const TARGET_VALUE: i32 = 3;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct RangeRequest {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    /// Answered by one member without consensus.
+    #[prost(bool, tag = "7")]
+    pub serializable: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct RangeResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub entries: Vec<KeyValue>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct KeyValue {
+    #[prost(bytes = "bytes", tag = "5")]
+    pub value: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct PutRequest {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct DeleteRangeRequest {
+    #[prost(string, tag = "1")]
+    pub key: String,
+}
+
+/// A test for equality, which is the default of the omitted field `result`.
+#[derive(Clone, PartialEq, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "2")]
+    pub target: i32,
+    #[prost(string, tag = "3")]
+    pub key: String,
+    #[prost(int64, optional, tag = "5")]
+    pub create_revision: Option<i64>,
+    #[prost(bytes = "bytes", optional, tag = "7")]
+    pub value: Option<Bytes>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct TransactionRequest {
+    #[prost(message, repeated, tag = "1")]
+    pub conditions: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub on_success: Vec<RequestOperation>,
+    #[prost(message, repeated, tag = "3")]
+    pub on_failure: Vec<RequestOperation>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct RequestOperation {
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4")]
+    pub request: Option<Request>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Request {
+    #[prost(message, tag = "1")]
+    Range(RangeRequest),
+    #[prost(message, tag = "2")]
+    Put(PutRequest),
+    #[prost(message, tag = "3")]
+    DeleteRange(DeleteRangeRequest),
+    #[prost(message, tag = "4")]
+    Transaction(TransactionRequest),
+}
+
+impl From<Request> for RequestOperation {
+    fn from(request: Request) -> Self {
+        Self { request: Some(request) }
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct TransactionResponse {
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub responses: Vec<ResponseOperation>,
+}
+
+/// Both fields are absent in the response to a put or a delete.
+#[derive(Clone, PartialEq, Message)]
+pub struct ResponseOperation {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<RangeResponse>,
+    #[prost(message, optional, tag = "4")]
+    pub transaction: Option<TransactionResponse>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct AuthenticateRequest {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, tag = "2")]
+    pub password: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct AuthenticateResponse {
+    #[prost(string, tag = "2")]
+    pub token: String,
+}

@@ -1,0 +1,255 @@
+//! Keeps one working connection to any of a store's processes.
+//!
+//! A late reply does not show that a process has failed, because the store may be saturated. So
+//! silence causes a health check, and a connection is replaced only when a new one passes its health
+//! check first. Nothing is sent while no call is pending.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::select_all, stream::FuturesUnordered};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::StoreError;
+
+/// The delay between the first connection attempts to successive endpoints.
+const ATTEMPT_STAGGER: Duration = Duration::from_millis(25);
+/// The delay after a failed attempt.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A silent attempt is joined by a new one at this interval, which avoids TCP's exponential back-off.
+const SILENT_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits a connection attempt with its health check. It allows for a round trip of several seconds.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits a call's wait for a connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The protocol-specific part of a [`Failover`].
+pub(super) trait Connector: Send + Sync + 'static {
+    type Connection: Clone + Send + Sync + 'static;
+
+    /// Calls without any answer for this long, plus one round trip, cause a health check. After as
+    /// long again, new connections are opened.
+    const SILENCE_INTERVAL: Duration;
+
+    /// Connects to `address`. The connection may cancel `closed` to report that it has ended.
+    fn open_connection(
+        &self,
+        address: &str,
+        closed: CancellationToken,
+    ) -> impl Future<Output = Result<Self::Connection, StoreError>> + Send;
+
+    /// Succeeds if the process can serve calls, without queueing behind other calls.
+    fn check_health(&self, connection: &Self::Connection) -> impl Future<Output = Result<(), StoreError>> + Send;
+}
+
+/// Runs calls on the current connection, and replaces it in the background.
+pub(super) struct Failover<C: Connector> {
+    supervisor: Arc<Supervisor<C>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+type SharedLink<C> = Arc<Link<<C as Connector>::Connection>>;
+
+struct Supervisor<C: Connector> {
+    connector: C,
+    endpoints: Vec<String>,
+    /// The current link, or why there is none. Each call that waits for a link holds a receiver.
+    current: watch::Sender<Result<SharedLink<C>, StoreError>>,
+    link_needed: Notify,
+}
+
+/// A connection and its activity.
+struct Link<T> {
+    connection: T,
+    endpoint_index: usize,
+    round_trip: Duration,
+    closed: CancellationToken,
+    call_started: Notify,
+    pending_call_count: AtomicUsize,
+    answer_count: AtomicU64,
+}
+
+/// Counts a call as pending until its future completes or is dropped.
+struct PendingCall<'a>(&'a AtomicUsize);
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl<T> Link<T> {
+    fn has_pending_calls(&self) -> bool {
+        self.pending_call_count.load(Ordering::Relaxed) > 0
+    }
+}
+
+fn is_open<T>(link: &Result<Arc<Link<T>>, StoreError>) -> bool {
+    link.as_ref().is_ok_and(|link| !link.closed.is_cancelled())
+}
+
+fn create_silence_error(address: &str) -> StoreError {
+    StoreError::Unavailable(format!("no answer from {address}"))
+}
+
+impl<C: Connector> Failover<C> {
+    /// Connects at the first call. `endpoints` must not be empty.
+    pub fn new(connector: C, endpoints: Vec<String>) -> Self {
+        let current = watch::Sender::new(Err(create_silence_error(&endpoints.join(", "))));
+        let supervisor = Arc::new(Supervisor { connector, endpoints, current, link_needed: Notify::new() });
+        Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
+    }
+
+    /// Runs `call` at most once, and fails it if its connection is replaced meanwhile.
+    pub async fn run_call<T, F>(&self, call: impl FnOnce(C::Connection) -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let link = self.wait_for_link().await?;
+        link.pending_call_count.fetch_add(1, Ordering::Relaxed);
+        let _pending_call = PendingCall(&link.pending_call_count);
+        link.call_started.notify_one();
+        let result = link.closed.run_until_cancelled(call(link.connection.clone())).await.unwrap_or_else(|| {
+            let address = &self.supervisor.endpoints[link.endpoint_index];
+            Err(StoreError::Unavailable(format!("the connection to {address} has ended or failed a health check")))
+        });
+        link.answer_count.fetch_add(u64::from(!matches!(result, Err(StoreError::Unavailable(_)))), Ordering::Relaxed);
+        result
+    }
+
+    async fn wait_for_link(&self) -> Result<SharedLink<C>, StoreError> {
+        let mut updates = self.supervisor.current.subscribe();
+        if !is_open(&updates.borrow_and_update()) {
+            self.supervisor.link_needed.notify_one();
+            let is_final = |link: &Result<_, _>| is_open(link) || matches!(link, Err(StoreError::Refused(_)));
+            let wait_for_result = async { while updates.changed().await.is_ok() && !is_final(&updates.borrow()) {} };
+            let _elapsed = timeout(CONNECT_TIMEOUT, wait_for_result).await;
+        }
+        updates.borrow().clone()
+    }
+}
+
+impl<C: Connector> Supervisor<C> {
+    async fn maintain_link(self: Arc<Self>) {
+        let mut first_index = rand::random_range(0..self.endpoints.len());
+        loop {
+            self.link_needed.notified().await;
+            let mut selected = tokio::select! {
+                link = self.select_link(first_index) => Some(link),
+                () = self.wait_until_unused() => None,
+            };
+            while let Some(link) = selected {
+                self.current.send_modify(|current| *current = Ok(link.clone()));
+                first_index = link.endpoint_index + 1;
+                selected = link.closed.run_until_cancelled(self.wait_for_replacement(&link)).await;
+                if let Some(replacement) = &selected {
+                    let (from, to) =
+                        (&self.endpoints[link.endpoint_index], &self.endpoints[replacement.endpoint_index]);
+                    tracing::info!(from, to, "replaced a connection to the witness store");
+                }
+                link.closed.cancel();
+            }
+        }
+    }
+
+    /// Returns once `link` has stopped working and another one works.
+    async fn wait_for_replacement(&self, link: &SharedLink<C>) -> SharedLink<C> {
+        let silence_interval = C::SILENCE_INTERVAL + link.round_trip;
+        loop {
+            if !link.has_pending_calls() {
+                link.call_started.notified().await;
+            }
+            let answer_count = link.answer_count.load(Ordering::Relaxed);
+            // Calls that fail at once are never pending for long, but `call_started` shows them.
+            sleep(silence_interval).await;
+            let is_in_use = link.has_pending_calls() || link.call_started.notified().now_or_never().is_some();
+            if link.answer_count.load(Ordering::Relaxed) != answer_count || !is_in_use {
+                continue;
+            }
+            let wait_until_healthy = async {
+                while self.connector.check_health(&link.connection).await.is_err() {
+                    sleep(C::SILENCE_INTERVAL).await;
+                }
+            };
+            let find_replacement = async {
+                sleep(silence_interval).await;
+                self.select_link(link.endpoint_index + 1).await
+            };
+            tokio::select! {
+                biased;
+                () = wait_until_healthy => {}
+                replacement = find_replacement => return replacement,
+            }
+        }
+    }
+
+    /// Returns once no call has waited for a link for as long as an attempt may take.
+    async fn wait_until_unused(&self) {
+        loop {
+            self.current.closed().await;
+            if timeout(ATTEMPT_TIMEOUT, self.link_needed.notified()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Tries all endpoints, from `first_index` on, until one passes the health check.
+    async fn select_link(&self, first_index: usize) -> SharedLink<C> {
+        let endpoint_count = self.endpoints.len();
+        let start_attempts = |offset: usize| {
+            Box::pin(self.retry_endpoint((first_index + offset) % endpoint_count, ATTEMPT_STAGGER * offset as u32))
+        };
+        select_all((0..endpoint_count).map(start_attempts)).await.0
+    }
+
+    async fn retry_endpoint(&self, endpoint_index: usize, start_delay: Duration) -> SharedLink<C> {
+        if !start_delay.is_zero() {
+            sleep(start_delay).await;
+        }
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            if attempts.is_empty() {
+                attempts.push(self.open_link(endpoint_index));
+            }
+            match timeout(SILENT_ATTEMPT_INTERVAL, attempts.next()).await {
+                Ok(Some(Ok(link))) => return link,
+                Ok(Some(Err(error))) => {
+                    if !is_open(&self.current.borrow()) {
+                        self.current.send_modify(|current| *current = Err(error));
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+                Ok(None) | Err(_) => attempts.push(self.open_link(endpoint_index)),
+            }
+        }
+    }
+
+    async fn open_link(&self, endpoint_index: usize) -> Result<SharedLink<C>, StoreError> {
+        let address = &self.endpoints[endpoint_index];
+        let attempt = async {
+            let closed = CancellationToken::new();
+            let connection = self.connector.open_connection(address, closed.clone()).await?;
+            let start = Instant::now();
+            self.connector.check_health(&connection).await?;
+            Ok(Arc::new(Link {
+                connection,
+                endpoint_index,
+                round_trip: start.elapsed(),
+                closed,
+                call_started: Notify::new(),
+                pending_call_count: AtomicUsize::new(0),
+                answer_count: AtomicU64::new(0),
+            }))
+        };
+        timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or_else(|_| Err(create_silence_error(address)))
+    }
+}

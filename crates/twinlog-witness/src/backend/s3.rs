@@ -1,0 +1,229 @@
+//! The S3 backend: one object per key, with `If-Match` and `If-None-Match` as the conditions.
+
+use std::{path::Path as FilePath, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use object_store::{
+    Certificate, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut},
+    path::Path,
+};
+use tokio::sync::OnceCell;
+use twinlog_net::FaultInjector;
+use url::Url;
+
+use super::describe_error;
+use crate::{
+    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, config::Credentials,
+};
+
+/// The most HTTP requests in flight for one call of `execute`.
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct S3Store {
+    client: AmazonS3,
+    prefix: String,
+    faults: FaultInjector,
+    /// `HOST:PORT` of the endpoint, which the rules of a fault file name.
+    address: String,
+    refuses_cas_on_absent_key: OnceCell<bool>,
+}
+
+impl S3Store {
+    pub fn new(
+        config: &WitnessConfig,
+        credentials: Option<Credentials>,
+        faults: FaultInjector,
+    ) -> Result<Self, String> {
+        let mut options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_connect_timeout(CONNECT_TIMEOUT);
+        let mut address = String::new();
+        if let Some(endpoint) = config.endpoints.first() {
+            let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+            let url = url.ok_or_else(|| format!("the s3 endpoint {endpoint:?} is not an http:// or https:// URL"))?;
+            address =
+                format!("{}:{}", url.host_str().unwrap_or_default(), url.port_or_known_default().unwrap_or_default());
+            if url.scheme() == "http" {
+                // Loading the system's certificates takes time, and fails on a host without any.
+                options = options.with_allow_http(true).with_no_system_certificates(true);
+            }
+        }
+        let mut builder = create_builder(credentials, config.use_instance_credentials)?;
+        if let Some(endpoint) = config.endpoints.first() {
+            builder = builder.with_endpoint(endpoint.trim_end_matches('/'));
+        }
+        if let Some(path) = &config.tls.ca {
+            let certificates =
+                load_certificates(path).map_err(|reason| format!("cannot use {}: {reason}", path.display()))?;
+            options = certificates
+                .into_iter()
+                .fold(options.with_no_system_certificates(true), ClientOptions::with_root_certificate);
+        }
+        if let Some(region) = &config.region {
+            builder = builder.with_region(region);
+        }
+        // The HTTP client takes its TLS implementation from this process-wide setting.
+        #[allow(deprecated, reason = "twinlog-net uses ring as well")]
+        let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        let client = builder
+            .with_bucket_name(config.bucket.clone().unwrap_or_default())
+            .with_client_options(options)
+            .with_conditional_put(S3ConditionalPut::ETagMatch)
+            // The bulk call that would delete a single key needs further permissions.
+            .with_disable_bulk_delete(true)
+            // A resent write would conflict with itself and be reported as not applied.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .build()
+            .map_err(|error| describe_error(&error))?;
+        Ok(Self { client, prefix: config.prefix.clone(), faults, address, refuses_cas_on_absent_key: OnceCell::new() })
+    }
+
+    fn get_path(&self, key: &Key) -> Path {
+        Path::from(key.get_path(&self.prefix))
+    }
+
+    /// Applies injected link faults to a request, because the HTTP client opens its own sockets.
+    async fn send_request<T>(&self, request: impl Future<Output = T>) -> T {
+        self.faults.traverse_outbound(&self.address).await;
+        let response = request.await;
+        self.faults.traverse_inbound(&self.address).await;
+        response
+    }
+
+    async fn execute_operation(&self, key: Key, operation: Operation) -> Result<Outcome, StoreError> {
+        let path = self.get_path(&key);
+        match operation {
+            Operation::Read => self.get_object(&path).await,
+            Operation::Create { value } => self.put_object(&path, value, PutMode::Create).await,
+            Operation::Delete => self.delete_object(&path).await,
+            Operation::CompareAndSwap { expected_version, value } => {
+                // This read covers a key that is already absent. `Witness::check_identity` covers a
+                // store that is emptied between the read and the write.
+                if !self.refuses_cas_on_absent_key().await {
+                    match self.get_object(&path).await? {
+                        Outcome::Found(stored) if stored.version == expected_version => {}
+                        outcome => return Ok(outcome),
+                    }
+                }
+                self.put_object(&path, value, create_update_mode(&expected_version.0)).await
+            }
+        }
+    }
+
+    async fn get_object(&self, path: &Path) -> Result<Outcome, StoreError> {
+        let request = async {
+            let response = self.client.get(path).await?;
+            Ok((response.meta.e_tag.clone(), response.bytes().await?))
+        };
+        match self.send_request(request).await {
+            Ok((e_tag, value)) => Ok(Outcome::Found(StoredValue { value, version: convert_e_tag(e_tag)? })),
+            Err(Error::NotFound { .. }) => Ok(Outcome::Absent),
+            Err(error) => Err(convert_error(&error)),
+        }
+    }
+
+    async fn put_object(&self, path: &Path, value: Bytes, mode: PutMode) -> Result<Outcome, StoreError> {
+        match self.send_request(self.client.put_opts(path, value.into(), mode.into())).await {
+            Ok(response) => Ok(Outcome::Written(convert_e_tag(response.e_tag)?)),
+            // Status 412, 404 for an absent key, or 409 for a race with another write.
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(Outcome::Conflict),
+            Err(error) => Err(convert_error(&error)),
+        }
+    }
+
+    async fn delete_object(&self, path: &Path) -> Result<Outcome, StoreError> {
+        match self.send_request(self.client.delete(path)).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(Outcome::Absent),
+            Err(error) => Err(convert_error(&error)),
+        }
+    }
+
+    /// Sends a conditional write to a key that has never existed, and returns whether it was refused.
+    async fn test_cas_on_absent_key(&self) -> Result<bool, StoreError> {
+        let path = self.get_path(&Key::new_temporary());
+        let mode = create_update_mode(b"\"00000000000000000000000000000000\"");
+        if self.put_object(&path, Bytes::from_static(b"check"), mode).await? == Outcome::Conflict {
+            return Ok(true);
+        }
+        tracing::info!("the S3 store ignores If-Match on an absent key, so each call is guarded by further reads");
+        self.delete_object(&path).await.map(|_| false)
+    }
+}
+
+#[async_trait]
+impl Store for S3Store {
+    async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        let results = stream::iter(operations).map(|(key, operation)| self.execute_operation(key, operation));
+        Ok(results
+            .buffered(MAX_CONCURRENT_REQUESTS)
+            .map(|result| result.unwrap_or_else(Outcome::Unknown))
+            .collect()
+            .await)
+    }
+
+    /// A signed `HEAD` of an absent key. Each request in flight has its own connection.
+    async fn probe(&self) -> Result<(), StoreError> {
+        match self.send_request(self.client.head(&self.get_path(&Key::Named("probe".into())))).await {
+            Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(convert_error(&error)),
+        }
+    }
+
+    async fn refuses_cas_on_absent_key(&self) -> bool {
+        self.refuses_cas_on_absent_key
+            .get_or_try_init(|| self.test_cas_on_absent_key())
+            .await
+            .is_ok_and(|refuses| *refuses)
+    }
+}
+
+/// Selects the credentials. The instance metadata service is contacted only on request.
+fn create_builder(credentials: Option<Credentials>, use_instance_credentials: bool) -> Result<AmazonS3Builder, String> {
+    if let Some(credentials) = credentials {
+        return Ok(AmazonS3Builder::new()
+            .with_access_key_id(credentials.username)
+            .with_secret_access_key(credentials.password));
+    }
+    let builder = AmazonS3Builder::from_env();
+    let sources: [&[AmazonS3ConfigKey]; 4] = [
+        &[AmazonS3ConfigKey::AccessKeyId],
+        &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
+        &[AmazonS3ConfigKey::ContainerCredentialsRelativeUri],
+        &[AmazonS3ConfigKey::ContainerCredentialsFullUri, AmazonS3ConfigKey::ContainerAuthorizationTokenFile],
+    ];
+    if use_instance_credentials
+        || sources.iter().any(|keys| keys.iter().all(|key| builder.get_config_value(key).is_some()))
+    {
+        return Ok(builder);
+    }
+    Err("the s3 backend has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or username and \
+         password_file, or use_instance_credentials"
+        .into())
+}
+
+fn load_certificates(path: &FilePath) -> Result<Vec<Certificate>, String> {
+    let bundle = std::fs::read(path).map_err(|error| error.to_string())?;
+    let certificates = Certificate::from_pem_bundle(&bundle).map_err(|error| describe_error(&error))?;
+    if certificates.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(certificates) }
+}
+
+fn create_update_mode(e_tag: &[u8]) -> PutMode {
+    PutMode::Update(UpdateVersion { e_tag: Some(String::from_utf8_lossy(e_tag).into()), version: None })
+}
+
+fn convert_e_tag(e_tag: Option<String>) -> Result<ValueVersion, StoreError> {
+    e_tag.map(|e_tag| ValueVersion(e_tag.into())).ok_or_else(|| StoreError::Refused("the response has no ETag".into()))
+}
+
+fn convert_error(error: &Error) -> StoreError {
+    match error {
+        // Only a write gets here with `NotFound`, which then refers to the bucket.
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. } => {
+            StoreError::Refused(describe_error(error))
+        }
+        _ => StoreError::Unavailable(describe_error(error)),
+    }
+}

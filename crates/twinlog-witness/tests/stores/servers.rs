@@ -1,0 +1,161 @@
+//! Real etcd and MinIO processes on loopback.
+
+use std::{
+    fs,
+    io::Write,
+    net::TcpListener,
+    process::{Command, Stdio},
+};
+
+use tempfile::TempDir;
+use twinlog_net::TlsOptions;
+use twinlog_witness::{Backend, WitnessConfig};
+
+use crate::{connect, wait_until};
+
+/// Killed when dropped.
+struct ServerProcess(std::process::Child);
+
+impl ServerProcess {
+    fn spawn(command: &mut Command) -> Self {
+        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        Self(child.unwrap_or_else(|error| {
+            panic!("cannot start {:?}: {error}; see .ci/install-stores", command.get_program())
+        }))
+    }
+}
+
+impl Drop for ServerProcess {
+    fn drop(&mut self) {
+        let _already_ended = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn find_free_addresses(count: usize) -> Vec<String> {
+    let listeners: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect()
+}
+
+fn get_scheme(tls: Option<&TlsOptions>) -> &'static str {
+    if tls.is_some() { "https" } else { "http" }
+}
+
+fn add_credentials(config: WitnessConfig, directory: &TempDir, username: &str, password: &str) -> WitnessConfig {
+    let password_file = directory.path().join("password");
+    fs::write(&password_file, format!("\u{feff}{password}\r\n")).unwrap();
+    WitnessConfig { username: Some(username.into()), password_file: Some(password_file), ..config }
+}
+
+async fn wait_until_serving(config: &WitnessConfig) {
+    let witness = connect(config);
+    wait_until("the store serves", async || witness.get_metadata_summary().await.is_ok()).await;
+}
+
+pub struct EtcdCluster {
+    pub config: WitnessConfig,
+    members: Vec<ServerProcess>,
+    directory: TempDir,
+}
+
+impl EtcdCluster {
+    /// With `tls`, the members and the client both use that certificate.
+    pub async fn start(member_count: usize, tls: Option<TlsOptions>) -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut endpoints = find_free_addresses(2 * member_count);
+        let peer_urls: Vec<_> = endpoints.drain(member_count..).map(|address| format!("http://{address}")).collect();
+        let initial_cluster: Vec<_> =
+            peer_urls.iter().enumerate().map(|(index, url)| format!("{index}={url}")).collect();
+        let start_member = |index: usize| {
+            let client_url = format!("{}://{}", get_scheme(tls.as_ref()), endpoints[index]);
+            let mut command = Command::new("etcd");
+            command
+                .args(["--name", &index.to_string(), "--initial-cluster", &initial_cluster.join(",")])
+                .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
+                .args(["--listen-peer-urls", &peer_urls[index], "--initial-advertise-peer-urls", &peer_urls[index]])
+                .args(["--bcrypt-cost", "4", "--data-dir"])
+                .arg(directory.path().join(index.to_string()));
+            if let Some(TlsOptions { ca: Some(ca), cert: Some(cert), key: Some(key) }) = &tls {
+                command.arg("--client-cert-auth").arg("--trusted-ca-file").arg(ca);
+                command.arg("--cert-file").arg(cert).arg("--key-file").arg(key);
+            }
+            ServerProcess::spawn(&mut command)
+        };
+        let members = (0..member_count).map(start_member).collect();
+        let config = WitnessConfig {
+            backend: Backend::Etcd,
+            endpoints,
+            tls: tls.unwrap_or_default(),
+            ..WitnessConfig::default()
+        };
+        wait_until_serving(&config).await;
+        Self { config, members, directory }
+    }
+
+    /// Kills the running member with the highest index.
+    pub fn kill_member(&mut self) {
+        self.members.pop();
+    }
+
+    pub fn run_etcdctl(&self, arguments: &[&str], input: &str) {
+        let mut command = Command::new("etcdctl");
+        command.args(["--endpoints", &self.config.endpoints[0]]).args(arguments);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        assert!(child.wait().unwrap().success(), "etcdctl {arguments:?} failed");
+    }
+
+    /// Creates a user that may access only the prefix, and returns its settings.
+    pub fn enable_authentication(&self, username: &str, password: &str) -> WitnessConfig {
+        for arguments in [
+            "user add root:root".into(),
+            "user grant-role root root".into(),
+            format!("user add {username}:{password}"),
+            "role add witness".into(),
+            format!("role grant-permission witness --prefix readwrite {}/", self.config.prefix),
+            format!("user grant-role {username} witness"),
+            "auth enable".into(),
+        ] {
+            self.run_etcdctl(&String::as_str(&arguments).split(' ').collect::<Vec<_>>(), "");
+        }
+        add_credentials(self.config.clone(), &self.directory, username, password)
+    }
+}
+
+pub struct MinioServer {
+    pub config: WitnessConfig,
+    _process: ServerProcess,
+    _directory: TempDir,
+}
+
+impl MinioServer {
+    pub async fn start(tls: Option<TlsOptions>) -> Self {
+        let (username, password, bucket) = ("twinlog", "twinlog-test-secret", "witness");
+        let directory = TempDir::new().unwrap();
+        let (data_directory, certificate_directory) = (directory.path().join("data"), directory.path().join("certs"));
+        fs::create_dir_all(data_directory.join(bucket)).unwrap();
+        fs::create_dir(&certificate_directory).unwrap();
+        if let Some(TlsOptions { cert: Some(cert), key: Some(key), .. }) = &tls {
+            fs::copy(cert, certificate_directory.join("public.crt")).unwrap();
+            fs::copy(key, certificate_directory.join("private.key")).unwrap();
+        }
+        let address = find_free_addresses(1).remove(0);
+        let process = ServerProcess::spawn(
+            Command::new("minio")
+                .args(["server", "--address", &address, "--certs-dir"])
+                .args([certificate_directory, data_directory])
+                .envs([("MINIO_ROOT_USER", username), ("MINIO_ROOT_PASSWORD", password)])
+                .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
+                .env("HOME", directory.path()),
+        );
+        let config = WitnessConfig {
+            backend: Backend::S3,
+            endpoints: vec![format!("{}://{address}", get_scheme(tls.as_ref()))],
+            bucket: Some(bucket.into()),
+            tls: TlsOptions { ca: tls.and_then(|tls| tls.ca), ..TlsOptions::default() },
+            ..WitnessConfig::default()
+        };
+        let config = add_credentials(config, &directory, username, password);
+        wait_until_serving(&config).await;
+        Self { config, _process: process, _directory: directory }
+    }
+}
