@@ -1,7 +1,6 @@
 //! Watches the groups return to two copies, and describes those that do not.
 
 use std::{
-    
     collections::BTreeMap,
     time::{Duration, Instant},
 };
@@ -14,7 +13,6 @@ use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
 use super::{Target, collector::create_copy_summary, schedule::FaultDriver};
 use crate::{
     checker::accepts_unavailability,
-    
     history::{GroupLog, UnpairedGroup},
     local::is_restored,
 };
@@ -98,7 +96,9 @@ impl Snapshot {
 pub async fn watch_recovery(target: &Target<'_>, metadata: &ClusterMetadata, driver: &FaultDriver<'_>) {
     loop {
         let indexes = driver.list_unrestored_faults();
-        if !indexes.is_empty() && is_restored(&summarize_reports(metadata, &target.admin.collect_reports(metadata).await)) {
+        if !indexes.is_empty()
+            && is_restored(&summarize_reports(metadata, &target.admin.collect_reports(metadata).await))
+        {
             driver.mark_restored(&indexes);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -135,7 +135,7 @@ pub async fn wait_for_recovery(
         if is_complete || last_progress.elapsed() > ACCEPTED_PROGRESS_TIMEOUT {
             snapshot.describe_groups(target, logs).await;
             let faults = driver.get_records();
- let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&faults, log);
+            let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&faults, log);
             let are_nodes_up = snapshot.status.nodes.iter().all(|node| node.is_reachable);
             if (are_nodes_up && logs.iter().all(is_final)) || last_progress.elapsed() > PROGRESS_TIMEOUT {
                 return Ok(snapshot);

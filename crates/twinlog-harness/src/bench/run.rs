@@ -154,7 +154,8 @@ impl<'a> Run<'a> {
             contact_grace_us: target.witness_config.contact_grace.as_micros() as u64,
             has_retention: has_retention(&snapshot.metadata),
         };
-        let history = History { workload: workload.clone(), settings, faults: self.driver.get_records(), streams, groups };
+        let history =
+            History { workload: workload.clone(), settings, faults: self.driver.get_records(), streams, groups };
         let mut verdict = run_checkers(&history, self.options.uses_porcupine);
         for description in target.cluster.map(LocalCluster::take_unexpected_exits).unwrap_or_default() {
             verdict.add_violation(ViolationKind::ProcessExited, None, description);
@@ -202,8 +203,9 @@ fn create_load_context(
 
 /// With retention, reads the new records of every group repeatedly until the load ends.
 async fn tail_logs(collector: &Collector, context: &LoadContext, logs: &mut Vec<GroupLog>) -> Result<()> {
- while has_retention(&context.metadata) && context.is_running() {
- let jobs = (0..).zip(logs.drain(..)).map(|(group, log)| CollectionJob { group, log, end_offset: None }).collect();
+    while has_retention(&context.metadata) && context.is_running() {
+        let jobs =
+            (0..).zip(logs.drain(..)).map(|(group, log)| CollectionJob { group, log, end_offset: None }).collect();
         *logs = tokio::join!(collector.collect_logs(jobs, TAIL_WORKER_COUNT), tokio::time::sleep(TAIL_INTERVAL)).0?;
     }
     Ok(())

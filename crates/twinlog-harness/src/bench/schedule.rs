@@ -69,8 +69,13 @@ impl<'a> FaultDriver<'a> {
         let node_count = self.cluster.context("faults need a local cluster")?.get_layout().shape.nodes;
         let fault = FaultSpec::parse_arguments(arguments)?.resolve_targets(node_count, 0)?;
         let needs_copy = fault.spec.age_s.is_some();
-        let index =
-            self.add_record(FaultRecord { fault, span_us: 0..0, effective_us: Vec::new(), copy_us: None, restored_us: None });
+        let index = self.add_record(FaultRecord {
+            fault,
+            span_us: 0..0,
+            effective_us: Vec::new(),
+            copy_us: None,
+            restored_us: None,
+        });
         if needs_copy {
             self.run_step(Step::CopyData, &[index]).await?;
         }
@@ -119,7 +124,13 @@ impl<'a> FaultDriver<'a> {
     }
 
     fn list_faults(&self, is_selected: impl Fn(&TrackedFault) -> bool) -> Vec<usize> {
-        self.faults.borrow().iter().enumerate().filter(|(_, fault)| is_selected(fault)).map(|(index, _)| index).collect()
+        self.faults
+            .borrow()
+            .iter()
+            .enumerate()
+            .filter(|(_, fault)| is_selected(fault))
+            .map(|(index, _)| index)
+            .collect()
     }
 
     /// Records that every group is paired now.
@@ -180,9 +191,9 @@ impl<'a> FaultDriver<'a> {
             let tracked = &mut self.faults.borrow_mut()[index];
             match step {
                 Step::CopyData => {}
-                Step::Inject => {
-                    changes.injected.push(Injection { fault: tracked.record.fault.clone(), data_copy: tracked.data_copy.take() })
-                }
+                Step::Inject => changes
+                    .injected
+                    .push(Injection { fault: tracked.record.fault.clone(), data_copy: tracked.data_copy.take() }),
                 Step::Toggle => {
                     changes.toggled_ids.extend(tracked.id);
                     tracked.is_suspended = !tracked.is_suspended;

@@ -62,7 +62,11 @@ pub fn check_with_porcupine(history: &History, timeout: Duration) -> Verdict {
         let mut verdict = Verdict::default();
         let log = &history.groups[group as usize];
         let has_foreign_records = log.records.iter().any(|record| !index.is_own_record(record.id));
-        if log.first_offset > 0 || has_foreign_records || log.unpaired.is_some() || is_rollback_undetectable(history, log) {
+        if log.first_offset > 0
+            || has_foreign_records
+            || log.unpaired.is_some()
+            || is_rollback_undetectable(history, log)
+        {
             return verdict;
         }
         let calls = build_calls(&index, group);

@@ -303,11 +303,9 @@ fn acknowledgement_under_isolation_is_rejected_after_the_contact_grace() {
 
 #[test]
 fn acknowledgement_without_the_stated_flushes_is_rejected() {
-    for arguments in [
-        "pause --target node:1",
-        "slow_disk --target node:0 --delay-ms 1",
-        "slow_disk --target node:1 --delay-ms 1",
-    ] {
+    for arguments in
+        ["pause --target node:1", "slow_disk --target node:0 --delay-ms 1", "slow_disk --target node:1 --delay-ms 1"]
+    {
         let mut test = TestHistory::with_three_appends();
         test.add_fault(arguments, 2400..9000);
         test.assert_violations(&[NotDurable]);

@@ -167,7 +167,8 @@ async fn run_client(context: &LoadContext, client_index: u32) -> Result<Stream> 
 impl LoadContext {
     /// Returns true until the end of the load.
     pub fn is_running(&self) -> bool {
-        self.clock.get_time_us() < self.workload.get_time_us(self.workload.duration_s) && !self.cancellation.is_cancelled()
+        self.clock.get_time_us() < self.workload.get_time_us(self.workload.duration_s)
+            && !self.cancellation.is_cancelled()
     }
 
     /// Creates a client whose connections belong to the current runtime.

@@ -113,7 +113,7 @@ async fn run_subscriber(
 async fn run_scanner(context: &LoadContext, scanner_index: u32) -> Result<Stream> {
     let client = RecordingClient::new(context, StreamRole::Scanner, scanner_index, context.create_client()?);
     let mut rng = SmallRng::seed_from_u64(context.workload.seed ^ u64::from(scanner_index));
-    
+
     let mut position = None;
     context.clock.sleep_until(0).await;
     while context.is_running() {

@@ -132,6 +132,8 @@ impl ClusterFile {
         let is_store_external = !witness.endpoints.is_empty() || witness.backend != Backend::Cas;
         if !is_store_external {
             witness.endpoints = (0..WITNESS_PROCESS_COUNT).map(|_| allocate_address(RACK_NAMES.len())).collect();
+        } else if options.setup.witness.witness_prefix.is_none() {
+            witness.prefix = format!("twinlog-local-{:016x}", rand::random::<u64>());
         }
         witness.validate()?;
         let node_config_path = directory.join("node.toml");
@@ -281,7 +283,11 @@ impl ProcessEntry {
     pub fn describe_log(&self, line_count: usize) -> String {
         let log = String::from_utf8_lossy(&fs::read(&self.log_file).unwrap_or_default()).into_owned();
         let lines: Vec<_> = log.lines().collect();
-        format!("{} ends with:\n  {}", self.log_file.display(), lines[lines.len().saturating_sub(line_count)..].join("\n  "))
+        format!(
+            "{} ends with:\n  {}",
+            self.log_file.display(),
+            lines[lines.len().saturating_sub(line_count)..].join("\n  ")
+        )
     }
 
     pub(super) fn describe_exit(&self) -> String {

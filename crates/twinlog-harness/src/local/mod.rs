@@ -185,7 +185,7 @@ impl LocalCluster {
     /// Waits until every node answers and every group is paired.
     pub async fn wait_until_paired(&self, timeout: Duration) -> Result<()> {
         let admin = self.create_admin_client();
- let mut last_status = String::new();
+        let mut last_status = String::new();
         let is_paired = async || {
             let status = admin.get_cluster_status(&self.layout.endpoints).await;
             last_status =
