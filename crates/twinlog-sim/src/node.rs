@@ -41,7 +41,7 @@ pub(crate) struct Node {
     pub storage_id: StorageId,
     /// A copy of the disk, for a rollback.
     pub backup: Option<DiskImage>,
-    /// Cleared from a wipe until a process has started.
+    /// Set once a process has started on the current disk.
     pub is_formatted: bool,
     /// Whether a crash in the middle of file operations is a power loss.
     pub loses_power_at_crash: bool,
@@ -66,7 +66,7 @@ impl Default for Node {
             is_powered: true,
             storage_id: StorageId::default(),
             backup: None,
-            is_formatted: true,
+            is_formatted: false,
             loses_power_at_crash: false,
             flush_error_count: 0,
             hosted_groups: BTreeSet::new(),
@@ -367,6 +367,7 @@ impl Simulation {
                 let flush_error_count = &mut self.nodes[node_id as usize].flush_error_count;
                 require!(*flush_error_count > 0, Stability, "node {node_id} exits: {cause}");
                 *flush_error_count -= 1;
+                self.statistics.add_count("fatal_exits", 1);
                 self.exit_process(node_id);
             }
         }
