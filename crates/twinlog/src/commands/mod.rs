@@ -6,6 +6,7 @@ mod check;
 mod cluster;
 mod data;
 mod demo;
+mod dump;
 mod local;
 mod node;
 mod tls;
@@ -31,6 +32,7 @@ pub enum Command {
     // Operator commands.
     Cluster(cluster::Arguments),
     Tls(tls::Arguments),
+    Dump(dump::Arguments),
 
     // Test tools.
     Demo(demo::Arguments),
@@ -59,6 +61,7 @@ impl Command {
             // Operator commands.
             Self::Cluster(arguments) => cluster::run(arguments),
             Self::Tls(arguments) => tls::run(arguments),
+            Self::Dump(arguments) => dump::run(arguments),
 
             // Test tools.
             Self::Demo(arguments) => demo::run(arguments),

@@ -1,0 +1,102 @@
+//! `twinlog dump`.
+
+use std::{io::Write, ops::ControlFlow, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde_json::json;
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex};
+use twinlog_storage::{Command, OfflineReader, RealFileSystem, compute_checksum};
+
+use crate::arguments::OutputArguments;
+use crate::output::{convert_stdout_error, open_buffered_stdout};
+
+/// Print the log entries of a stopped node's replica, so that two copies can be compared
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The data directory of the node, which must not be running
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The group
+    #[arg(long)]
+    group: u32,
+    /// The first index to print. Trimmed entries hold only the latest records of keys, and may differ between copies
+    /// [default: the first entry that is not trimmed]
+    #[arg(long, value_name = "INDEX")]
+    from_index: Option<u64>,
+    /// Print the replica that a forced recovery has retired
+    #[arg(long)]
+    archived: bool,
+    /// Include the records, with keys and values in base64
+    #[arg(long, requires = "json")]
+    records: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (group_id, directory) = (GroupId(arguments.group), arguments.data_dir.display());
+    let reader = OfflineReader::open(Arc::new(RealFileSystem::open_offline(&arguments.data_dir)?))
+        .with_context(|| format!("cannot read {directory}"))?;
+    let mut stdout = open_buffered_stdout();
+    let mut result = Ok(());
+    let print_entry = |entry: &Entry| {
+        result = write_entry(&mut stdout, entry, &arguments);
+        if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    };
+    let from_index = arguments.from_index.map(LogIndex);
+    if arguments.archived {
+        reader
+            .visit_archived_entries(group_id, from_index.unwrap_or_default(), print_entry)
+            .with_context(|| format!("cannot read an archived replica in {directory}"))?;
+    } else {
+        let log = reader.get_log(group_id).with_context(|| format!("cannot read a replica in {directory}"))?;
+        reader.visit_entries(group_id, from_index.unwrap_or(log.get_first_index()), print_entry)?;
+    }
+    result?;
+    stdout.flush().map_err(convert_stdout_error)?;
+    ensure!(
+        arguments.archived || !reader.has_lost_writes(group_id),
+        "the replica of group {group_id} has lost writes to corruption or a rollback, so its log may be incomplete"
+    );
+    Ok(())
+}
+
+fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) -> anyhow::Result<()> {
+    let (checksum, command) = match &entry.payload {
+        EntryPayload::Command(bytes) => (compute_checksum(bytes), Some(Command::verify(bytes)?)),
+        EntryPayload::EpochStart(start) => (compute_checksum(&serde_json::to_vec(start)?), None),
+    };
+    let (kind, records) = match command {
+        None => ("epoch_start", None),
+        Some(Command::Append { records, .. }) => ("append", Some(records)),
+        Some(Command::Refusal { .. }) => ("refusal", None),
+        Some(Command::Trim { .. }) => ("trim", None),
+        Some(Command::ExpireProducers(_)) => ("expire_producers", None),
+    };
+    let (index, term, subterm, checksum) =
+        (entry.index.0, entry.epoch.term.0, entry.epoch.subterm.0, format!("{checksum:08x}"));
+    let offsets = records.map(|records| records.get_offsets());
+    if !arguments.output.json {
+        let offsets = offsets.map_or(String::new(), |offsets| format!(" offsets={offsets:?}"));
+        return writeln!(
+            output,
+            "index={index} term={term} subterm={subterm} checksum={checksum} kind={kind}{offsets}"
+        )
+        .map_err(convert_stdout_error);
+    }
+    let mut object = json!({ "index": index, "term": term, "subterm": subterm, "checksum": checksum, "kind": kind });
+    if let Some(offsets) = offsets {
+        object["first_offset"] = offsets.start.into();
+        object["end_offset"] = offsets.end.into();
+    }
+    if let Some(records) = records.filter(|_| arguments.records) {
+        object["records"] = records
+            .map(|(offset, record)| {
+                let (key, value) = (BASE64_STANDARD.encode(record.key), BASE64_STANDARD.encode(record.value));
+                json!({ "offset": offset, "key_base64": key, "value_base64": value, "tombstone": record.is_tombstone })
+            })
+            .collect();
+    }
+    writeln!(output, "{object}").map_err(convert_stdout_error)
+}
