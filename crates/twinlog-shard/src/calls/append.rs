@@ -23,7 +23,7 @@ const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
 
 /// An append that waits for a disk read.
 pub(super) struct WaitingAppend {
-    call: Call<api::AppendRequest>,
+    pub call: Call<api::AppendRequest>,
     /// The term and the count of expired producers at which this append's producer was found to be new.
     new_producer_proof: Option<(Term, u64)>,
 }
@@ -49,7 +49,7 @@ impl Shard {
         &mut self,
         group_id: GroupId,
         append: WaitingAppend,
-        result: Result<ReadResult, StorageError>,
+        result: Result<ReadResult, api::Error>,
     ) {
         let host = &mut self.host;
         let Some(group) = self.groups.get_mut(group_id) else {
@@ -59,7 +59,7 @@ impl Shard {
         match result {
             Ok(result) if group.can_serve_calls(host) => group.continue_append(host, append, Some(result)),
             Ok(_) => group.calls.parked.push_front(append.call.into()),
-            Err(error) => host.refuse(append.call.caller, convert_storage_error(error)),
+            Err(error) => host.refuse(append.call.caller, error),
         }
         for call in mem::take(&mut group.calls.awaiting_predecessor) {
             group.accept_call(host, call);

@@ -58,6 +58,16 @@ enum DiskRead {
     Records { caller: Caller, reply: api::ReadReply },
 }
 
+impl DiskRead {
+    fn get_caller(&self) -> Caller {
+        match self {
+            Self::Append(append) => append.call.caller,
+            Self::Get { call, .. } => call.caller,
+            Self::Records { caller, .. } => *caller,
+        }
+    }
+}
+
 /// The call state that the groups of a node share.
 #[derive(Default)]
 pub(crate) struct NodeCalls {
@@ -220,6 +230,7 @@ impl Shard {
 
     /// Answers the calls whose deadline has passed.
     pub(crate) fn expire_calls(&mut self) {
+        self.expire_disk_reads();
         let mut group_ids = mem::take(&mut self.host.calls.waiting_groups);
         group_ids.retain(|&group_id| {
             self.groups.get_mut(group_id).is_some_and(|group| {
@@ -232,10 +243,29 @@ impl Shard {
         self.cancel_unneeded_probes();
     }
 
+    /// Answers the calls whose disk read has outlasted their deadline. Its late result is ignored.
+    fn expire_disk_reads(&mut self) {
+        let now = self.host.now.monotonic;
+        let expired = self.host.calls.disk_reads.extract_if(.., |_, (_, read)| read.get_caller().deadline <= now);
+        for (_, (group_id, read)) in expired.collect::<Vec<_>>() {
+            let message =
+                format!("node {} could not read group {group_id} from its disk in time", self.host.get_node_id());
+            let error = api::Error::not_applied(ErrorCode::Unavailable, message);
+            match read {
+                DiskRead::Append(append) => self.resume_append(group_id, append, Err(error)),
+                read => self.host.refuse(read.get_caller(), error),
+            }
+        }
+    }
+
     pub(crate) fn handle_keys_read(&mut self, ticket: Ticket, result: conditions::KeyLookupResult) {
         match self.host.calls.disk_reads.remove(&ticket) {
             Some((group_id, DiskRead::Append(append))) => {
-                self.resume_append(group_id, append, result.map(append::ReadResult::Keys));
+                self.resume_append(
+                    group_id,
+                    append,
+                    result.map(append::ReadResult::Keys).map_err(convert_storage_error),
+                );
             }
             Some((group_id, DiskRead::Get { call, header })) => self.host.finish_get(group_id, call, header, result),
             Some((_, DiskRead::Records { .. })) | None => {}
@@ -244,7 +274,11 @@ impl Shard {
 
     pub(crate) fn handle_producer_expiry_read(&mut self, ticket: Ticket, result: Result<bool, StorageError>) {
         if let Some((group_id, DiskRead::Append(append))) = self.host.calls.disk_reads.remove(&ticket) {
-            self.resume_append(group_id, append, result.map(append::ReadResult::IsProducerExpired));
+            self.resume_append(
+                group_id,
+                append,
+                result.map(append::ReadResult::IsProducerExpired).map_err(convert_storage_error),
+            );
         }
     }
 }
