@@ -15,6 +15,9 @@ use clap::Parser;
 use tracing::Level;
 use twinlog_sim::{Statistics, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_SEED_COUNT: u64 = 5000;
 
 /// Simulate twinlog clusters under random faults, and check every promise

@@ -29,8 +29,9 @@ type Directory = BTreeMap<String, SharedInode>;
 #[derive(Default)]
 struct Disk {
     directory: Directory,
-    /// The earlier states of the directory since its last flush. A power loss can return to any of them.
-    unflushed_directories: Vec<Directory>,
+    /// For each change since the last flush of the directory, the entries that it replaced. A power loss can undo any
+    /// suffix of the changes.
+    unflushed_changes: Vec<Vec<(String, Option<SharedInode>)>>,
     restart_marker: Vec<u8>,
     capacity_bytes: Option<u64>,
     fails_next_flush: bool,
@@ -80,9 +81,10 @@ impl Disk {
         Ok(())
     }
 
-    fn change_directory(&mut self) -> io::Result<&mut Directory> {
+    fn change_directory(&mut self, names: &[&str]) -> io::Result<&mut Directory> {
         self.start_operation()?;
-        self.unflushed_directories.push(self.directory.clone());
+        self.unflushed_changes
+            .push(names.iter().map(|name| (name.to_string(), self.directory.get(*name).cloned())).collect());
         Ok(&mut self.directory)
     }
 
@@ -108,10 +110,13 @@ impl SimulatedFileSystem {
     pub fn lose_power(&self, seed: u64) {
         let mut random = SmallRng::seed_from_u64(seed);
         let disk = &mut *lock(&self.disk);
-        let history = std::mem::take(&mut disk.unflushed_directories);
-        let version = random.random_range(0..=history.len());
-        if let Some(directory) = history.into_iter().nth(version) {
-            disk.directory = directory;
+        let changes = std::mem::take(&mut disk.unflushed_changes);
+        let kept_count = random.random_range(0..=changes.len());
+        for (name, inode) in changes.into_iter().skip(kept_count).rev().flatten() {
+            match inode {
+                Some(inode) => disk.directory.insert(name, inode),
+                None => disk.directory.remove(&name),
+            };
         }
         for inode in disk.directory.values() {
             let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4)];
@@ -156,7 +161,7 @@ impl SimulatedFileSystem {
     pub fn restore_image(&self, image: DiskImage) {
         let create_inode = |contents: Vec<u8>| Inode { flushed_length: contents.len(), contents, ..Inode::default() };
         let disk = &mut *lock(&self.disk);
-        disk.unflushed_directories.clear();
+        disk.unflushed_changes.clear();
         disk.directory =
             image.0.into_iter().map(|(name, contents)| (name, Arc::new(Mutex::new(create_inode(contents))))).collect();
     }
@@ -172,7 +177,7 @@ impl FileSystem for SimulatedFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let disk = &mut *lock(&self.disk);
         if mode == OpenMode::Create {
-            disk.change_directory()?.insert(name.to_owned(), SharedInode::default());
+            disk.change_directory(&[name])?.insert(name.to_owned(), SharedInode::default());
         }
         Ok(Box::new(SimulatedFile { disk: self.disk.clone(), inode: disk.get_inode(name)? }))
     }
@@ -185,7 +190,7 @@ impl FileSystem for SimulatedFileSystem {
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         let inode = disk.get_inode(old_name)?;
-        let directory = disk.change_directory()?;
+        let directory = disk.change_directory(&[old_name, new_name])?;
         directory.remove(old_name);
         directory.insert(new_name.to_owned(), inode);
         Ok(())
@@ -194,14 +199,14 @@ impl FileSystem for SimulatedFileSystem {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.get_inode(name)?;
-        disk.change_directory()?.remove(name);
+        disk.change_directory(&[name])?.remove(name);
         Ok(())
     }
 
     fn sync_directory(&self) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.start_operation()?;
-        disk.unflushed_directories.clear();
+        disk.unflushed_changes.clear();
         Ok(())
     }
 
