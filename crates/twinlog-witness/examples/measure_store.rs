@@ -64,14 +64,16 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let clients = witnesses.iter().map(|witness| tokio::spawn(send_probes(witness.clone(), spacing)));
         let mut latencies = try_join_all(clients).await?.concat();
         latencies.sort();
-        let get_percentile =
-            |percent: usize| latencies.get(latencies.len() * percent / 100).copied().unwrap_or_default();
+        let format_percentile = |percent: usize| match latencies.get(latencies.len() * percent / 100) {
+            Some(&latency) if latency != Duration::MAX => format!("{latency:.2?}"),
+            _ => "failed".into(),
+        };
         let answered_rate =
             latencies.iter().filter(|latency| **latency != Duration::MAX).count() as u64 / PROBE_DURATION.as_secs();
         println!(
-            "probes: {rate}/s offered, {answered_rate}/s answered, p50 {:.2?}, p99 {:.2?}",
-            get_percentile(50),
-            get_percentile(99)
+            "probes: {rate}/s offered, {answered_rate}/s answered, p50 {}, p99 {}",
+            format_percentile(50),
+            format_percentile(99)
         );
     }
     Ok(())

@@ -109,7 +109,7 @@ impl<C: Connector> Failover<C> {
         Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
     }
 
-    /// Runs `call` at most once, and fails it if its connection is replaced meanwhile.
+    /// Runs `call` at most once, and fails it if its connection ends or was replaced a while ago.
     pub async fn run_call<T, F>(&self, call: impl FnOnce(C::Connection) -> F) -> Result<T, StoreError>
     where
         F: Future<Output = Result<T, StoreError>>,
@@ -155,10 +155,16 @@ impl<C: Connector> Supervisor<C> {
                     let (from, to) =
                         (&self.endpoints[link.endpoint_index], &self.endpoints[replacement.endpoint_index]);
                     tracing::info!(from, to, "replaced a connection to the witness store");
+                    tokio::spawn(Self::close_after_draining(link.closed.clone()));
                 }
-                link.closed.cancel();
             }
         }
+    }
+
+    /// Lets the pending calls of a replaced link finish, in case its process was only slow.
+    async fn close_after_draining(closed: CancellationToken) {
+        sleep(C::SILENCE_INTERVAL * 8).await;
+        closed.cancel();
     }
 
     /// Returns once `link` has stopped working and another one works.
