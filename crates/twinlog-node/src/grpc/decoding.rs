@@ -16,7 +16,7 @@ use twinlog_proto::{
 /// A request with more fields is refused undecoded. Below it, validation names the limit that is exceeded.
 const MAX_REQUEST_FIELDS: usize = 16_384;
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
-const CALL_OVERHEAD_BYTES: usize = 256;
+const CALL_OVERHEAD_BYTES: usize = 512;
 /// The field `BatchRequest.calls`.
 const CALLS_FIELD: u32 = 1;
 /// The fields `Call.append` and `Call.get`, whose messages have repeated fields.

@@ -45,8 +45,11 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    /// Dials `address` until a handshake with `node_id` succeeds.
-    pub async fn dial_peer(self, node_id: NodeId, lane: Lane, address: String) {
+    /// Waits for `delay`, then dials `address` until a handshake with `node_id` succeeds.
+    pub async fn dial_peer(self, node_id: NodeId, lane: Lane, address: String, delay: Duration) {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         let mut redial_delay = MIN_REDIAL_DELAY;
         let mut last_message = String::new();
         loop {

@@ -8,7 +8,7 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, HashMap},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -25,6 +25,11 @@ use self::{
     link::LinkTask,
 };
 use crate::event::EventSender;
+
+/// Simultaneous dials can close each other's connection. If both nodes then redialed at once, that would repeat for ever.
+/// So the replacement of a link that was younger than this waits for a random time, up to [`MAX_REDIAL_JITTER`].
+const STABLE_LINK_AGE: Duration = Duration::from_secs(1);
+const MAX_REDIAL_JITTER: Duration = Duration::from_millis(20);
 
 /// A report from one of the transport's tasks.
 pub(crate) enum PeerEvent {
@@ -76,8 +81,8 @@ impl PeerTransport {
         self.dial_tasks.retain(|(node_id, _), _| peer_addresses.get(node_id) == self.peer_addresses.get(node_id));
         self.peer_addresses = peer_addresses;
         for node_id in self.peer_addresses.keys().copied().collect::<Vec<_>>() {
-            self.start_dialing((node_id, Lane::Replication));
-            self.start_dialing((node_id, Lane::Bulk));
+            self.start_dialing((node_id, Lane::Replication), Duration::ZERO);
+            self.start_dialing((node_id, Lane::Bulk), Duration::ZERO);
         }
     }
 
@@ -90,12 +95,13 @@ impl PeerTransport {
 
     /// Closes a link and dials its replacement. Returns false if it was already closed.
     pub fn close_link(&mut self, link_id: LinkId, reason: &str) -> bool {
-        let Some(Link { route, .. }) = self.links.remove(&link_id) else { return false };
+        let Some(Link { route, adoption_time, .. }) = self.links.remove(&link_id) else { return false };
         if route.1 == Lane::Replication {
             tracing::info!(peer = route.0.0, reason, "the peer link ended");
         }
         self.link_ids.remove(&route);
-        self.start_dialing(route);
+        let is_stable = adoption_time.elapsed() >= STABLE_LINK_AGE;
+        self.start_dialing(route, if is_stable { Duration::ZERO } else { MAX_REDIAL_JITTER.mul_f64(rand::random()) });
         true
     }
 
@@ -113,7 +119,7 @@ impl PeerTransport {
         }
     }
 
-    fn start_dialing(&mut self, route: Route) {
+    fn start_dialing(&mut self, route: Route, delay: Duration) {
         let Some(address) = self.peer_addresses.get(&route.0) else { return };
         if !self.link_ids.contains_key(&route) {
             self.dial_tasks.entry(route).or_insert_with(|| {
@@ -121,6 +127,7 @@ impl PeerTransport {
                     route.0,
                     route.1,
                     address.clone(),
+                    delay,
                 )))
             });
         }

@@ -116,6 +116,35 @@ async fn links_are_established_whichever_node_dials() {
 }
 
 #[tokio::test]
+async fn simultaneous_dials_do_not_replace_each_other_for_ever() {
+    const MAX_LINK_COUNT: u64 = 50;
+    let run_peer = |mut peer: TestPeer| async move {
+        while timeout(Duration::from_millis(100), peer.receive_input()).await.is_ok() || peer.transport.links.len() < 2
+        {
+            assert!(peer.transport.next_link_id < MAX_LINK_COUNT, "the nodes keep replacing their links");
+        }
+        peer
+    };
+    // Each pair starts at another offset, in order to cover the interleavings of the two handshakes.
+    let run_pair = |yield_count: u32, is_arbiter_first: bool| async move {
+        let mut first = TestPeer::start(if is_arbiter_first { 1 } else { 3 }).await;
+        let mut second = TestPeer::start(2).await;
+        first.dial_peer(&second);
+        let first_address = BTreeMap::from([(first.node_id, first.address.clone())]);
+        let first_task = tokio::spawn(run_peer(first));
+        for _ in 0..yield_count {
+            tokio::task::yield_now().await;
+        }
+        second.transport.set_peers(first_address);
+        tokio::try_join!(first_task, tokio::spawn(run_peer(second))).unwrap();
+    };
+    for yield_count in 0..6 {
+        run_pair(yield_count, true).await;
+        run_pair(yield_count, false).await;
+    }
+}
+
+#[tokio::test]
 async fn stopped_peer_is_reported_as_refused() {
     let mut peers = [TestPeer::start(1).await, TestPeer::start(2).await];
     let [first, second] = &mut peers;

@@ -1,0 +1,82 @@
+//! A generated client works against any node.
+
+use futures::{StreamExt, TryStreamExt};
+use twinlog_proto::v1::{
+    AppendRequest, BatchRequest, Call, Error, ErrorCode, GetMetadataRequest, GetRequest, ReadRequest, SubscribeRequest,
+    TrimRequest, call_reply,
+};
+
+use crate::cluster::{TestCluster, create_append};
+
+#[tokio::test]
+async fn every_node_serves_every_unary_call() {
+    let cluster = TestCluster::start(4, false).await;
+    for (offset, node) in (0..).zip(&cluster.nodes) {
+        let mut client = node.create_client();
+        let value = format!("value {offset}");
+        let append = client.append(create_append(value.clone())).await.unwrap().into_inner();
+        assert_eq!((append.first_offset, append.header.unwrap().leader_node_id), (offset, 0));
+        let get = client.get(GetRequest { group: Some(0), ..GetRequest::new(["key"]) }).await.unwrap().into_inner();
+        assert_eq!(get.results[0].record.as_ref().unwrap().value, value);
+        let read = client.read(ReadRequest { from_offset: offset, ..ReadRequest::default() }).await.unwrap();
+        assert_eq!(read.get_ref().records[0].value, value);
+        let trim = client.trim(TrimRequest { before_offset: offset, ..TrimRequest::default() }).await.unwrap();
+        assert_eq!(trim.get_ref().start_offset, offset);
+        assert_eq!(client.get_metadata(GetMetadataRequest {}).await.unwrap().into_inner(), cluster.metadata);
+    }
+}
+
+#[tokio::test]
+async fn refusal_states_its_code_and_outcome() {
+    let cluster = TestCluster::start(2, false).await;
+    let cases = [
+        (AppendRequest { no_forward: true, ..create_append("") }, ErrorCode::NotLeader, "group 0"),
+        (AppendRequest { group: Some(99), ..create_append("") }, ErrorCode::UnknownGroup, "99"),
+        (create_append(vec![0; (1 << 20) + 1]), ErrorCode::InvalidArgument, "1048577"),
+        (create_append(vec![0; 5 << 20]), ErrorCode::InvalidArgument, "the limit is 4194304"),
+    ];
+    let mut client = cluster.nodes[1].create_client();
+    for (request, expected_code, expected_text) in cases {
+        let status = client.append(request).await.unwrap_err();
+        assert!(status.message().starts_with("not applied: ") && status.message().contains(expected_text), "{status}");
+        assert_eq!(Error::from(status).code(), expected_code);
+    }
+    assert_eq!(client.append(create_append("")).await.unwrap().into_inner().first_offset, 0);
+}
+
+#[tokio::test]
+async fn batch_forwards_calls_and_answers_each_under_its_id() {
+    let cluster = TestCluster::start(2, false).await;
+    let create_call = |id, request: Option<AppendRequest>| Call { id, timeout_ms: 0, request: request.map(Into::into) };
+    let calls =
+        vec![create_call(7, Some(create_append("a"))), create_call(7, Some(create_append("b"))), create_call(8, None)];
+    let stream = cluster.nodes[1].create_client().batch(futures::stream::iter([BatchRequest { calls }])).await.unwrap();
+    let replies = stream.into_inner().map_ok(|batch| batch.replies).try_concat().await.unwrap();
+    let mut outcomes: Vec<_> = replies
+        .into_iter()
+        .map(|reply| match reply.result.unwrap() {
+            call_reply::Result::Append(append) => (reply.id, Ok(append.first_offset)),
+            call_reply::Result::Error(error) => (reply.id, Err(error.code())),
+            result => panic!("unexpected result {result:?}"),
+        })
+        .collect();
+    outcomes.sort();
+    assert_eq!(outcomes, [(7, Ok(0)), (7, Ok(1)), (8, Err(ErrorCode::InvalidArgument))]);
+}
+
+#[tokio::test]
+async fn subscription_continues_across_a_change_of_leader() {
+    let mut cluster = TestCluster::start(2, false).await;
+    let mut client = cluster.nodes[1].create_client();
+    let mut subscription = client.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
+    assert_eq!(subscription.message().await.unwrap().unwrap().records, []);
+    for index in 0..20 {
+        if index == 10 {
+            cluster.nodes.remove(0).stop_gracefully().await;
+        }
+        client.append(create_append(index.to_string())).await.unwrap();
+    }
+    let records = subscription.flat_map(|reply| futures::stream::iter(reply.unwrap().records));
+    let actual: Vec<_> = records.take(20).map(|record| (record.offset, record.value)).collect().await;
+    assert_eq!(actual, (0..20).map(|index| (index, index.to_string().into())).collect::<Vec<_>>());
+}

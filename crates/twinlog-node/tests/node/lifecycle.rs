@@ -1,0 +1,138 @@
+//! A node before and after `cluster init`, its monitoring endpoints, and its graceful stop.
+
+use futures::StreamExt;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tonic::Code;
+use tonic_health::pb::{HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
+use twinlog_net::Network;
+use twinlog_node::NodeConfig;
+use twinlog_proto::v1::{ClusterMetadata, SubscribeRequest, admin_client::AdminClient};
+
+use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
+
+async fn fetch_http(node: &TestNode, path: &str) -> String {
+    let mut socket = TcpStream::connect(&node.metrics_address).await.unwrap();
+    socket
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+async fn get_health_status(node: &TestNode) -> ServingStatus {
+    let mut client = HealthClient::new(node.create_channel(&Network::default()));
+    client.check(HealthCheckRequest::default()).await.unwrap().get_ref().status()
+}
+
+#[tokio::test]
+async fn node_is_ready_only_after_cluster_init() {
+    let mut cluster = TestCluster::start_uninitialized(2, false).await;
+    let node = &cluster.nodes[0];
+    assert!(fetch_http(node, "/healthz").await.starts_with("HTTP/1.1 200"));
+    assert!(fetch_http(node, "/readyz").await.starts_with("HTTP/1.1 503"));
+    assert_eq!(get_health_status(node).await, ServingStatus::NotServing);
+    let status = node.create_client().append(create_append("")).await.unwrap_err();
+    assert!(status.message().starts_with("not applied: node 0 belongs to no cluster yet"), "{status}");
+
+    cluster.initialize_metadata().await;
+    assert!(fetch_http(&cluster.nodes[0], "/readyz").await.starts_with("HTTP/1.1 200"));
+    assert_eq!(get_health_status(&cluster.nodes[0]).await, ServingStatus::Serving);
+}
+
+#[tokio::test]
+async fn metrics_count_calls_and_cover_the_alert_rules() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut client = cluster.nodes[0].create_client();
+    client.append(create_append("")).await.unwrap();
+    client.append(create_append(vec![0; 2 << 20])).await.unwrap_err();
+    let metrics = fetch_http(&cluster.nodes[0], "/metrics").await;
+    for expected in [
+        "twinlog_call_duration_seconds_count{method=\"append\"} 1\n",
+        "twinlog_call_errors_total{method=\"append\",code=\"INVALID_ARGUMENT\"} 1\n",
+        "twinlog_led_groups{state=\"paired\"} 2\n",
+    ] {
+        assert!(metrics.contains(expected), "{expected} is not in {metrics}");
+    }
+    let alert_words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    for name in alert_words.filter(|word| word.starts_with("twinlog_")) {
+        assert!(
+            metrics.contains(&format!("\n{name} ")) || metrics.contains(&format!("\n{name}{{")),
+            "{name} is missing"
+        );
+    }
+}
+
+#[tokio::test]
+async fn reflection_lists_the_services() {
+    let cluster = TestCluster::start_uninitialized(1, false).await;
+    let mut client = ServerReflectionClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let requests = futures::stream::iter([ServerReflectionRequest { host: String::new(), message_request }]);
+    let reply = client.server_reflection_info(requests).await.unwrap().into_inner().next().await;
+    assert!(format!("{reply:?}").contains("twinlog.v1.Log"), "{reply:?}");
+}
+
+#[tokio::test]
+async fn invalid_or_older_metadata_is_not_adopted() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    type Change = fn(&mut ClusterMetadata);
+    let cases: [(Change, &str); 5] = [
+        (|metadata| metadata.cluster_id ^= 1, "the data directory belongs to cluster"),
+        (|metadata| metadata.format_version = 2, "format_version is 2"),
+        (|metadata| metadata.groups[1].primary_node_id = 77, "group 1 is placed on nodes 77"),
+        (|metadata| metadata.groups.truncate(1), "hash_ranges"),
+        (|metadata| metadata.nodes[1].node_id = 0, "node 0 is listed twice"),
+    ];
+    let newer_metadata = ClusterMetadata { version: 9, ..cluster.metadata.clone() };
+    for (change_metadata, expected) in cases {
+        let mut metadata = newer_metadata.clone();
+        change_metadata(&mut metadata);
+        let status = admin.update_metadata(metadata).await.unwrap_err();
+        assert!(status.code() == Code::InvalidArgument && status.message().contains(expected), "{status}");
+    }
+    for metadata in [newer_metadata, cluster.metadata.clone()] {
+        assert_eq!(admin.update_metadata(metadata).await.unwrap().get_ref().metadata_version, 9);
+    }
+}
+
+#[tokio::test]
+async fn empty_node_joins_from_the_store_only_at_its_listed_address() {
+    let mut cluster = TestCluster::start(2, false).await;
+    let directory = tempfile::tempdir().unwrap();
+    let create_empty_config = |name| create_config(&directory.path().join(name), 1, cluster.witness.get_addresses());
+    let duplicate = TestNode::start(create_empty_config("duplicate")).await;
+    let mut admin = AdminClient::new(duplicate.create_channel(&Network::default()));
+    let status = admin.update_metadata(cluster.metadata.clone()).await.unwrap_err();
+    assert!(status.message().contains("lists node 1 with peer_address"), "{status}");
+
+    let peer_address = cluster.nodes[1].info.peer_address.clone();
+    let config =
+        NodeConfig { peer_address, peer_listen_address: Some("127.0.0.1:0".into()), ..create_empty_config("new") };
+    cluster.nodes.remove(1).stop_gracefully().await;
+    let node = TestNode::start(config).await;
+    wait_until("the node is ready", || Box::pin(async { get_health_status(&node).await == ServingStatus::Serving }))
+        .await;
+}
+
+#[tokio::test]
+async fn graceful_stop_ends_streams_with_a_status() {
+    let mut cluster = TestCluster::start(2, false).await;
+    let mut client = cluster.nodes[0].create_client();
+    let mut subscription = client.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
+    subscription.message().await.unwrap();
+    let mut batch = client.batch(futures::stream::pending()).await.unwrap().into_inner();
+    cluster.nodes.remove(0).stop_gracefully().await;
+    for status in [subscription.message().await.unwrap_err(), batch.message().await.unwrap_err()] {
+        assert_eq!(status.message(), "not applied: the node is stopping (UNAVAILABLE)");
+    }
+}

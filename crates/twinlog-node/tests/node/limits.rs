@@ -1,0 +1,101 @@
+//! A client that does not read its replies, or does not finish its requests, stays within its budget.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use tonic::{body::Body, codegen::Service, transport::Channel};
+use twinlog_net::{FaultInjector, Network, fault::FaultFile};
+use twinlog_node::ClientLimits;
+use twinlog_proto::{
+    limits::MAX_MESSAGE_BYTES,
+    v1::{BatchRequest, Call, ErrorCode, ReadRequest, SubscribeRequest, call_reply, log_client::LogClient},
+};
+
+use crate::cluster::{TestCluster, create_append, wait_until};
+
+const MEBIBYTE: u64 = 1 << 20;
+const BUFFER_GAUGE: &str = "client_buffer_bytes";
+
+/// Returns a channel to node 0 from 127.0.0.2, so that it has another budget than the test's other clients.
+fn create_second_address_channel(cluster: &TestCluster) -> Channel {
+    cluster.nodes[0].create_channel(&Network::default().with_faults(FaultInjector::from_faults(FaultFile::default())))
+}
+
+async fn start_cluster_with_large_records(record_count: usize) -> TestCluster {
+    let cluster = TestCluster::start(2, false).await;
+    let mut client = cluster.nodes[0].create_client();
+    for _ in 0..record_count {
+        client.append(create_append(vec![7; MEBIBYTE as usize])).await.unwrap();
+    }
+    cluster
+}
+
+async fn wait_until_buffered(cluster: &TestCluster, range: std::ops::Range<u64>) {
+    let description = format!("{BUFFER_GAUGE} is in {range:?}");
+    wait_until(&description, || Box::pin(async { range.contains(&cluster.get_gauge(BUFFER_GAUGE).await) })).await;
+}
+
+/// Checks that one address's budget bounds the buffered bytes, and that the node serves another address.
+async fn assert_other_client_is_served(cluster: &TestCluster) {
+    let mut client = cluster.nodes[0].create_client();
+    for _ in 0..10 {
+        let from_offset = client.append(create_append(vec![1; 500_000])).await.unwrap().get_ref().first_offset;
+        let reply = client.read(ReadRequest { from_offset, ..ReadRequest::default() }).await.unwrap();
+        assert_eq!(reply.get_ref().records[0].value.len(), 500_000);
+        let limit_bytes = u64::from(ClientLimits::default().max_buffer_per_address_mb) * MEBIBYTE;
+        assert!(cluster.get_gauge(BUFFER_GAUGE).await <= limit_bytes + MAX_MESSAGE_BYTES as u64);
+    }
+}
+
+#[tokio::test]
+async fn unread_replies_are_bounded() {
+    let cluster = start_cluster_with_large_records(1).await;
+    let mut client = LogClient::new(create_second_address_channel(&cluster));
+    let calls = vec![Call { request: Some(ReadRequest::default().into()), ..Call::default() }; 200];
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let requests = stream::iter([BatchRequest { calls: calls.clone() }]);
+        streams.extend(client.batch(requests).await.map(tonic::Response::into_inner));
+    }
+    wait_until_buffered(&cluster, 32 * MEBIBYTE..u64::MAX).await;
+    assert_other_client_is_served(&cluster).await;
+
+    let replies = streams.remove(0).flat_map(|batch| stream::iter(batch.unwrap().replies)).collect::<Vec<_>>().await;
+    let is_refused =
+        |result: &_| matches!(result, call_reply::Result::Error(error) if error.code() == ErrorCode::Overloaded);
+    assert_eq!(replies.len(), calls.len());
+    assert!(replies.iter().any(|reply| is_refused(reply.result.as_ref().unwrap())));
+    drop((streams, client));
+    wait_until_buffered(&cluster, 0..1).await;
+}
+
+#[tokio::test]
+async fn incomplete_requests_are_bounded() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut channel = create_second_address_channel(&cluster);
+    let mut responses = tokio::task::JoinSet::new();
+    for _ in 0..200 {
+        let prefix = Bytes::from([&[0][..], &(MAX_MESSAGE_BYTES as u32).to_be_bytes()].concat());
+        let frames = stream::iter([Ok::<_, Infallible>(Frame::data(prefix))]).chain(stream::pending());
+        let request = http::Request::post("/twinlog.v1.Log/Append").body(Body::new(StreamBody::new(frames))).unwrap();
+        std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+        responses.spawn(channel.call(request));
+    }
+    wait_until_buffered(&cluster, 32 * MEBIBYTE..u64::MAX).await;
+    assert_other_client_is_served(&cluster).await;
+}
+
+#[tokio::test]
+async fn slow_subscriber_holds_few_replies_and_misses_nothing() {
+    let cluster = start_cluster_with_large_records(16).await;
+    let mut client = LogClient::new(create_second_address_channel(&cluster));
+    let subscription = client.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
+    assert_other_client_is_served(&cluster).await;
+    assert!(cluster.get_gauge(BUFFER_GAUGE).await < 4 * MEBIBYTE);
+
+    let offsets = subscription.flat_map(|reply| stream::iter(reply.unwrap().records)).map(|record| record.offset);
+    assert_eq!(offsets.take(26).collect::<Vec<_>>().await, Vec::from_iter(0..26));
+}

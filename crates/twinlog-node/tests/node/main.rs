@@ -1,0 +1,8 @@
+//! Tests of whole nodes in one process, through their sockets and with generated gRPC clients.
+
+mod cluster;
+mod configuration;
+mod forwarding;
+mod lifecycle;
+mod limits;
+mod roles;

@@ -1,0 +1,76 @@
+//! What each certificate role may do in a cluster with mutual TLS.
+
+use futures::stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tonic::{Code, Status};
+use twinlog_net::{Network, Role, ServerIdentity};
+use twinlog_proto::v1::{
+    BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest, RetireReplicaRequest,
+    TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
+};
+use twinlog_shard::FRAME_FORMAT_VERSION;
+use twinlog_witness::WitnessConfig;
+
+use crate::cluster::{TestCluster, create_append};
+
+/// Returns false for `PERMISSION_DENIED`, and true for success or `allowed_code`.
+fn is_allowed<T>(result: Result<T, Status>, allowed_code: Code) -> bool {
+    let Err(status) = result else { return true };
+    assert!([Code::PermissionDenied, allowed_code].contains(&status.code()), "{status}");
+    status.code() != Code::PermissionDenied
+}
+
+async fn execute_in_batch(client: &mut LogClient<tonic::transport::Channel>, request: Request) -> Result<(), Status> {
+    let calls = vec![Call { request: Some(request), ..Call::default() }];
+    let reply = client.batch(stream::iter([BatchRequest { calls }])).await?.into_inner().message().await?;
+    match reply.unwrap().replies.remove(0).result.unwrap() {
+        call_reply::Result::Error(error) => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether node 0 answers the peer hello of a node with ID 9.
+async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
+    let mut connection = network.connect(&cluster.nodes[0].info.peer_address, ServerIdentity::Node).await.unwrap();
+    let versions = [1, FRAME_FORMAT_VERSION].map(u32::to_be_bytes).concat();
+    let hello =
+        [b"TWINPEER", &versions[..], &cluster.metadata.cluster_id.to_be_bytes(), &[0, 0, 0, 9], &[0; 17]].concat();
+    connection.write_all(&hello).await.is_ok() && connection.flush().await.is_ok() && connection.read_u8().await.is_ok()
+}
+
+#[tokio::test]
+async fn each_role_has_exactly_its_permissions() {
+    let cluster = TestCluster::start(2, true).await;
+    let expected_permissions = [
+        (Role::ReadOnly, "read"),
+        (Role::Client, "read append batch_append"),
+        (Role::Operator, "read append batch_append trim batch_trim status metadata retire recover witness"),
+        (Role::Node, "read append batch_append trim batch_trim status metadata witness peer"),
+        (Role::Witness, ""),
+    ];
+    for (role, expected) in expected_permissions {
+        let network = cluster.create_network(role);
+        // Node 1 forwards with its own certificate, so it must check the caller's role first.
+        let channel = cluster.nodes[1].create_channel(&network);
+        let (mut log, mut admin) = (LogClient::new(channel.clone()), AdminClient::new(channel));
+        let witness = WitnessConfig { endpoints: cluster.witness.get_addresses(), ..WitnessConfig::default() };
+        let retire = RetireReplicaRequest { group: 99, ..Default::default() };
+        let recover = RecoverReplicaRequest { group: 99, ..Default::default() };
+        let results = [
+            ("read", is_allowed(log.read(ReadRequest::default()).await, Code::Ok)),
+            ("append", is_allowed(log.append(create_append("")).await, Code::Ok)),
+            ("batch_append", is_allowed(execute_in_batch(&mut log, create_append("").into()).await, Code::Ok)),
+            ("trim", is_allowed(log.trim(TrimRequest::default()).await, Code::Ok)),
+            ("batch_trim", is_allowed(execute_in_batch(&mut log, TrimRequest::default().into()).await, Code::Ok)),
+            ("status", is_allowed(admin.get_node_status(GetNodeStatusRequest::default()).await, Code::Ok)),
+            ("metadata", is_allowed(admin.update_metadata(cluster.metadata.clone()).await, Code::Ok)),
+            ("retire", is_allowed(admin.retire_replica(retire).await, ErrorCode::NotLeader.to_status_code())),
+            ("recover", is_allowed(admin.recover_replica(recover).await, ErrorCode::NotLeader.to_status_code())),
+            ("witness", witness.connect(&network).unwrap().get_metadata_summary().await.is_ok()),
+            ("peer", is_accepted_as_peer(&cluster, &network).await),
+        ];
+        let actual: Vec<_> = results.into_iter().filter_map(|(name, is_allowed)| is_allowed.then_some(name)).collect();
+        assert_eq!(actual.join(" "), expected, "{role}");
+    }
+    assert!(cluster.nodes[0].create_client().read(ReadRequest::default()).await.is_err(), "a client without TLS");
+}
