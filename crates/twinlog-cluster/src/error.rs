@@ -58,7 +58,7 @@ pub enum ClusterError {
     UnknownGroup { group: u32, group_count: usize },
     #[error("group {group} is available on node {leader_node_id}, so it needs no forced recovery")]
     GroupAvailable { group: u32, leader_node_id: u32 },
-    #[error("node {node_id} has no replica of group {group} to keep")]
+    #[error("node {node_id} has no entries of group {group} that can be kept")]
     NoReplica { group: u32, node_id: u32 },
     #[error(
         "node {node_id} does not answer, and may still lead group {group}; start it so that its replica can be \

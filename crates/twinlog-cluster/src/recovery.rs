@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
-use twinlog_proto::v1::{ClusterMetadata, RecoverReplicaRequest, RetireReplicaRequest};
+use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, ReplicaStatus, RetireReplicaRequest};
 
 use crate::{
     AdminClient, ClusterError, NodeReports,
@@ -102,16 +102,21 @@ fn plan_group_recovery(
     group: u32,
     replicas: &GroupReplicas,
 ) -> Result<RecoveryPlan, ClusterError> {
-    if let Some((leader_node_id, _)) = find_leader(replicas) {
+    let keep_node_id = request.keep_node_id;
+    // A leader without a second copy may be kept, which loses nothing. After the loss of the store,
+    // that is how it gets the register without which a rebooted or empty peer cannot follow it.
+    if let Some((leader_node_id, leader)) = find_leader(replicas)
+        && (leader_node_id != keep_node_id || leader.state() == GroupState::Paired)
+    {
         return Err(ClusterError::GroupAvailable { group, leader_node_id });
     }
-    let keep_node_id = request.keep_node_id;
     let mut node_ids: BTreeSet<u32> = metadata.groups[group as usize].list_node_ids().collect();
-    // An empty replica is the last resort, so a mistyped node ID must not select one.
-    let holds_entries = |node_id: &u32| replicas.get(node_id).is_some_and(|replica| replica.last_index > 0);
-    if !replicas.contains_key(&keep_node_id)
-        && (replicas.keys().any(holds_entries) || !node_ids.contains(&keep_node_id))
-    {
+    let find_usable_replica =
+        |node_id: &u32| replicas.get(node_id).filter(|replica| replica.superseding_generation == 0);
+    // An empty log is the last resort, so a mistyped node ID must not select one.
+    let holds_entries = |node_id: &u32| find_usable_replica(node_id).is_some_and(|replica| replica.last_index > 0);
+    let is_candidate = node_ids.contains(&keep_node_id) && !replicas.keys().any(holds_entries);
+    if !holds_entries(&keep_node_id) && !is_candidate {
         return Err(ClusterError::NoReplica { group, node_id: keep_node_id });
     }
     node_ids.extend(replicas.values().flat_map(|replica| &replica.pair_node_ids));
@@ -127,10 +132,16 @@ fn plan_group_recovery(
         last_index: replica.last_index,
         end_offset: replica.end_offset,
     });
+    // A kept log may be completing the very recovery that superseded its peer. An empty log must follow it.
+    let get_generation = |replica: &&ReplicaStatus| match holds_entries(&keep_node_id) {
+        true => replica.generation,
+        false => replica.generation.max(replica.superseding_generation),
+    };
+    let generations = replicas.values().map(get_generation);
     Ok(RecoveryPlan {
         group,
-        new_generation: extents.clone().map(|extent| extent.generation).max().unwrap_or(1) + 1,
-        kept_replica: extents.clone().find(|extent| extent.node_id == keep_node_id),
+        new_generation: generations.max().unwrap_or(1) + 1,
+        kept_replica: extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id)),
         retired_replicas: extents.filter(|extent| extent.node_id != keep_node_id).collect(),
         stopped_node_ids,
     })

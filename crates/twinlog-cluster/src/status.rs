@@ -69,6 +69,8 @@ pub struct SingleCopyGroup {
     /// The Unix time at which the group lost its second copy.
     pub since_unix_ms: u64,
     pub exposed_bytes: u64,
+    /// What keeps any of its replicas from serving, such as a lost register.
+    pub remark: String,
 }
 
 /// A group without a leader that can commit.
@@ -141,7 +143,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
         let required_node_ids = match find_leader(&replicas) {
             Some((leader_node_id, leader)) => {
-                status.count_available_group(metadata, leader_node_id, leader);
+                status.count_available_group(metadata, &replicas, leader_node_id);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
                 find_required_nodes(&nodes, &replicas, leader_node_id, leader)
             }
@@ -164,7 +166,8 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
 }
 
 impl ClusterStatus {
-    fn count_available_group(&mut self, metadata: &ClusterMetadata, leader_node_id: u32, leader: &ReplicaStatus) {
+    fn count_available_group(&mut self, metadata: &ClusterMetadata, replicas: &GroupReplicas, leader_node_id: u32) {
+        let leader = replicas[&leader_node_id];
         self.moving_group_count += usize::from(!is_placed(metadata, leader));
         self.displaced_leader_count +=
             usize::from(metadata.groups[leader.group as usize].primary_node_id != leader_node_id);
@@ -175,12 +178,16 @@ impl ClusterStatus {
         let is_catching_up = leader.state() == GroupState::CatchingUp;
         *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
         self.exposed_bytes += leader.exposed_bytes;
+        let blocked_replicas = replicas.iter().filter(|(_, replica)| !replica.blocked_reason.is_empty());
+        let remarks: Vec<_> =
+            blocked_replicas.map(|(id, replica)| format!("node {id}: {}", replica.blocked_reason)).collect();
         self.single_copy_groups.push(SingleCopyGroup {
             group: leader.group,
             leader_node_id,
             is_catching_up,
             since_unix_ms: leader.single_copy_since_ms,
             exposed_bytes: leader.exposed_bytes,
+            remark: remarks.join("; "),
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use twinlog_consensus::{Generation, GroupId, GroupState, Role, Verification};
+use twinlog_consensus::{BlockedReason, Generation, GroupId, GroupState, Role, Status, StopReason, Verification};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{MetricKind, WriteSequence};
 
@@ -51,8 +51,15 @@ impl Shard {
     /// Starts a forced recovery (R12). If both copies are lost, a node of the placement recovers an empty log.
     fn recover_replica(&mut self, request: api::RecoverReplicaRequest) -> Result<GroupId, api::Error> {
         let group_id = GroupId(request.group);
-        if self.groups.get(group_id).is_none() && self.host.is_placed_here(group_id) {
-            self.create_learner(group_id, Generation(1));
+        // Without a replica that may serve again, the group restarts empty.
+        if self.host.is_placed_here(group_id) {
+            let status = self.groups.get(group_id).map(|group| group.replica.get_status());
+            if let Some(generation) = status.as_ref().and_then(get_superseding_generation) {
+                self.remove_replica(group_id, generation);
+            }
+            if self.groups.get(group_id).is_none() {
+                self.create_learner(group_id, Generation(request.minimum_generation.max(2) - 1));
+            }
         }
         let host = &mut self.host;
         let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
@@ -148,6 +155,14 @@ impl Group {
                 .or(register_problem)
                 .unwrap_or_default(),
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
+            superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
         }
+    }
+}
+
+fn get_superseding_generation(status: &Status) -> Option<Generation> {
+    match status.blocked_reason {
+        Some(BlockedReason::Stopped(StopReason::Superseded { generation })) => Some(generation),
+        _ => None,
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use twinlog_cluster::MoveGoal;
-use twinlog_consensus::{GroupId, GroupState, Replica, ReplicaId, ReplicationSet, Role, StoreId, Verification};
+use twinlog_consensus::{
+    BlockedReason, GroupId, GroupState, Replica, ReplicaId, ReplicationSet, Role, StopReason, StoreId, Verification,
+};
 use twinlog_proto::{
     limits::MAX_GET_KEYS,
     v1::{AppendRequest, GetRequest, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult},
@@ -43,7 +45,7 @@ impl Simulation {
                 ));
             }
             for group in 0..self.config.group_count {
-                if self.may_stay_unavailable(group) {
+                if self.needs_forced_recovery(group) {
                     self.recover_group(group, self.choose_kept_node(group))?;
                 }
             }
@@ -92,12 +94,19 @@ impl Simulation {
         })
     }
 
-    /// Returns whether the protocol has no way to elect a leader of `group` without an operator.
-    fn may_stay_unavailable(&self, group: u32) -> bool {
+    /// Returns whether the protocol has no way to elect a leader of `group`, or to give it a register, without an operator.
+    fn needs_forced_recovery(&self, group: u32) -> bool {
         let is_verified = |replica: &Replica| replica.get_status().verification == Verification::Verified;
         let has_damage = (0..self.config.node_count).any(|node_id| self.is_damaged(node_id, group));
-        if self.operator.recovering_groups.contains(&group) {
+        let has_leader =
+            self.list_replicas(group).any(|(_, replica)| replica.get_status().group_state != GroupState::Unavailable);
+        let has_stopped_replica =
+            self.list_replicas(group).any(|(_, replica)| replica.get_status().role == Role::Stopped);
+        if self.operator.recovering_groups.contains(&group) && (has_stopped_replica || !has_leader) {
             return true;
+        }
+        if has_leader && self.has_valid_register(group) {
+            return false;
         }
         let Some(register) = self.get_register(group).filter(|_| self.has_valid_register(group)) else {
             // Without a register, only two verified members of one pair can elect a leader.
@@ -114,17 +123,25 @@ impl Simulation {
         has_damage && !has_candidate
     }
 
-    /// Returns the node with the newest log among those without corruption.
+    /// Returns the node of the leader, or else that with the newest usable log among those without corruption.
     fn choose_kept_node(&self, group: u32) -> u32 {
         let get_rank = |&(node_id, replica): &(u32, &Replica)| {
             (
+                replica.get_status().group_state != GroupState::Unavailable,
                 !self.nodes[node_id as usize].is_corrupted,
                 replica.get_generation(),
                 replica.get_log().get_last_position(),
             )
         };
         let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
-        self.list_replicas(group).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
+        let is_usable = |(_, replica): &(u32, &Replica)| {
+            let is_superseded = matches!(
+                replica.get_status().blocked_reason,
+                Some(BlockedReason::Stopped(StopReason::Superseded { .. }))
+            );
+            !is_superseded && replica.get_log().get_last_index().0 > 0
+        };
+        self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
     }
 
     fn describe_group(&self, group: u32) -> String {

@@ -218,7 +218,7 @@ impl Simulation {
     /// Copies the node's disk, for [`Fault::Rollback`].
     pub fn back_up_disk(&mut self, node_id: u32) {
         let node = &mut self.nodes[node_id as usize];
-        node.backup = Some(node.file_system.save_image());
+        node.backup = node.is_formatted.then(|| node.file_system.save_image());
     }
 
     fn lose_store(&mut self, contents: StoreContents) {

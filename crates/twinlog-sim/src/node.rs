@@ -152,11 +152,15 @@ impl Simulation {
             Ok(None) => {}
             Err(error) => {
                 tracing::info!(time = ?self.now, node_id, %error, "a process fails to start");
+                let lacks_space = is_disk_full && error.to_string().contains("no storage space");
                 if node.file_system.is_operation_limit_reached() {
                     self.complete_crash(node_id);
+                } else if lacks_space {
+                    // A full disk may prevent the first start, which writes the identity and the metadata, but no restart.
+                    require!(!node.is_formatted, Stability, "node {node_id} cannot restart: {error}");
                 } else if node.flush_error_count > 0 {
                     node.flush_error_count -= 1;
-                } else if node.is_formatted || !is_disk_full {
+                } else {
                     // The operator empties a disk that is too corrupted to start from.
                     require!(node.is_corrupted, Stability, "node {node_id} cannot start: {error}");
                     self.wipe_disk(node_id);

@@ -59,8 +59,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
     ensure!(
         arguments.dry_run || pending_groups.is_empty(),
-        "the groups {} have no register yet; each gets it by itself once both replicas run, or needs \
-         `twinlog cluster recover` if `twinlog cluster status` keeps showing it as unavailable",
+        "the groups {} have no register yet; start their nodes, and run `twinlog cluster recover` for each \
+         group that `twinlog cluster status` then still does not show as paired",
         format_group_list(&pending_groups)
     );
     Ok(())

@@ -101,9 +101,10 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             &group.leader_node_id.to_string(),
             &ByteSize(group.exposed_bytes).display().si().to_string(),
             &if group.since_unix_ms == 0 { "-".to_owned() } else { humantime::format_duration(duration).to_string() },
+            &group.remark,
         ])
     });
-    let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "EXPOSED", "ON ONE COPY FOR"]);
+    let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "EXPOSED", "FOR", "REMARK"]);
     print_table(&header, single_copy_rows, row_limit)?;
 
     let mut groups_by_cause: BTreeMap<_, Vec<u32>> = BTreeMap::new();
@@ -149,8 +150,8 @@ fn format_node_row([node_id, rack, address, replicas, leaders, safety, state]: [
     format!("{node_id:<5} {rack:<8} {address:<21} {replicas:>8} {leaders:>7}  {safety:<12}  {state}")
 }
 
-fn format_single_copy_row([group, state, node_id, exposed, duration]: [&str; 5]) -> String {
-    format!("{group:<6} {state:<11} {node_id:>7} {exposed:>10}  {duration}")
+fn format_single_copy_row([group, state, node_id, exposed, duration, remark]: [&str; 6]) -> String {
+    format!("{group:<6} {state:<11} {node_id:>7} {exposed:>10}  {duration:<11}  {remark}").trim_end().to_owned()
 }
 
 /// Returns the first few of `groups`, separated by commas.
