@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, LogSummary, NodeId, ReplicaId, StorageId};
 use twinlog_storage::TransferOutcome;
 
-use super::Phase;
+use super::{CatchUpScheduler, Phase};
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
@@ -17,8 +17,11 @@ const MAX_TRANSFERS: usize = 8;
 impl Shard {
     pub(super) fn start_transfers(&mut self) {
         let host = &mut self.host;
-        while host.catch_up.transferring_groups.len() < MAX_TRANSFERS
-            && let Some((group_id, follower)) = host.catch_up.transfer_queue.pop_front()
+        // Storage runs one transfer per group, so a group's peer and its learner take turns.
+        while let CatchUpScheduler { transferring_groups, transfer_queue, .. } = &mut host.catch_up
+            && transferring_groups.len() < MAX_TRANSFERS
+            && let Some(position) = transfer_queue.iter().position(|(id, _)| !transferring_groups.contains(id))
+            && let Some((group_id, follower)) = transfer_queue.remove(position)
         {
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.start_transfer(host, follower);
@@ -35,6 +38,8 @@ impl Shard {
         host.catch_up.transferring_groups.remove(&group_id);
         match outcome {
             TransferOutcome::Completed(_) => {
+                group.streams.completed_transfers.retain(|(id, _)| id.node_id != node_id);
+                group.streams.completed_transfers.push((follower, group.streams.transfer_bytes));
                 group.streams.set_phase(follower, Phase::Behind);
                 group.resynchronize(host, follower);
             }
@@ -63,13 +68,21 @@ impl Shard {
 
 impl Group {
     /// Returns whether the entries from `next_index` are trimmed, or are cheaper to send as segments.
-    pub(super) fn needs_transfer(&self, host: &Host, next_index: LogIndex) -> bool {
+    pub(super) fn needs_transfer(&self, host: &Host, follower: ReplicaId, next_index: LogIndex) -> bool {
         let log = host.get_log(self.id);
-        let checkpoint_index = log.get_checkpoint_index();
-        let segment_bytes =
-            log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(checkpoint_index));
+        // New segments can appear during every transfer, whereas catch-up by entries always converges. So a further
+        // transfer must be at most half as large as the last one.
+        let last_transfer = self.streams.completed_transfers.iter().find(|(id, _)| *id == follower);
+        let max_bytes = last_transfer.map_or(u64::MAX, |(_, bytes)| bytes / 2);
+        let segment_bytes = self.get_segment_bytes_from(host, next_index);
         next_index < log.get_first_index()
-            || (next_index <= checkpoint_index && segment_bytes >= host.config.bulk_transfer_threshold_bytes)
+            || (next_index <= log.get_checkpoint_index()
+                && (host.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes))
+    }
+
+    fn get_segment_bytes_from(&self, host: &Host, next_index: LogIndex) -> u64 {
+        let log = host.get_log(self.id);
+        log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(log.get_checkpoint_index()))
     }
 
     fn start_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
@@ -77,16 +90,13 @@ impl Group {
         if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
             return;
         }
-        // Storage runs one transfer per group, so the peer and the learner take turns.
-        if host.catch_up.transferring_groups.contains(&self.id) {
-            self.streams.retry_at = host.now.monotonic + host.config.fence_timeout;
-            return self.streams.set_phase(follower, Phase::Behind);
-        }
         let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
         match host.storage.start_transfer(self.id, follower.node_id, context) {
             Ok(()) => {
                 host.counters.bulk_transfers += 1;
                 host.catch_up.transferring_groups.insert(self.id);
+                let next_index = self.streams.find(follower).map_or(LogIndex(1), |stream| stream.next_index);
+                self.streams.transfer_bytes = self.get_segment_bytes_from(host, next_index);
                 self.streams.set_phase(follower, Phase::Transferring);
             }
             Err(error) => self.restart_after_failure(host, follower, &error),

@@ -172,7 +172,7 @@ impl Group {
             self.mark_ready(host);
             return None;
         }
-        if self.needs_transfer(host, progress.next_index) {
+        if self.needs_transfer(host, follower, progress.next_index) {
             self.streams.set_phase(follower, Phase::AwaitingTransfer);
             host.catch_up.transfer_queue.push_back((self.id, follower));
             return None;
