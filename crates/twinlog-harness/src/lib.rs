@@ -9,6 +9,7 @@ pub mod clock;
 pub mod history;
 pub mod load;
 pub mod local;
+pub mod random_schedule;
 pub mod records;
 pub mod report;
 pub mod wait;

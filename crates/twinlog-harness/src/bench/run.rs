@@ -156,7 +156,9 @@ impl<'a> Run<'a> {
         };
         let history =
             History { workload: workload.clone(), settings, faults: self.driver.get_records(), streams, groups };
-        let mut verdict = run_checkers(&history, self.options.uses_porcupine);
+        let uses_porcupine = self.options.uses_porcupine;
+        let check_history = move || (run_checkers(&history, uses_porcupine), history);
+        let (mut verdict, history) = tokio::task::spawn_blocking(check_history).await?;
         for description in target.cluster.map(LocalCluster::take_unexpected_exits).unwrap_or_default() {
             verdict.add_violation(ViolationKind::ProcessExited, None, description);
         }

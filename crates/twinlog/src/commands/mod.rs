@@ -7,6 +7,7 @@ mod cluster;
 mod data;
 mod demo;
 mod dump;
+mod fault_test;
 mod local;
 mod node;
 mod tls;
@@ -39,6 +40,7 @@ pub enum Command {
     Local(local::Arguments),
     Bench(bench::Arguments),
     Check(check::Arguments),
+    FaultTest(fault_test::Arguments),
 }
 
 impl Command {
@@ -68,6 +70,7 @@ impl Command {
             Self::Local(arguments) => local::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::FaultTest(arguments) => fault_test::run(arguments),
         }
     }
 }

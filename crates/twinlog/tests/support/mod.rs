@@ -43,7 +43,11 @@ pub fn run_program(arguments: &[&str]) -> Output {
 impl TestCluster {
     /// Starts a cluster with default settings, and waits until every group is paired.
     pub async fn start(node_count: u32, group_count: u32) -> Self {
-        Self::start_with(ClusterShape { nodes: node_count, groups: group_count, witness_delay_ms: 0.0 }, ClusterSetup::default()).await
+        Self::start_with(
+            ClusterShape { nodes: node_count, groups: group_count, witness_delay_ms: 0.0 },
+            ClusterSetup::default(),
+        )
+        .await
     }
 
     pub async fn start_with(shape: ClusterShape, setup: ClusterSetup) -> Self {
@@ -59,7 +63,8 @@ impl TestCluster {
 
     /// Connects a client whose calls time out after [`CONDITION_TIMEOUT`].
     pub async fn connect_client(&self) -> Client {
-        let config = ClientConfig { network: self.get_network().clone(), timeout: CONDITION_TIMEOUT, ..Default::default() };
+        let config =
+            ClientConfig { network: self.get_network().clone(), timeout: CONDITION_TIMEOUT, ..Default::default() };
         Client::connect(&self.get_layout().endpoints, config).await.unwrap()
     }
 
@@ -70,7 +75,11 @@ impl TestCluster {
     }
 
     /// Waits until the cluster's status meets `is_expected`, and returns that status.
-    pub async fn wait_for_status(&self, description: &str, is_expected: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+    pub async fn wait_for_status(
+        &self,
+        description: &str,
+        is_expected: impl Fn(&ClusterStatus) -> bool,
+    ) -> ClusterStatus {
         let mut last_status = None;
         let result = wait_until(description, CONDITION_TIMEOUT, async || {
             last_status = self.get_status().await.ok();
