@@ -33,15 +33,7 @@ const KIND_WEIGHTS: [(FaultKind, u32); 12] = [
     (FaultKind::WitnessLimit, 1),
 ];
 /// With these, a schedule's few megabytes cause checkpoints, merges, WAL recycling and bulk transfers.
-const SMALL_STORAGE_SETTINGS: [&str; 7] = [
-    "storage.checkpoint_bytes=131072",
-    "storage.min_wal_file_bytes=32768",
-    "storage.max_wal_file_bytes=131072",
-    "storage.segment_bytes=65536",
-    "storage.segment_merge_count=3",
-    "storage.transfer_chunk_bytes=16384",
-    "shard.bulk_transfer_threshold_bytes=16384",
-];
+const SMALL_STORAGE_SETTINGS: [&str; 2] = ["storage.small_files=true", "shard.bulk_transfer_threshold_bytes=16384"];
 
 /// A workload with random faults, and the cluster that it runs on.
 #[derive(Clone, Debug)]

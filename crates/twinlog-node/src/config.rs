@@ -96,11 +96,19 @@ pub struct StorageSettings {
     pub scrub_mb_per_s: Option<u32>,
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Option<Duration>,
+    /// For fault tests: a few megabytes then cause checkpoints, merges, WAL recycling and chunked transfers.
+    /// It is off because it multiplies the file operations.
+    pub small_files: bool,
 }
 
 impl StorageSettings {
     pub(crate) fn create_storage_config(&self) -> StorageConfig {
         let mut config = StorageConfig::default();
+        if self.small_files {
+            (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
+            (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
+            config.transfer_chunk_bytes = 16 << 10;
+        }
         for (setting, field) in [
             (self.memory_budget_mb, &mut config.memory_budget_bytes),
             (self.min_free_disk_mb, &mut config.min_free_disk_bytes),

@@ -152,12 +152,12 @@ async fn full_disks_refuse_writes_and_recover() {
     let mut workload = create_workload();
     workload.load.record_bytes = vec![(30_000, 1.0)];
     let script = cluster.run_workload(&workload, async |driver| {
-        driver.inject_fault("disk_full --target node:1").await?;
+        let peer_fault = driver.inject_fault("disk_full --target node:1").await?;
         cluster.wait_for_solo_commits().await?;
         let restart = driver.inject_fault("kill --target node:1").await?;
         driver.undo_faults(&[restart]).await?;
         cluster.wait_for_solo_commits().await?;
-        driver.inject_fault("disk_full --target node:0").await?;
+        let survivor_fault = driver.inject_fault("disk_full --target node:0").await?;
         let client = cluster.connect_client().await;
         let is_refused = async || {
             let request = AppendRequest::new([NewRecord::put("probe", "")]);
@@ -165,10 +165,9 @@ async fn full_disks_refuse_writes_and_recover() {
             AppendReply::try_from(result)
                 .is_err_and(|error| error.code() == ErrorCode::DiskFull && error.is_not_applied())
         };
-        wait_until("a write to be refused", CONDITION_TIMEOUT, is_refused).await
+        wait_until("a write to be refused", CONDITION_TIMEOUT, is_refused).await?;
+        driver.undo_faults(&[peer_fault, survivor_fault]).await?;
+        cluster.wait_for_paired_commits().await
     });
     script.await;
-    let client = cluster.connect_client().await;
-    let request = AppendRequest::new([NewRecord::put("probe", "")]);
-    assert_eq!(client.append(request).await.unwrap().copies, 2);
 }
