@@ -1,0 +1,23 @@
+# Baseline
+
+Commit `5b6e999`, tagged `baseline`, is the first that ran the main job from start to finish. Nothing in it was tuned.
+
+Method: `twinlog bench --workload workloads/NAME.toml`, three runs each, on an otherwise idle virtual machine with 32
+AMD EPYC cores. All 8 nodes, the witness and the load shared it and its one disk. No run had a violation or a failed write.
+
+| payments.toml | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| p50 (ms) | 2.18 | 2.12 | 2.06 |
+| p99 (ms) | 8.37 | 4.54 | 6.04 |
+| p99.9 (ms) | 21.6 | 8.6 | 34.0 |
+| Single-copy acknowledgements | 0 | 0 | 0 |
+| Node CPU per write (µs) | 63.0 | 62.8 | 62.4 |
+
+| Workload | Longest stall (ms) | Solo p99 (ms) | Catch-up p99 (ms) | Paired after (ms) | Register operations |
+|---|---|---|---|---|---|
+| rack-cut.toml | 234, 234, 235 | 7.1, 11.2, 17.6 | 17.7, 139.5, 19.2 | 1498, 2330, 1475 | 8000 |
+| forgotten-leader.toml | 542, 563, 542 | 6.1, 5.5, 8.4 | 11.4, 12.5, 11.5 | 1799, 1796, 1816 | 8000 |
+| rack-cut-slow-witness.toml | 598, 580, 2849 | 12.9, 15.1, 19.2 | 16.5, 21.2, 15.2 | 1785, 1710, 1883 | 8011 to 8136 |
+
+The same binary on a machine that was also compiling (load average 40) had a p99 of 295 ms on payments.toml, and
+fenced peers whose shared disk stalled. Figures from a busy machine say nothing about the product.
