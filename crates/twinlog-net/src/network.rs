@@ -4,10 +4,7 @@ use std::{fmt, io, net::SocketAddr, sync::Arc};
 
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
-use crate::{
-    Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions,
-    fault::MEMBER_SOURCE_ADDRESS, tls::TlsContext,
-};
+use crate::{Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions, tls::TlsContext};
 
 /// Creates the listeners and connections of a process. Clones share their state.
 ///
@@ -70,8 +67,7 @@ impl Network {
         for remote_address in lookup_host(address).await? {
             let socket = if remote_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             if self.faults.is_enabled() && remote_address.is_ipv4() && remote_address.ip().is_loopback() {
-                // Where this source address does not exist, faults for `clients` also apply to this connection.
-                let _unavailable = socket.bind(SocketAddr::new(MEMBER_SOURCE_ADDRESS, 0));
+                bind_member_source(&socket);
             }
             result = socket.connect(remote_address).await.and_then(reject_self_connection);
             if result.is_ok() {
@@ -81,6 +77,23 @@ impl Network {
         result
     }
 }
+
+/// Marks a loopback connection as one whose faults the dialer applies.
+#[cfg(target_os = "linux")]
+fn bind_member_source(socket: &TcpSocket) {
+    // Without this option, `bind` would reserve one of the machine's ephemeral ports for all destinations.
+    let result = nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true);
+    if let Err(error) = result
+        .map_err(io::Error::from)
+        .and_then(|()| socket.bind(SocketAddr::new(crate::fault::MEMBER_SOURCE_ADDRESS, 0)))
+    {
+        tracing::warn!(%error, "cannot bind the source address, so faults for clients also apply to this connection");
+    }
+}
+
+/// Other systems have one loopback address, so faults for clients also apply to connections between members.
+#[cfg(not(target_os = "linux"))]
+fn bind_member_source(_socket: &TcpSocket) {}
 
 /// TCP connects a socket to itself if the kernel draws the port of a stopped local server as the source port.
 fn reject_self_connection(socket: TcpStream) -> io::Result<TcpStream> {
