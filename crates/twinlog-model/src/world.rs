@@ -197,7 +197,7 @@ impl World {
             Action::RemoveReplica(node) => self.delete_replica(node),
             Action::BackUpStore => self.store_backup = self.stores.last().cloned(),
             Action::RestoreStore | Action::EmptyStore => {
-                let contents = self.store_backup.take().filter(|_| action == Action::RestoreStore);
+                let contents = self.store_backup.take_if(|_| action == Action::RestoreStore);
                 self.stores.pop();
                 self.stores.push(contents.unwrap_or_default());
                 self.get_history_mut().has_lost_storage = true;

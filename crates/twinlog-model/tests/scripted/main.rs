@@ -4,6 +4,7 @@ mod elections;
 mod forgotten_leader;
 mod late_replies;
 mod operations;
+mod regressions;
 mod restarts;
 mod storm;
 mod test_group;

@@ -104,6 +104,15 @@ impl TestGroup {
         self.settle();
     }
 
+    /// Lets the last held message from `source` overtake the others.
+    #[track_caller]
+    pub fn deliver_newest_message(&mut self, source: NodeIndex) {
+        let mut actions = Vec::new();
+        self.world.list_completions(&mut actions);
+        let newest = actions.into_iter().rfind(|action| Hold::MessagesFrom(source).blocks(&self.world, *action));
+        self.run(newest.unwrap());
+    }
+
     /// Restarts `node`, which loses its unflushed writes. Its links stay down.
     #[track_caller]
     pub fn restart(&mut self, node: NodeIndex, kind: RestartKind) {
