@@ -28,6 +28,8 @@ pub(crate) struct Layout {
     pub compacted_index: LogIndex,
     /// Compaction dropped records because of entries up to this index, so only a log that reaches it is complete.
     pub reference_index: LogIndex,
+    /// The start offset at the last compaction.
+    pub compaction_offset: u64,
     /// The start offset when a compaction last went over all retained records.
     pub full_compaction_offset: u64,
 }

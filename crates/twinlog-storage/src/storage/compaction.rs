@@ -179,18 +179,23 @@ impl Storage {
             return;
         };
         self.counters.rewrites += 1;
-        let pass = CompactionPass { done_index: compacted_index, ..pass };
         let layout = &log.stored.layout;
         let next_position = layout.find_segment_after(compacted_index);
-        let was_cut = layout
-            .segments
-            .get(next_position)
-            .is_some_and(|next| !planned.layout.segments.iter().any(|old| old.extent == next.extent));
-        if !was_cut && is_worth_compacting(layout, next_position, pass.trim_offset) {
-            self.compaction.passes.insert(group_id, pass);
-        } else if pass.tombstones == Tombstones::Drop {
-            log.update_layout(|layout| layout.full_compaction_offset = pass.trim_offset);
+        // Otherwise the task has cut a segment at the trim offset.
+        let is_next_unchanged = |next: &Segment| planned.layout.segments.iter().any(|old| old.extent == next.extent);
+        if compacted_index > pass.done_index
+            && layout.segments.get(next_position).is_some_and(is_next_unchanged)
+            && is_worth_compacting(layout, next_position, pass.trim_offset)
+        {
+            self.compaction.passes.insert(group_id, CompactionPass { done_index: compacted_index, ..pass });
+            return;
         }
+        log.update_layout(|layout| {
+            layout.compaction_offset = pass.trim_offset;
+            if pass.tombstones == Tombstones::Drop {
+                layout.full_compaction_offset = pass.trim_offset;
+            }
+        });
     }
 }
 
@@ -240,13 +245,9 @@ fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bo
 
 fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSequence) -> Option<CompactionPass> {
     let position = layout.find_segment_after(layout.compacted_index);
-    let trimmed_offset = |segment: &Segment| segment.end_offset - segment.record_count;
     // Segments without records are compacted only on the way to trimmed records.
-    let first_with_records =
-        position + layout.segments[position..].iter().position(|segment| segment.record_count > 0)?;
-    if trim_offset <= trimmed_offset(&layout.segments[first_with_records])
-        || !is_worth_compacting(layout, first_with_records, trim_offset)
-    {
+    let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0)?;
+    if trim_offset <= layout.compaction_offset || !is_worth_compacting(layout, first_with_records, trim_offset) {
         return None;
     }
     // A pass over the retained records costs at most two rewritten records for each trimmed one.
