@@ -142,7 +142,10 @@ impl Group {
             return false;
         }
         let peer = self.replica.get_peer();
-        let threshold = if self.calls.is_empty() { Suspicion::CampaignIdle } else { Suspicion::CampaignBusy };
+        // On a slow store, the reads of campaigns would queue ahead of the fences that make them needless.
+        let is_store_slow = host.registers.get_busy_duration(host.now.monotonic) > host.config.fence_timeout * 3 / 4;
+        let threshold =
+            if self.calls.is_empty() || is_store_slow { Suspicion::CampaignIdle } else { Suspicion::CampaignBusy };
         if peer.is_none_or(|peer| host.peers.get_suspicion(peer) >= threshold) {
             self.step(host, |replica, context| replica.campaign(context, PeerHealth::Failed));
         } else if peer.is_some_and(|peer| host.peers.get_healthy_peer(peer).is_some()) {

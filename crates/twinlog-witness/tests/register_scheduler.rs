@@ -53,13 +53,14 @@ fn group_has_one_call_in_flight_and_one_reply_per_call() {
     let now = scheduler.get_next_deadline().unwrap();
     let second = scheduler.poll_batch(now).unwrap();
 
+    assert_eq!(scheduler.get_busy_duration(now), now.duration_since(START));
     scheduler.complete_batch(now, answer_batch(&first));
     assert_eq!(drain_replies(&mut scheduler), [], "a late reply must not answer the next call");
     for _ in 0..2 {
         scheduler.complete_batch(now, answer_batch(&second));
     }
     assert_eq!(drain_replies(&mut scheduler), [(GroupId(3), RegisterReply::Missing)]);
-    assert_eq!(scheduler.get_next_deadline(), None);
+    assert_eq!((scheduler.get_next_deadline(), scheduler.get_busy_duration(now)), (None, Duration::ZERO));
 }
 
 #[derive(Clone, Copy, Default)]

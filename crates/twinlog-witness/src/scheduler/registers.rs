@@ -114,6 +114,8 @@ pub struct RegisterScheduler {
     next_batch_id: BatchId,
     window: Window,
     round_trip: RoundTripEstimate,
+    /// When the first batch was sent after a moment without any queued or unanswered call.
+    busy_since: Option<MonotonicTime>,
     last_send_time: MonotonicTime,
     last_reply_time: MonotonicTime,
     /// Loss checks sent since the last reply.
@@ -145,6 +147,7 @@ impl RegisterScheduler {
             replies: VecDeque::new(),
             next_batch_id: BatchId(0),
             round_trip: RoundTripEstimate::default(),
+            busy_since: None,
             last_send_time: MonotonicTime::default(),
             last_reply_time: MonotonicTime::default(),
             loss_check_count: 0,
@@ -232,6 +235,12 @@ impl RegisterScheduler {
         self.round_trip.get_value()
     }
 
+    /// Returns for how long calls have been outstanding without interruption. This shows a slow
+    /// store before its first reply does.
+    pub fn get_busy_duration(&self, now: MonotonicTime) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |busy_since| now.duration_since(busy_since))
+    }
+
     /// Returns the current counters and gauges.
     pub fn get_statistics(&self) -> SchedulerStatistics {
         SchedulerStatistics {
@@ -268,6 +277,7 @@ impl RegisterScheduler {
         if self.batches_in_flight.is_empty() && now.duration_since(last_activity) >= IDLE_RESET_INTERVAL {
             self.window.reset();
         }
+        self.busy_since.get_or_insert(now);
         let mut calls = Vec::new();
         while calls.len() < self.config.max_batch_calls.max(1) && self.can_send_next_call() {
             calls.extend(self.queue.pop());
@@ -328,6 +338,9 @@ impl RegisterScheduler {
             self.statistics.unknown_count += u64::from(reply == RegisterReply::Unknown);
             self.queue.release_group(group_id);
             self.replies.push_back((group_id, reply));
+        }
+        if self.batches_in_flight.is_empty() && self.queue.count_queued_groups() == 0 {
+            self.busy_since = None;
         }
     }
 
