@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
-use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, ReplicaStatus, RetireReplicaRequest};
+use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, RetireReplicaRequest};
 
 use crate::{
     AdminClient, ClusterError, NodeReports,
@@ -111,10 +111,14 @@ fn plan_group_recovery(
         return Err(ClusterError::GroupAvailable { group, leader_node_id });
     }
     let mut node_ids: BTreeSet<u32> = metadata.groups[group as usize].list_node_ids().collect();
-    let find_usable_replica =
-        |node_id: &u32| replicas.get(node_id).filter(|replica| replica.superseding_generation == 0);
+    // A replica of an older generation never serves again.
+    let generation = replicas.values().map(|replica| replica.generation).max().unwrap_or(1);
+    let holds_entries = |node_id: &u32| {
+        replicas.get(node_id).is_some_and(|replica| {
+            replica.generation == generation && replica.superseding_generation == 0 && replica.last_index > 0
+        })
+    };
     // An empty log is the last resort, so a mistyped node ID must not select one.
-    let holds_entries = |node_id: &u32| find_usable_replica(node_id).is_some_and(|replica| replica.last_index > 0);
     let is_candidate = node_ids.contains(&keep_node_id) && !replicas.keys().any(holds_entries);
     if !holds_entries(&keep_node_id) && !is_candidate {
         return Err(ClusterError::NoReplica { group, node_id: keep_node_id });
@@ -133,16 +137,15 @@ fn plan_group_recovery(
         end_offset: replica.end_offset,
     });
     // A kept log may be completing the very recovery that superseded its peer. An empty log must follow it.
-    let get_generation = |replica: &&ReplicaStatus| match holds_entries(&keep_node_id) {
-        true => replica.generation,
-        false => replica.generation.max(replica.superseding_generation),
-    };
-    let generations = replicas.values().map(get_generation);
+    let superseding_generations = replicas.values().map(|replica| replica.superseding_generation);
+    let last_generation = superseding_generations.filter(|_| !holds_entries(&keep_node_id)).fold(generation, u64::max);
     Ok(RecoveryPlan {
         group,
-        new_generation: generations.max().unwrap_or(1) + 1,
+        new_generation: last_generation + 1,
         kept_replica: extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id)),
-        retired_replicas: extents.filter(|extent| extent.node_id != keep_node_id).collect(),
+        retired_replicas: extents
+            .filter(|extent| extent.node_id != keep_node_id || extent.generation < last_generation)
+            .collect(),
         stopped_node_ids,
     })
 }

@@ -53,8 +53,11 @@ impl Shard {
         let group_id = GroupId(request.group);
         // Without a replica that may serve again, the group restarts empty.
         if self.host.is_placed_here(group_id) {
-            let status = self.groups.get(group_id).map(|group| group.replica.get_status());
-            if let Some(generation) = status.as_ref().and_then(get_superseding_generation) {
+            let generation = Generation(request.minimum_generation);
+            if let Some(status) = self.groups.get(group_id).map(|group| group.replica.get_status())
+                && (get_superseding_generation(&status).is_some() || status.generation.0 + 1 < generation.0)
+                && status.role == Role::Stopped
+            {
                 self.remove_replica(group_id, generation);
             }
             if self.groups.get(group_id).is_none() {

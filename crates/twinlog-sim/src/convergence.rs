@@ -129,17 +129,17 @@ impl Simulation {
             (
                 replica.get_status().group_state != GroupState::Unavailable,
                 !self.nodes[node_id as usize].is_corrupted,
-                replica.get_generation(),
                 replica.get_log().get_last_position(),
             )
         };
         let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
+        let generation = self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max();
         let is_usable = |(_, replica): &(u32, &Replica)| {
             let is_superseded = matches!(
                 replica.get_status().blocked_reason,
                 Some(BlockedReason::Stopped(StopReason::Superseded { .. }))
             );
-            !is_superseded && replica.get_log().get_last_index().0 > 0
+            !is_superseded && Some(replica.get_generation()) == generation && replica.get_log().get_last_index().0 > 0
         };
         self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
     }

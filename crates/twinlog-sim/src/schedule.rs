@@ -116,6 +116,10 @@ fn draw_actions(random: &mut SmallRng) -> Vec<Action> {
     if actions.contains(&Action::LoseStore) {
         actions.retain(|action| *action != Action::Rollback);
     }
+    // A generation repeats if the store and every replica that knew it are lost.
+    if actions.contains(&Action::LoseStore) && actions.contains(&Action::Wipe) {
+        actions.retain(|action| *action != Action::Recover);
+    }
     actions.push(Action::Cut);
     actions
 }

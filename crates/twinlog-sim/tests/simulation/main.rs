@@ -1,0 +1,6 @@
+//! Scripted and random simulations. Every one also checks all five promises at every step.
+
+mod rack_cut;
+mod scenarios;
+mod seeds;
+mod support;

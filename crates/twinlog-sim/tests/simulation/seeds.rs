@@ -1,0 +1,40 @@
+//! Random fault schedules with fixed seeds.
+
+use std::ops::Range;
+
+use twinlog_sim::run_seed;
+
+fn run_seeds(seeds: Range<u64>) {
+    for seed in seeds {
+        assert_eq!(run_seed(seed).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
+// Four tests, so that the seeds run in parallel.
+#[test]
+fn first_seeds_keep_every_promise() {
+    run_seeds(0..100);
+}
+
+#[test]
+fn second_seeds_keep_every_promise() {
+    run_seeds(100..200);
+}
+
+#[test]
+fn third_seeds_keep_every_promise() {
+    run_seeds(200..300);
+}
+
+#[test]
+fn fourth_seeds_keep_every_promise() {
+    run_seeds(300..400);
+}
+
+#[test]
+fn one_seed_reproduces_a_run() {
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+    assert_ne!(run_seed(0).unwrap().digest, run_seed(1).unwrap().digest);
+}

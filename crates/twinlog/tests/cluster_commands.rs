@@ -1,0 +1,182 @@
+//! The `twinlog cluster` commands and the controller, on real processes.
+
+mod support;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::Value;
+use support::{TestCluster, create_options};
+use twinlog_client::Client;
+use twinlog_cluster::ClusterStatus;
+use twinlog_harness::local::ClusterSetup;
+use twinlog_proto::v1::{AppendReply, AppendRequest, ErrorCode, NewRecord, ReadRequest};
+
+/// Runs `twinlog cluster` with the space-separated `arguments`. Returns its JSON output, or its error message.
+fn run_cluster_command(cluster: &TestCluster, arguments: &str) -> Result<Value, String> {
+    let arguments: Vec<&str> = ["cluster", "--json"].into_iter().chain(arguments.split(' ')).collect();
+    let output = tokio::task::block_in_place(|| cluster.run_command(&arguments));
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+fn assert_refused(cluster: &TestCluster, arguments: &str, expected_text: &str) {
+    let message = run_cluster_command(cluster, arguments).unwrap_err();
+    assert!(message.contains(expected_text), "{arguments}: {message}");
+}
+
+async fn append_value(client: &Client, group: u32, value: impl ToString) -> AppendReply {
+    let request = AppendRequest { group: Some(group), ..AppendRequest::new([NewRecord::put("", value.to_string())]) };
+    client.append(request).await.unwrap()
+}
+
+async fn read_values(client: &Client, group: u32) -> Vec<String> {
+    let mut values = Vec::new();
+    loop {
+        let request = ReadRequest { group, from_offset: values.len() as u64, ..ReadRequest::default() };
+        let reply = client.read(request).await.unwrap();
+        values.extend(reply.records.iter().map(|record| String::from_utf8(record.value.to_vec()).unwrap()));
+        if values.len() as u64 == reply.end_offset {
+            return values;
+        }
+    }
+}
+
+fn list_replica_counts(status: &ClusterStatus) -> Vec<(u32, usize)> {
+    status.nodes.iter().map(|node| (node.node_id, node.replica_count)).collect()
+}
+
+/// Returns settings with which a busy test machine causes no suspicion, so that only a move could drop a copy.
+fn create_setup_without_timeouts() -> ClusterSetup {
+    let names = ["fence_timeout", "campaign_timeout", "disk_stall_timeout", "link_timeout"];
+    let mut node_settings = names.map(|name| format!("shard.{name}=20s")).to_vec();
+    node_settings.push("shard.leader_return_delay=200ms".to_owned());
+    ClusterSetup { node_settings, ..ClusterSetup::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_change_under_load_without_a_failed_or_single_copy_write() {
+    const GROUP_COUNT: u32 = 12;
+    let cluster =
+        TestCluster::start_with_options(&create_options(4, GROUP_COUNT, create_setup_without_timeouts())).await;
+    let (client, is_stopped) = (cluster.connect_client().await, Arc::new(AtomicBool::new(false)));
+    let load = tokio::spawn({
+        let (client, is_stopped) = (client.clone(), is_stopped.clone());
+        async move {
+            let mut round_count = 0;
+            while !is_stopped.load(Ordering::Relaxed) {
+                let replies =
+                    futures::future::join_all((0..GROUP_COUNT).map(|group| append_value(&client, group, round_count)))
+                        .await;
+                assert!(replies.iter().all(|reply| reply.copies == 2), "{replies:?}");
+                round_count += 1;
+            }
+            round_count
+        }
+    });
+
+    let added_address = cluster.start_extra_node("rack-a").await.unwrap().address;
+    let preview = run_cluster_command(&cluster, &format!("add-node {added_address} --dry-run")).unwrap();
+    assert_eq!(preview["started_moves"].as_array().unwrap().len(), 4);
+    assert_eq!(run_cluster_command(&cluster, "status").unwrap()["metadata_version"], 1);
+    assert_eq!(run_cluster_command(&cluster, &format!("add-node {added_address}")).unwrap()["move_count"], 4);
+
+    let replacement_address = cluster.start_extra_node("rack-b").await.unwrap().address;
+    assert_refused(&cluster, &format!("replace-node 0 {replacement_address}"), "expected \"rack-a\"");
+    run_cluster_command(&cluster, &format!("replace-node 1 {replacement_address}")).unwrap();
+    run_cluster_command(&cluster, "drain-node 3").unwrap();
+    assert_refused(&cluster, "remove-node 5", "last active node");
+    run_cluster_command(&cluster, "remove-node 0").unwrap();
+    assert_eq!(run_cluster_command(&cluster, "rebalance").unwrap()["move_count"], 0);
+    cluster
+        .wait_for_status("the replicas and the leaders are on their nodes", |status| {
+            list_replica_counts(status) == [(2, 6), (3, 0), (4, 6), (5, 12)]
+                && status.nodes.iter().all(|node| node.leader_count * 2 == node.replica_count)
+        })
+        .await;
+
+    is_stopped.store(true, Ordering::Relaxed);
+    let expected_values: Vec<_> = (0..load.await.unwrap()).map(|round: u32| round.to_string()).collect();
+    for group in 0..GROUP_COUNT {
+        assert_eq!(read_values(&client, group).await, expected_values, "group {group}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_rebuilds_the_replicas_of_a_dead_node() {
+    let node_settings = vec!["controller.dead_node_timeout=2s".to_owned(), "controller.poll_interval=200ms".to_owned()];
+    let setup = ClusterSetup { node_settings, ..ClusterSetup::default() };
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, setup)).await;
+    let client = cluster.connect_client().await;
+    append_value(&client, 0, "before").await;
+    // Node 0 is one of the controllers.
+    cluster.inject("kill --target node:0").await;
+    let status = cluster
+        .wait_for_status("every group is paired without node 0", |status| {
+            status.is_fully_paired() && !status.nodes[0].is_reachable && status.nodes[2].replica_count == 8
+        })
+        .await;
+    assert_eq!(status.moving_group_count, 0);
+    run_cluster_command(&cluster, "remove-node 0").unwrap();
+    cluster.wait_for_status("node 0 is removed", |status| status.nodes.len() == 3).await;
+    assert_eq!(read_values(&client, 0).await, ["before"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recovery_continues_from_the_stale_replica() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    let request =
+        AppendRequest { group: Some(0), min_copies: 2, ..AppendRequest::new([NewRecord::put("", "on both")]) };
+    client.append(request).await.unwrap();
+    assert_refused(&cluster, "recover --group 0 --keep-node 1 --dry-run", "needs no forced recovery");
+
+    let follower_kill = cluster.inject("kill --target node:1").await;
+    assert_eq!(append_value(&client, 0, "on one").await.copies, 1);
+    assert_refused(&cluster, "status --safe-to-stop 0", "1 groups would be unavailable");
+    let survivor_wipe = cluster.inject("wipe --target node:0").await;
+    cluster.undo_fault(follower_kill).await.unwrap();
+    cluster
+        .wait_for_status("the group waits for its survivor", |status| {
+            status.unavailable_groups.iter().any(|group| group.reason.contains("may have committed alone"))
+        })
+        .await;
+
+    assert_refused(&cluster, "recover --group 0 --keep-node 1", "--accept-data-loss");
+    assert_refused(&cluster, "recover --group 0 --keep-node 1 --accept-data-loss", "--stopped-node 0");
+    let result =
+        run_cluster_command(&cluster, "recover --all-unavailable --keep-node 1 --stopped-node 0 --accept-data-loss");
+    assert_eq!(result.unwrap()["groups"][0]["new_generation"], 2);
+    cluster.undo_fault(survivor_wipe).await.unwrap();
+    run_cluster_command(&cluster, "status --wait-paired 120s").unwrap();
+
+    let client = cluster.connect_client().await;
+    let stale_cursor = ReadRequest { generation: 1, ..ReadRequest::default() };
+    assert_eq!(client.read(stale_cursor).await.unwrap_err().code(), ErrorCode::GenerationMismatch);
+    append_value(&client, 0, "after").await;
+    assert_eq!(read_values(&client, 0).await, ["on both", "after"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuilt_store_lets_groups_fail_over_again() {
+    let cluster = TestCluster::start(2, 4).await;
+    let client = cluster.connect_client().await;
+    append_value(&client, 0, "before").await;
+    assert_refused(&cluster, "init --groups 5", "already holds cluster");
+    run_cluster_command(&cluster, "retention --retention-age 30d").unwrap();
+
+    let wipe = cluster.inject("wipe --target witness").await;
+    cluster.undo_fault(wipe).await.unwrap();
+    append_value(&client, 0, "without a store").await;
+    assert_refused(&cluster, "init --groups 4", "rebuild-store");
+    assert_refused(&cluster, "rebalance", "rebuild-store");
+    assert_eq!(run_cluster_command(&cluster, "rebuild-store --timeout 120s").unwrap()["rebuilt_count"], 4);
+    assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 30 * 86_400_000_u64);
+
+    run_cluster_command(&cluster, "status --wait-paired 120s --safe-to-stop 0").unwrap();
+    cluster.inject("kill --target node:0").await;
+    assert_eq!(append_value(&client, 0, "after").await.copies, 1);
+    assert_eq!(read_values(&client, 0).await, ["before", "without a store", "after"]);
+}
