@@ -145,14 +145,16 @@ fn create_value_reply(register: Register) -> RegisterReply {
 fn retry_delay_doubles_up_to_its_limit() {
     let mut driver = Driver::recover(&[1]);
     let mut outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    outputs = driver.answer_call(&outputs, RegisterReply::Unknown);
+    assert!(find_call_tag(&outputs).is_some(), "the first failure is followed by a read at once");
     let mut delays = Vec::new();
-    for _ in 0..6 {
+    for _ in 0..8 {
         let reply_outputs = driver.answer_call(&outputs, RegisterReply::Unknown);
         let delay;
         (delay, outputs) = driver.wait_for_deadline(&reply_outputs);
         delays.push(delay.as_micros().div_ceil(1000));
     }
-    assert_eq!(delays, [60, 120, 240, 480, 750, 750]);
+    assert_eq!(delays, [15, 30, 60, 120, 240, 480, 750, 750]);
 }
 
 #[test]

@@ -63,6 +63,20 @@ fn group_has_one_call_in_flight_and_one_reply_per_call() {
     assert_eq!((scheduler.get_next_deadline(), scheduler.get_busy_duration(now)), (None, Duration::ZERO));
 }
 
+#[test]
+fn batches_that_were_sent_together_may_be_answered_in_any_order() {
+    let mut scheduler = RegisterScheduler::new(SchedulerConfig { max_batch_calls: 1, ..SchedulerConfig::default() }, 0);
+    let [first, second] = [0, 1].map(|id| {
+        scheduler.submit(GroupId(id), RegisterRequest::Read, Priority::Idle);
+        scheduler.poll_batch(START).unwrap()
+    });
+    scheduler.complete_batch(START + Duration::from_millis(100), answer_batch(&second));
+    let now = START + Duration::from_secs(4);
+    scheduler.handle_timeouts(now);
+    scheduler.complete_batch(now, answer_batch(&first));
+    assert_eq!(drain_replies(&mut scheduler), [1, 0].map(|id| (GroupId(id), RegisterReply::Missing)));
+}
+
 #[derive(Clone, Copy, Default)]
 struct StoreModel {
     delay_ms: u64,

@@ -11,7 +11,7 @@ use crate::{
     Term, VersionedRegister,
 };
 
-/// The shortest back-off after a failed call. It doubles with each further failure.
+/// The back-off after the second consecutive failed call. It doubles with each further failure.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The back-off after reading an unusable register, which only an operator can repair.
@@ -131,9 +131,12 @@ impl Replica {
             (RegisterReply::Unknown | RegisterReply::Conflict | RegisterReply::Written(_), _) => {
                 self.witness.is_observation_current = false;
                 self.cancel_move(context);
-                let delay = MIN_RETRY_DELAY.max(context.witness_round_trip);
-                self.back_off(context, delay.saturating_mul(1 << self.witness.failure_count).min(MAX_RETRY_DELAY));
-                self.witness.failure_count = (self.witness.failure_count + 1).min(6);
+                // The caller has already waited for the reply, and it spaces the calls to a failing store. Without
+                // a back-off after the first failure, the groups of one lost batch read in one batch again.
+                if let Some(doubling_count) = self.witness.failure_count.checked_sub(1) {
+                    self.back_off(context, MIN_RETRY_DELAY.saturating_mul(1 << doubling_count).min(MAX_RETRY_DELAY));
+                }
+                self.witness.failure_count = (self.witness.failure_count + 1).min(7);
             }
         }
     }

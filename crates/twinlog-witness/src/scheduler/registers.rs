@@ -190,7 +190,7 @@ impl RegisterScheduler {
         let sent_at = batch.as_ref().map(|batch| batch.sent_at).or_else(|| self.untracked_batches.remove(&result.id));
         let Some(sent_at) = sent_at else { return };
         if is_answered {
-            self.record_answer(now, result.id, sent_at);
+            self.record_answer(now, sent_at);
         }
         let Some(batch) = batch else { return };
         if is_answered {
@@ -305,8 +305,8 @@ impl RegisterScheduler {
         }
     }
 
-    /// Updates the latency estimate, and starts the loss timer of each batch that `id` overtook.
-    fn record_answer(&mut self, now: MonotonicTime, id: BatchId, sent_at: MonotonicTime) {
+    /// Updates the latency estimate, and starts the loss timer of each batch that was overtaken.
+    fn record_answer(&mut self, now: MonotonicTime, sent_at: MonotonicTime) {
         let latency = now.duration_since(sent_at);
         self.round_trip.add_sample(latency);
         self.last_reply_time = now;
@@ -316,7 +316,9 @@ impl RegisterScheduler {
         let timeout = (latency.max(self.round_trip.get_value()) * 3 / 2).max(self.config.min_timeout);
         // If this node was paused, the overtaken reply may be next in its input queue.
         let earliest_deadline = now + self.config.min_timeout / 8;
-        for (_, batch) in self.batches_in_flight.range_mut(..id) {
+        // Batches that were sent together can enter a saturated store's queue in any order.
+        let reordering_window = self.config.min_timeout / 4;
+        for batch in self.batches_in_flight.values_mut().filter(|batch| batch.sent_at + reordering_window <= sent_at) {
             batch.loss_deadline.get_or_insert((batch.sent_at + timeout).max(earliest_deadline));
         }
     }
