@@ -7,9 +7,9 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use twinlog_client::{GetReply, GetRequest, Record};
 
-use super::record_format::{JsonRecord, create_json_reply, escape_text};
+use super::record_format::{JSON_RECORDS_END, escape_text, start_json_records, write_json_record};
 use super::{CommonArguments, convert_to_bytes};
-use crate::output::{convert_stdout_error, print_json, print_line};
+use crate::output::{convert_stdout_error, open_buffered_stdout, print_line};
 
 /// Print the latest value of one or more keys of one group
 ///
@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.common.run_with_client(async |client| {
         let reply = client.get(request.clone()).await?;
         if arguments.common.output.json {
-            return print_json_reply(&reply);
+            return write_json_reply(&mut open_buffered_stdout(), &reply).map_err(convert_stdout_error);
         }
         let group = reply.header.unwrap_or_default().group;
         let records = request.keys.iter().zip(&reply.results).map(|(key, result)| {
@@ -54,9 +54,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn print_json_reply(reply: &GetReply) -> anyhow::Result<()> {
+fn write_json_reply(writer: &mut impl Write, reply: &GetReply) -> io::Result<()> {
     let header = reply.header.unwrap_or_default();
-    let records = reply.results.iter().map(|result| Some(JsonRecord::new(&header, result.record.as_ref()?)));
-    let fields = json!({ "end_offset": reply.end_offset, "records": records.collect::<Vec<_>>() });
-    print_json(&create_json_reply(&header, fields))
+    start_json_records(writer, &header, json!({ "end_offset": reply.end_offset }))?;
+    for (index, result) in reply.results.iter().enumerate() {
+        writer.write_all(if index == 0 { b"" } else { b"," })?;
+        match &result.record {
+            Some(record) => write_json_record(writer, &header, record)?,
+            None => writer.write_all(b"null")?,
+        }
+    }
+    writer.write_all(JSON_RECORDS_END)?;
+    writer.flush()
 }

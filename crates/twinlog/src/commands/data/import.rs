@@ -7,11 +7,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_VALUE_BYTES};
 use twinlog_client::{AppendRequest, Client, NewRecord};
 
-use super::record_format::JsonRecord;
+use super::record_format::parse_json_record;
 use crate::output::{print_json, print_line};
 
 /// Holds the largest value even if JSON escapes each of its bytes as `\u0000`.
 const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
+const INPUT_BUFFER_BYTES: usize = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// What has been appended.
@@ -47,23 +48,28 @@ pub async fn append_records(
     template: AppendRequest,
 ) -> anyhow::Result<ImportSummary> {
     let mut summary = ImportSummary { group: template.group.unwrap_or_default(), ..ImportSummary::default() };
-    let mut reader = BatchReader { input: BufReader::new(input), line: Vec::new(), line_number: 0 };
+    let mut reader =
+        BatchReader { input: BufReader::with_capacity(INPUT_BUFFER_BYTES, input), line: Vec::new(), line_number: 0 };
     let style = ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?;
     let progress = ProgressBar::new_spinner().with_style(style);
     let result: anyhow::Result<()> = async {
+        let mut next_batch = reader.read_batch();
         loop {
-            let records = reader.read_batch()?;
+            let records = next_batch?;
             if records.is_empty() {
                 return Ok(());
             }
-            let record_count = records.len() as u64;
-            let result = client.append(AppendRequest { records, ..template.clone() }).await;
-            let reply =
-                result.with_context(|| format!("lines {} to {}", summary.last_line_number + 1, reader.line_number))?;
+            let (record_count, last_line_number) = (records.len() as u64, reader.line_number);
+            let (client, request) = (client.clone(), AppendRequest { records, ..template.clone() });
+            let append = tokio::spawn(async move { client.append(request).await });
+            // The next batch is parsed meanwhile, and sent only after this one has succeeded.
+            next_batch = reader.read_batch();
+            let first_line_number = summary.last_line_number + 1;
+            let reply = append.await?.with_context(|| format!("lines {first_line_number} to {last_line_number}"))?;
             summary.record_count += record_count;
             summary.first_offset.get_or_insert(reply.first_offset);
             summary.copies = Some(summary.copies.map_or(reply.copies, |copies| copies.min(reply.copies)));
-            summary.last_line_number = reader.line_number;
+            summary.last_line_number = last_line_number;
             progress.set_position(summary.record_count);
         }
     }
@@ -87,9 +93,14 @@ impl<R: Read> BatchReader<R> {
         while records.len() < MAX_APPEND_RECORDS && batch_bytes < MAX_APPEND_BYTES / 4 && self.read_line()? {
             let line = self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line).trim_ascii();
             if !line.is_empty() {
-                let record = parse_line(line).with_context(|| format!("line {} is invalid", self.line_number))?;
+                let record =
+                    parse_json_record(line).with_context(|| format!("line {} is invalid", self.line_number))?;
                 batch_bytes += record.key.len() + record.value.len();
                 records.push(record);
+            }
+            // A slow pipe must not delay the records that it has delivered.
+            if self.input.buffer().is_empty() && !records.is_empty() {
+                break;
             }
         }
         Ok(records)
@@ -104,9 +115,4 @@ impl<R: Read> BatchReader<R> {
         ensure!(size <= MAX_LINE_BYTES, "line {} exceeds the limit of {MAX_LINE_BYTES} bytes", self.line_number);
         Ok(size > 0)
     }
-}
-
-fn parse_line(line: &[u8]) -> anyhow::Result<NewRecord> {
-    ensure!(line.starts_with(b"{"), "expected a JSON object in UTF-8");
-    serde_json::from_slice::<JsonRecord>(line)?.convert_to_new_record()
 }

@@ -7,7 +7,7 @@ use twinlog_client::ReadReply;
 
 use super::CommonArguments;
 use super::range_reader::{RangeArguments, RangeReader};
-use super::record_format::{JsonRecord, create_json_reply, write_text_line};
+use super::record_format::{JSON_RECORDS_END, start_json_records, write_json_record, write_text_line};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of a group from an offset
@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             result.map_err(convert_stdout_error)?;
             is_first_page = false;
         }
-        let trailer: &[u8] = if is_json { b"]}\n" } else { b"" };
+        let trailer = if is_json { JSON_RECORDS_END } else { b"" };
         stdout.write_all(trailer).and_then(|()| stdout.flush()).map_err(convert_stdout_error)
     })
 }
@@ -48,14 +48,13 @@ fn write_json_page(writer: &mut impl Write, page: &ReadReply, is_first_page: boo
             "end_offset": page.end_offset,
             "two_copy_offset": page.two_copy_offset,
         });
-        let object = create_json_reply(&header, offsets).to_string();
-        write!(writer, "{},\"records\":[", object.trim_end_matches('}'))?;
+        start_json_records(writer, &header, offsets)?;
     }
     for (index, record) in page.records.iter().enumerate() {
         if index > 0 || !is_first_page {
             writer.write_all(b",")?;
         }
-        serde_json::to_writer(&mut *writer, &JsonRecord::new(&header, record))?;
+        write_json_record(writer, &header, record)?;
     }
     Ok(())
 }

@@ -2,72 +2,45 @@
 
 use std::borrow::Cow;
 use std::io::{self, Write};
+use std::sync::LazyLock;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::IgnoredAny;
 use twinlog_client::{NewRecord, Record, ReplyHeader};
 
-/// The JSON form of a record. A key or value that is not UTF-8 is in the `_base64` field instead.
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// What [`write_json_record`] writes. The group, generation and offset are accepted and ignored.
+#[derive(Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct JsonRecord<'a> {
-    group: u32,
-    generation: u64,
-    offset: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<Cow<'a, str>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+#[allow(dead_code, reason = "the ignored fields must be declared")]
+struct JsonRecord {
+    group: IgnoredAny,
+    generation: IgnoredAny,
+    offset: IgnoredAny,
+    key: Option<String>,
     key_base64: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    value: Option<Cow<'a, str>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<String>,
     value_base64: Option<String>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     tombstone: bool,
 }
 
-impl<'a> JsonRecord<'a> {
-    pub fn new(header: &ReplyHeader, record: &'a Record) -> Self {
-        let (key, key_base64) = if record.key.is_empty() { (None, None) } else { encode_field(&record.key) };
-        let (value, value_base64) = if record.tombstone { (None, None) } else { encode_field(&record.value) };
-        let Record { offset, tombstone, .. } = *record;
-        Self {
-            group: header.group,
-            generation: header.generation,
-            offset,
-            key,
-            key_base64,
-            value,
-            value_base64,
-            tombstone,
-        }
-    }
-
-    /// Returns the record to append. The group, generation and offset are ignored.
-    pub fn convert_to_new_record(self) -> anyhow::Result<NewRecord> {
-        if self.value.is_none() && self.value_base64.is_none() && !self.tombstone {
-            bail!("the record has none of value, value_base64 and tombstone");
-        }
-        let key = decode_field("key", self.key, self.key_base64)?;
-        let value = decode_field("value", self.value, self.value_base64)?;
-        Ok(NewRecord { key, value, tombstone: self.tombstone, add: None })
-    }
+/// Parses one line of an export.
+pub fn parse_json_record(line: &[u8]) -> anyhow::Result<NewRecord> {
+    ensure!(line.starts_with(b"{"), "expected a JSON object in UTF-8");
+    let JsonRecord { key, key_base64, value, value_base64, tombstone, .. } = serde_json::from_slice(line)?;
+    ensure!(value.is_some() || value_base64.is_some() || tombstone, "it has none of value, value_base64 and tombstone");
+    let (key, value) = (decode_field("key", key, key_base64)?, decode_field("value", value, value_base64)?);
+    Ok(NewRecord { key, value, tombstone, add: None })
 }
 
-fn encode_field(bytes: &[u8]) -> (Option<Cow<'_, str>>, Option<String>) {
-    match str::from_utf8(bytes) {
-        Ok(text) => (Some(text.into()), None),
-        Err(_) => (None, Some(BASE64_STANDARD.encode(bytes))),
-    }
-}
-
-fn decode_field(name: &str, text: Option<Cow<'_, str>>, base64: Option<String>) -> anyhow::Result<Bytes> {
+fn decode_field(name: &str, text: Option<String>, base64: Option<String>) -> anyhow::Result<Bytes> {
     match (text, base64) {
         (Some(_), Some(_)) => bail!("{name} and {name}_base64 are both set"),
-        (None, Some(base64)) => Ok(BASE64_STANDARD.decode(base64).context(format!("{name}_base64 is invalid"))?.into()),
-        (text, None) => Ok(text.unwrap_or_default().into_owned().into()),
+        (None, Some(base64)) => {
+            Ok(BASE64_STANDARD.decode(base64).with_context(|| format!("{name}_base64 is invalid"))?.into())
+        }
+        (text, None) => Ok(text.unwrap_or_default().into()),
     }
 }
 
@@ -81,9 +54,38 @@ pub fn create_json_reply(header: &ReplyHeader, mut fields: serde_json::Value) ->
     fields
 }
 
+/// Writes [`create_json_reply`] without its closing brace, and opens its array `records`.
+pub fn start_json_records(writer: &mut impl Write, header: &ReplyHeader, fields: serde_json::Value) -> io::Result<()> {
+    write!(writer, "{},\"records\":[", create_json_reply(header, fields).to_string().trim_end_matches('}'))
+}
+
+/// Closes what [`start_json_records`] has opened.
+pub const JSON_RECORDS_END: &[u8] = b"]}\n";
+
+/// Writes one JSON object. A key or value that is not UTF-8 is in a field with the suffix `_base64`.
+pub fn write_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
+    write!(writer, r#"{{"group":{},"generation":{},"offset":{}"#, header.group, header.generation, record.offset)?;
+    if !record.key.is_empty() {
+        write_json_field(writer, "key", &record.key)?;
+    }
+    if record.tombstone {
+        return writer.write_all(br#","tombstone":true}"#);
+    }
+    write_json_field(writer, "value", &record.value)?;
+    writer.write_all(b"}")
+}
+
+/// Base64 text needs no escapes, and `serde_json` would spend a third of an export on looking for them.
+fn write_json_field(writer: &mut impl Write, name: &str, bytes: &[u8]) -> io::Result<()> {
+    match str::from_utf8(bytes) {
+        Ok(text) => write!(writer, r#","{name}":"#).and_then(|()| Ok(serde_json::to_writer(writer, text)?)),
+        Err(_) => write!(writer, r#","{name}_base64":"{}""#, BASE64_STANDARD.encode(bytes)),
+    }
+}
+
 /// Writes one JSON object and a line feed.
 pub fn write_json_line(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
-    serde_json::to_writer(&mut *writer, &JsonRecord::new(header, record))?;
+    write_json_record(writer, header, record)?;
     writer.write_all(b"\n")
 }
 
@@ -97,17 +99,20 @@ pub fn write_text_line(writer: &mut impl Write, record: &Record) -> io::Result<(
 pub fn escape_text(bytes: &[u8]) -> Cow<'_, str> {
     match str::from_utf8(bytes) {
         Ok(text) if !text.chars().any(char::is_control) => text.into(),
-        _ => bytes.escape_ascii().to_string().into(),
+        _ => {
+            static ESCAPES: LazyLock<[String; 256]> =
+                LazyLock::new(|| std::array::from_fn(|byte| (byte as u8).escape_ascii().to_string()));
+            let escapes = &*ESCAPES;
+            let mut text = String::with_capacity(4 * bytes.len());
+            text.extend(bytes.iter().map(|&byte| escapes[usize::from(byte)].as_str()));
+            text.into()
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn parse_record(line: &str) -> anyhow::Result<NewRecord> {
-        serde_json::from_str::<JsonRecord>(line)?.convert_to_new_record()
-    }
 
     #[test]
     fn json_round_trip_preserves_any_bytes() {
@@ -121,7 +126,7 @@ mod tests {
             let mut line = Vec::new();
             write_json_line(&mut line, &ReplyHeader::default(), &Record { offset: 9, key, value, tombstone }).unwrap();
             assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
-            assert_eq!(parse_record(str::from_utf8(&line).unwrap()).unwrap(), expected);
+            assert_eq!(parse_json_record(&line).unwrap(), expected);
         }
     }
 
@@ -133,7 +138,7 @@ mod tests {
             (r#"{"value_base64":"?"}"#, "value_base64 is invalid"),
             (r#"{"vaule":"a"}"#, "unknown field `vaule`"),
         ] {
-            let message = parse_record(line).unwrap_err().to_string();
+            let message = parse_json_record(line.as_bytes()).unwrap_err().to_string();
             assert!(message.contains(expected_message), "{line}: {message}");
         }
     }
