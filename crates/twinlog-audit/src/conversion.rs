@@ -1,0 +1,110 @@
+//! Converts the messages of the API to the types of the history.
+
+use prost::Message;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::api::{self, call::Request as WireRequest, call_reply::Result as WireReply, condition::Kind};
+use crate::history::{
+    Acknowledgement, Append, Body, Condition, ErrorCode, Failure, Mutation, Page, ProducerTag, Record, Success,
+};
+
+/// Longer keys and values are recorded as their first bytes, their length and their hash.
+const DIGEST_PREFIX_BYTES: usize = 32;
+
+fn compute_digest(bytes: &[u8]) -> String {
+    if bytes.len() <= DIGEST_PREFIX_BYTES {
+        return bytes.escape_ascii().to_string();
+    }
+    format!("{}#{}#{:016x}", bytes[..DIGEST_PREFIX_BYTES].escape_ascii(), bytes.len(), xxh3_64(bytes))
+}
+
+pub fn convert_append(id: u64, request: &api::AppendRequest) -> Append {
+    let mutations = request.records.iter().map(|record| {
+        let key = compute_digest(&record.key);
+        match record.add {
+            Some(api::BalanceChange { delta, minimum }) => Mutation::Add { key, delta, minimum },
+            None if record.tombstone => Mutation::Delete { key },
+            None => Mutation::Put { key, value: compute_digest(&record.value) },
+        }
+    });
+    let conditions = request.conditions.iter().flat_map(|condition| &condition.kind).map(|kind| match kind {
+        Kind::KeyVersion(expected) => {
+            Condition::KeyVersion { key: compute_digest(&expected.key), version: expected.version }
+        }
+        Kind::KeyAbsent(key) => Condition::KeyAbsent { key: compute_digest(key) },
+        Kind::NextOffset(offset) => Condition::NextOffset(*offset),
+    });
+    Append {
+        id,
+        group: request.group(),
+        generation: request.generation,
+        mutations: mutations.collect(),
+        conditions: conditions.collect(),
+        producer: (!request.producer_id.is_empty()).then(|| ProducerTag {
+            producer_id: request.producer_id.clone(),
+            sequence: request.sequence,
+            after_sequence: request.after_sequence,
+        }),
+        min_copies: request.min_copies,
+    }
+}
+
+/// Returns the group and the generation that `request` names.
+pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
+    match request {
+        WireRequest::Append(append) => (append.group(), append.generation),
+        WireRequest::Get(get) => (get.group(), 0),
+        WireRequest::Read(read) => (read.group, read.generation),
+        WireRequest::Trim(trim) => (trim.group, trim.generation),
+    }
+}
+
+fn convert_record(record: api::Record) -> Record {
+    let (key, value) = (compute_digest(&record.key), compute_digest(&record.value));
+    Record { offset: record.offset, key, value, tombstone: record.tombstone }
+}
+
+pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
+    let (header, body) = match reply {
+        WireReply::Error(error) => return Err(convert_error(error)),
+        WireReply::Append(api::AppendReply { header, first_offset, copies, balances, deduplicated }) => {
+            (header, Body::Append(Acknowledgement { first_offset, copies, balances, deduplicated }))
+        }
+        WireReply::Get(api::GetReply { header, results, end_offset }) => {
+            let records = results.into_iter().map(|result| result.record.map(convert_record)).collect();
+            (header, Body::Get { records, end_offset })
+        }
+        WireReply::Read(api::ReadReply { header, records, end_offset, two_copy_offset, start_offset }) => {
+            let records = records.into_iter().map(convert_record).collect();
+            (header, Body::Read(Page { records, start_offset, end_offset, two_copy_offset }))
+        }
+        WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
+    };
+    // The checker rejects the generation 0 of a missing header.
+    let api::ReplyHeader { group, generation, term, leader_node_id, .. } = header.unwrap_or_default();
+    Ok(Success { group, generation, term, leader_node_id, body })
+}
+
+fn convert_error(error: api::Error) -> Failure {
+    Failure {
+        code: error.code(),
+        is_not_applied: error.outcome() == api::Outcome::NotApplied,
+        logged: error.logged,
+        failed_index: error.failed_index,
+        message: error.message,
+    }
+}
+
+/// Converts the status of a failed call. Without the trailer, the outcome is unknown.
+pub fn convert_status(status: &tonic::Status) -> Failure {
+    let trailer = status.metadata().get_bin("twinlog-error-bin").and_then(|value| value.to_bytes().ok());
+    let failure = trailer.and_then(|bytes| api::Error::decode(bytes).ok()).map(convert_error);
+    let unknown_outcome = Failure {
+        code: ErrorCode::Unspecified,
+        is_not_applied: false,
+        logged: false,
+        failed_index: 0,
+        message: String::new(),
+    };
+    Failure { message: status.message().to_owned(), ..failure.unwrap_or(unknown_outcome) }
+}

@@ -1,0 +1,109 @@
+//! Runs the `twinlog` command line against a local cluster.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+
+use crate::history::{Event, Recorder};
+
+/// The part of `cluster.json` that the audit uses.
+#[derive(Deserialize)]
+pub struct Layout {
+    pub processes: Vec<Process>,
+}
+
+#[derive(Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub address: String,
+    pub pid: Option<u32>,
+    pub data_dir: PathBuf,
+    pub log_file: PathBuf,
+}
+
+impl Layout {
+    pub fn get_node(&self, node_id: u32) -> anyhow::Result<&Process> {
+        let name = format!("node-{node_id}");
+        self.processes.iter().find(|process| process.name == name).with_context(|| format!("cluster.json lacks {name}"))
+    }
+
+    pub fn list_node_addresses(&self) -> Vec<String> {
+        let nodes = self.processes.iter().filter(|process| process.name.starts_with("node-"));
+        nodes.map(|process| process.address.clone()).collect()
+    }
+}
+
+impl Process {
+    /// Returns false if the process has exited. A zombie has an empty command line.
+    pub fn is_running(&self) -> bool {
+        self.pid.is_some_and(|pid| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|bytes| !bytes.is_empty()))
+    }
+}
+
+/// The directory of a local cluster. Dropping it stops the cluster's processes.
+pub struct LocalCluster {
+    program: PathBuf,
+    directory: PathBuf,
+    recorder: Arc<Recorder>,
+}
+
+impl LocalCluster {
+    pub fn new(program: &Path, directory: &Path, recorder: Arc<Recorder>) -> Self {
+        Self { program: program.to_owned(), directory: directory.to_owned(), recorder }
+    }
+
+    /// Runs the program with the space-separated `arguments` and `--dir`, and returns its standard output.
+    pub async fn run_command(&self, arguments: &str) -> anyhow::Result<String> {
+        self.run_program(arguments, "--dir", &self.directory).await
+    }
+
+    async fn run_program(&self, arguments: &str, path_flag: &str, path: &Path) -> anyhow::Result<String> {
+        self.recorder.record_event(Event::Command { at_us: self.recorder.get_time_us(), arguments: arguments.into() });
+        let mut command = tokio::process::Command::new(&self.program);
+        command.args(arguments.split_whitespace()).arg(path_flag).arg(path).kill_on_drop(true);
+        let output = command.output().await.with_context(|| format!("cannot run {:?}", self.program))?;
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        ensure!(output.status.success(), "`twinlog {arguments}` failed ({}): {stderr}{stdout}", output.status);
+        Ok(stdout.into_owned())
+    }
+
+    pub fn read_layout(&self) -> anyhow::Result<Layout> {
+        let path = self.directory.join("cluster.json");
+        let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))
+    }
+
+    /// Returns the lines of `twinlog dump` for the replica of `group` on a stopped node, with their log indexes.
+    pub async fn dump_replica(&self, node_id: u32, group: u32) -> anyhow::Result<Vec<(u64, String)>> {
+        #[derive(Deserialize)]
+        struct Entry {
+            index: u64,
+        }
+        let layout = self.read_layout()?;
+        let arguments = format!("dump --json --group {group}");
+        let output = self.run_program(&arguments, "--data-dir", &layout.get_node(node_id)?.data_dir).await?;
+        output.lines().map(|line| Ok((serde_json::from_str::<Entry>(line)?.index, line.to_owned()))).collect()
+    }
+
+    /// Records an incident for each process whose log reports a panic.
+    pub fn record_panics(&self) -> anyhow::Result<()> {
+        for process in self.read_layout()?.processes {
+            let log = String::from_utf8_lossy(&std::fs::read(&process.log_file)?).into_owned();
+            if let Some(position) = log.find("panicked at") {
+                let report: Vec<_> = log[position..].lines().take(3).collect();
+                self.recorder.record_incident(format!("{} {}", process.name, report.join(" ")));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // The command fails only if there is no cluster to stop.
+        let _ =
+            std::process::Command::new(&self.program).args(["local", "down", "--dir"]).arg(&self.directory).output();
+    }
+}

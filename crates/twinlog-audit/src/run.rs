@@ -1,0 +1,148 @@
+//! Records one run, on a local cluster or on a cluster that someone else operates.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use rand::prelude::*;
+use tokio::time::Instant;
+
+use crate::client::Client;
+use crate::final_reads::record_final_reads;
+use crate::history::{Body, Event, GroupStart, History, Recorder, Route, Setup};
+use crate::load::Load;
+use crate::local_cluster::LocalCluster;
+use crate::schedule::{Driver, Scenario};
+
+/// The settings that every run has.
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    /// Selects the requests and the parameters of the faults. Thread scheduling is not reproduced.
+    pub seed: u64,
+    /// Operations per second, without retries.
+    pub rate: u32,
+    /// The number of groups that receive load.
+    pub group_count: u32,
+    /// Bounds each wait for something that the product promises.
+    pub recovery_timeout: Duration,
+}
+
+/// The settings of a run on a local cluster.
+#[derive(Clone, Debug)]
+pub struct LocalOptions {
+    /// The `twinlog` binary.
+    pub program: PathBuf,
+    pub node_count: u32,
+    /// Node settings as `KEY=VALUE`.
+    pub settings: Vec<String>,
+    pub scenarios: Vec<Scenario>,
+    /// The longest time for which a fault is held beyond what its scenario needs.
+    pub max_hold: Duration,
+}
+
+/// Starts a cluster in `directory`, runs the scenarios under load, and stops the cluster.
+///
+/// A scenario that fails ends the load early, and is an incident in the history.
+pub async fn record_local_run(
+    directory: &Path,
+    local: &LocalOptions,
+    options: &LoadOptions,
+) -> anyhow::Result<History> {
+    let recorder = Arc::new(Recorder::new());
+    let cluster = LocalCluster::new(&local.program, directory, recorder.clone());
+    let settings: String = local.settings.iter().map(|setting| format!(" --set {setting}")).collect();
+    let shape = format!("--nodes {} --groups {}", local.node_count, options.group_count);
+    cluster.run_command(&format!("local up --detach {shape}{settings}")).await?;
+    let (load, setup) = prepare_load(&cluster.read_layout()?.list_node_addresses(), true, &recorder, options).await?;
+
+    let operations = tokio::spawn(load.clone().run_operations(options.rate, options.seed));
+    let (max_hold, recovery_timeout) = (local.max_hold, options.recovery_timeout);
+    let mut driver =
+        Driver { cluster: &cluster, load: &load, rng: StdRng::seed_from_u64(options.seed), max_hold, recovery_timeout };
+    tokio::time::sleep(max_hold / 2).await;
+    for &scenario in &local.scenarios {
+        if let Err(error) = driver.run_scenario(scenario).await {
+            recorder.record_incident(format!("scenario {scenario:?}: {error:#}"));
+            break;
+        }
+    }
+    load.request_stop();
+    operations.await?;
+    if let Err(error) = read_final_state(&cluster, &load, recovery_timeout).await {
+        recorder.record_incident(format!("after the load: {error:#}"));
+    }
+    cluster.record_panics()?;
+    Ok(History { setup, events: recorder.take_events() })
+}
+
+/// Reboots every process, so that the final reads come from the disks, and then compares the disks.
+async fn read_final_state(cluster: &LocalCluster, load: &Load, timeout: Duration) -> anyhow::Result<()> {
+    for arguments in ["local fault kill --target nodes --reboot", "local fault kill --target witness", "local heal"] {
+        cluster.run_command(arguments).await?;
+    }
+    record_final_reads(load, timeout).await;
+    cluster.run_command("local down").await?;
+    for group in load.groups.iter().map(|group| group.id) {
+        let [first_node_id, second_node_id] = load.client.get_replica_node_ids(group);
+        let copies =
+            [cluster.dump_replica(first_node_id, group).await?, cluster.dump_replica(second_node_id, group).await?];
+        load.client.recorder.record_event(Event::Dumps { group, copies });
+    }
+    Ok(())
+}
+
+/// Runs the load against `endpoints` for `duration`, and then the final reads. It injects no fault.
+///
+/// With `is_exclusive` it also trims, and the checker rejects any record that it did not write.
+pub async fn record_remote_run(
+    endpoints: &[String],
+    duration: Duration,
+    is_exclusive: bool,
+    options: &LoadOptions,
+) -> anyhow::Result<History> {
+    let recorder = Arc::new(Recorder::new());
+    let (load, setup) = prepare_load(endpoints, is_exclusive, &recorder, options).await?;
+    let operations = tokio::spawn(load.clone().run_operations(options.rate, options.seed));
+    tokio::time::sleep(duration).await;
+    load.request_stop();
+    operations.await?;
+    load.client.refresh_metadata(endpoints).await?;
+    record_final_reads(&load, options.recovery_timeout).await;
+    Ok(History { setup, events: recorder.take_events() })
+}
+
+/// Selects groups at even distances, and reads where their logs end.
+async fn prepare_load(
+    endpoints: &[String],
+    is_exclusive: bool,
+    recorder: &Arc<Recorder>,
+    options: &LoadOptions,
+) -> anyhow::Result<(Arc<Load>, Setup)> {
+    let client = Client::new(recorder.clone());
+    client.refresh_metadata(endpoints).await?;
+    let cluster_group_count = u64::from(client.get_group_count());
+    let group_count = cluster_group_count.min(options.group_count.into());
+    let run_id = format!("{:08x}", rand::random::<u32>());
+    let deadline = Instant::now() + options.recovery_timeout;
+    let groups = (0..group_count).map(|index| (index * cluster_group_count / group_count) as u32);
+    let starts =
+        futures::future::try_join_all(groups.map(|group| read_group_start(&client, group, &run_id, deadline))).await?;
+    let setup = Setup::new(run_id, is_exclusive, starts);
+    Ok((Arc::new(Load::new(client, &setup)), setup))
+}
+
+async fn read_group_start(client: &Client, group: u32, run_id: &str, deadline: Instant) -> anyhow::Result<GroupStart> {
+    loop {
+        let node_id = client.get_replica_node_ids(group)[usize::from(rand::random::<bool>())];
+        let route = Route { node_id, uses_batch: false, no_forward: false };
+        let attempt = client.send_get(route, group, vec![run_id.to_owned()], Duration::from_secs(3)).await;
+        if let Some(&Body::Get { end_offset, .. }) = attempt.get_body() {
+            return Ok(GroupStart { group, generation: attempt.get_generation(), end_offset });
+        }
+        if Instant::now() >= deadline {
+            bail!("group {group} is unavailable before the load: {:?}", attempt.reply);
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

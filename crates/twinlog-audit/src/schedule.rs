@@ -1,0 +1,330 @@
+//! The fault scenarios. Each starts on a paired cluster under load, and ends when every group is paired again.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::prelude::*;
+use tokio::time::{Instant, sleep};
+
+use crate::history::{Event, Expectation, Window};
+use crate::load::{AcknowledgedWrite, Load};
+use crate::local_cluster::{LocalCluster, Process};
+
+const RACK_CUT: &str = "cut --from rack-a --to rack-b";
+/// How long a scenario waits for a failover that the protocol does not guarantee.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A sequence of faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Cuts the rack link in one or both directions.
+    RackCut,
+    /// Cuts the rack link while the witness is slow, loses replies and limits its rate.
+    RackCutSlowWitness,
+    /// Cuts one rack off from the other and from the witness. Clients reach both.
+    ForgottenLeader,
+    /// Cuts every replica off from its peer and the witness, while it is paired or solo.
+    Isolation,
+    /// Kills, pauses or cuts off the whole witness.
+    WitnessOutage,
+    /// Kills, stops or pauses one node.
+    NodeOutage,
+    /// Stops one rack, then kills the other, and restarts the stale rack first.
+    StaleReplicaFirst,
+    /// Kills every node and the witness at once.
+    TotalOutage,
+    /// Slows the flushes of some nodes.
+    SlowDisk,
+    /// Fills a disk, or fails a flush.
+    DiskError,
+    /// Wipes or rolls back a node after its peers have taken over.
+    DiskLoss,
+    /// Wipes a node that may hold the only copy, and forces the recovery of the groups that stay unavailable.
+    SurvivorLoss,
+    /// Injects several random faults that destroy no data, without a pause for recovery.
+    Overlap,
+    /// Replaces a node with a new one.
+    NodeReplacement,
+}
+
+/// Injects faults and records what must hold during each.
+pub(crate) struct Driver<'a> {
+    pub cluster: &'a LocalCluster,
+    pub load: &'a Load,
+    pub rng: StdRng,
+    /// The longest time for which a fault is held beyond what its scenario needs.
+    pub max_hold: Duration,
+    /// Bounds each wait for something that the product promises.
+    pub recovery_timeout: Duration,
+}
+
+impl Driver<'_> {
+    pub async fn run_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+        self.inject_scenario(scenario).await?;
+        self.heal_faults().await?;
+        // A node exits after a failed flush. An injected failure waits for the next flush, which can follow the heal.
+        let deadline = Instant::now() + self.recovery_timeout;
+        while matches!(scenario, Scenario::DiskError | Scenario::Overlap) && Instant::now() < deadline {
+            let is_paired = self.wait_until_paired(Duration::from_secs(1)).await.is_ok();
+            let has_flushed = is_paired
+                && self
+                    .wait_for_writes(None, self.get_time_us(), Duration::from_secs(1), |write| write.copies == 2)
+                    .await;
+            if has_flushed && self.cluster.read_layout()?.processes.iter().all(Process::is_running) {
+                break;
+            }
+            self.heal_faults().await?;
+        }
+        self.wait_until_paired(self.recovery_timeout).await?;
+        sleep(self.choose_hold() / 2).await;
+        for process in self.cluster.read_layout()?.processes {
+            ensure!(process.is_running(), "{} exited although no fault was in force", process.name);
+        }
+        Ok(())
+    }
+
+    async fn inject_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+        use Expectation::{NoAcknowledgement, Progress, SingleCopy, SlowFlush};
+        let node_id = self.choose_item(&self.load.client.get_node_ids());
+        let (rack, other_rack) = self.choose_item(&[("rack-a", "rack-b"), ("rack-b", "rack-a")]);
+        let reboot = self.choose_item(&["", "--reboot"]);
+        match scenario {
+            Scenario::RackCut => {
+                let one_way = self.choose_item(&["", "--one-way"]);
+                self.inject_fault(&format!("cut --from {rack} --to {other_rack} {one_way}")).await?;
+                self.hold_faults(&[SingleCopy, Progress], None).await;
+            }
+            Scenario::RackCutSlowWitness => {
+                let delay_ms = self.choose_item(&[50, 300]);
+                self.inject_fault(&format!("witness_delay --delay-ms {delay_ms} --jitter-ms 100 --reply-loss 0.1"))
+                    .await?;
+                self.inject_fault("witness_limit --ops-per-s 200").await?;
+                self.inject_fault(RACK_CUT).await?;
+                self.hold_faults(&[SingleCopy, Progress], None).await;
+            }
+            Scenario::ForgottenLeader => {
+                self.inject_fault(&format!("cut --from {rack} --to witness")).await?;
+                self.inject_fault(RACK_CUT).await?;
+                // A replica that was solo by a false suspicion just before the cut blocks its group.
+                let start_us = self.get_time_us();
+                self.wait_for_writes(None, start_us, FAILOVER_TIMEOUT, |_| true).await;
+                self.hold_faults(&[SingleCopy], None).await;
+            }
+            Scenario::Isolation => {
+                self.inject_fault(RACK_CUT).await?;
+                if self.rng.random_bool(0.7) {
+                    self.hold_faults(&[SingleCopy, Progress], None).await;
+                }
+                self.inject_fault("cut --from nodes --to witness").await?;
+                self.hold_faults(&[NoAcknowledgement], None).await;
+            }
+            Scenario::WitnessOutage => {
+                let faults = ["kill --target witness", "pause --target witness", "cut --from nodes --to witness"];
+                let fault = self.choose_item(&faults);
+                self.inject_fault(fault).await?;
+                self.hold_faults(&[Progress], None).await;
+            }
+            Scenario::NodeOutage => {
+                let kind = self.choose_item(&["kill", "kill --reboot", "stop", "pause"]);
+                self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
+                // A node that was sent SIGTERM still replicates while it hands over.
+                self.hold_faults(if kind == "stop" { &[] } else { &[SingleCopy] }, Some(node_id)).await;
+            }
+            Scenario::StaleReplicaFirst => {
+                self.inject_fault(&format!("stop --target {rack}")).await?;
+                self.hold_faults(&[], None).await;
+                self.inject_fault(&format!("cut --from {other_rack} --to clients")).await?;
+                self.inject_fault(&format!("kill --target {other_rack} {reboot}")).await?;
+                // The heal restarts both racks. The pause then keeps the survivor from answering.
+                self.heal_faults().await?;
+                self.inject_fault(&format!("pause --target {other_rack}")).await?;
+                self.hold_faults(&[SingleCopy], None).await;
+            }
+            Scenario::TotalOutage => {
+                self.inject_fault(&format!("kill --target nodes {reboot}")).await?;
+                self.inject_fault("kill --target witness").await?;
+            }
+            Scenario::SlowDisk => {
+                let delay_ms = self.choose_item(&[40, 150, 900]);
+                let (target, node_ids, expectation_node_id) = if self.rng.random() {
+                    ("nodes".to_owned(), self.load.client.get_node_ids(), None)
+                } else {
+                    (format!("node:{node_id}"), vec![node_id], Some(node_id))
+                };
+                self.inject_fault(&format!("slow_disk --target {target} --delay-ms {delay_ms}")).await?;
+                self.hold_faults(&[SlowFlush { node_ids, delay_us: delay_ms * 1000 }], expectation_node_id).await;
+            }
+            Scenario::DiskError => {
+                let mut kinds = ["disk_full", "flush_error"];
+                kinds.shuffle(&mut self.rng);
+                if self.rng.random_bool(0.3) {
+                    self.inject_fault(RACK_CUT).await?;
+                }
+                for kind in kinds {
+                    self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
+                    self.hold_faults(&[], None).await;
+                }
+            }
+            Scenario::DiskLoss => self.lose_disk_after_failover(node_id, reboot).await?,
+            Scenario::SurvivorLoss => self.lose_disk_without_failover(node_id).await?,
+            Scenario::Overlap => {
+                for _ in 0..self.rng.random_range(3..10) {
+                    let fault = self.choose_harmless_fault();
+                    self.inject_fault(&fault).await?;
+                    sleep(self.choose_hold() / 2).await;
+                    if self.rng.random_bool(0.4) {
+                        self.heal_faults().await?;
+                        sleep(self.choose_hold() / 4).await;
+                    }
+                }
+            }
+            Scenario::NodeReplacement => self.replace_node(node_id).await?,
+        }
+        Ok(())
+    }
+
+    /// Destroys the disk only after each peer has acknowledged a write alone, so no write may be lost.
+    async fn lose_disk_after_failover(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
+        let kind = if self.rng.random() { "wipe".to_owned() } else { format!("rollback --age-s 0.3 {reboot}") };
+        self.inject_fault(&format!("cut --from node:{node_id} --to witness")).await?;
+        self.inject_fault(RACK_CUT).await?;
+        let is_from_peer = |write: AcknowledgedWrite| write.copies == 1 && write.leader_node_id != node_id;
+        if self.wait_for_writes(Some(node_id), self.get_time_us(), FAILOVER_TIMEOUT, is_from_peer).await {
+            self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
+            self.hold_faults(&[Expectation::SingleCopy, Expectation::Progress], Some(node_id)).await;
+        }
+        Ok(())
+    }
+
+    /// Wipes a node while it is paired, solo, or being paired again. Writes with one copy may be lost.
+    async fn lose_disk_without_failover(&mut self, node_id: u32) -> anyhow::Result<()> {
+        let phase_count = self.rng.random_range(0..3);
+        if phase_count >= 1 {
+            self.inject_fault(RACK_CUT).await?;
+            self.hold_faults(&[Expectation::SingleCopy, Expectation::Progress], None).await;
+        }
+        if phase_count == 2 {
+            self.heal_faults().await?;
+            sleep(self.choose_hold() / 8).await;
+        }
+        self.inject_fault(&format!("wipe --target node:{node_id}")).await?;
+        self.heal_faults().await?;
+        if self.wait_until_paired(FAILOVER_TIMEOUT * 2).await.is_ok() {
+            return Ok(());
+        }
+        let status: serde_json::Value =
+            serde_json::from_str(&self.cluster.run_command("cluster status --all --json").await?)?;
+        let is_unavailable = |group: u32| {
+            status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
+        };
+        for group in self.list_groups(Some(node_id)).into_iter().filter(|&group| is_unavailable(group)) {
+            let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
+            let kept_node_id = if first_node_id == node_id { second_node_id } else { first_node_id };
+            self.load.client.recorder.record_event(Event::ForcedRecovery { group });
+            let arguments = format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss");
+            self.cluster.run_command(&arguments).await?;
+        }
+        Ok(())
+    }
+
+    async fn replace_node(&mut self, node_id: u32) -> anyhow::Result<()> {
+        let rack = self.load.client.get_rack(node_id).unwrap_or_default();
+        self.cluster.run_command(&format!("local start-node --rack {rack}")).await?;
+        let addresses = self.cluster.read_layout()?.list_node_addresses();
+        let new_address = addresses.last().map_or("", String::as_str);
+        self.cluster.run_command(&format!("cluster replace-node {node_id} {new_address}")).await?;
+        self.load.client.refresh_metadata(&addresses).await
+    }
+
+    fn choose_harmless_fault(&mut self) -> String {
+        let node = format!("node:{}", self.choose_item(&self.load.client.get_node_ids()));
+        let witness = format!("witness:{}", self.rng.random_range(0..3));
+        let nodes = self.choose_item(&[&node, &node, "rack-a", "rack-b"]);
+        let remote = if nodes == node {
+            "nodes"
+        } else if nodes == "rack-a" {
+            "rack-b"
+        } else {
+            "rack-a"
+        };
+        let remote = self.choose_item(&[remote, remote, "witness", &witness, "clients"]);
+        let (from, to) = self.choose_item(&[(nodes, remote), (remote, nodes)]);
+        let delay_ms = self.choose_item(&[5, 60, 190, 350, 700]);
+        match self.rng.random_range(0..12) {
+            0 => format!("cut --from {from} --to {to}"),
+            1 => format!("cut --from {from} --to {to} --one-way"),
+            2 => format!("{RACK_CUT} --flap-ms {}", delay_ms + 100),
+            3 => format!("delay --from {from} --to {to} --delay-ms {delay_ms} --jitter-ms {delay_ms}"),
+            4 => format!("witness_delay --delay-ms {delay_ms} --jitter-ms {delay_ms} --reply-loss 0.3"),
+            5 => format!("slow_disk --target {nodes} --delay-ms {delay_ms}"),
+            6 => format!("{} --target {witness}", self.choose_item(&["kill", "stop", "pause"])),
+            7 => format!("{} --target {nodes}", self.choose_item(&["disk_full", "flush_error"])),
+            8 => RACK_CUT.to_owned(),
+            _ => format!("{} --target {nodes}", self.choose_item(&["kill", "kill --reboot", "stop", "pause"])),
+        }
+    }
+
+    fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
+        items[self.rng.random_range(0..items.len())]
+    }
+
+    fn choose_hold(&mut self) -> Duration {
+        self.max_hold.mul_f64(self.rng.random_range(0.15..1.0))
+    }
+
+    fn get_time_us(&self) -> u64 {
+        self.load.client.recorder.get_time_us()
+    }
+
+    /// Returns the groups with a replica on `node_id`, or all groups.
+    fn list_groups(&self, node_id: Option<u32>) -> Vec<u32> {
+        let is_selected = |group| node_id.is_none_or(|id| self.load.client.get_replica_node_ids(group).contains(&id));
+        self.load.groups.iter().map(|group| group.id).filter(|&group| is_selected(group)).collect()
+    }
+
+    async fn inject_fault(&self, arguments: &str) -> anyhow::Result<()> {
+        self.cluster.run_command(&format!("local fault {arguments}")).await.map(drop)
+    }
+
+    async fn heal_faults(&self) -> anyhow::Result<()> {
+        self.cluster.run_command("local heal").await.map(drop)
+    }
+
+    async fn wait_until_paired(&self, timeout: Duration) -> anyhow::Result<()> {
+        self.cluster.run_command(&format!("cluster status --wait-paired {}ms", timeout.as_millis())).await.map(drop)
+    }
+
+    /// Keeps the current faults for a while, and records `expectations` for the groups of `node_id`.
+    async fn hold_faults(&mut self, expectations: &[Expectation], node_id: Option<u32>) {
+        let start_us = self.get_time_us();
+        if expectations.iter().any(|expectation| matches!(expectation, Expectation::Progress)) {
+            self.wait_for_writes(node_id, start_us, self.recovery_timeout, |_| true).await;
+        }
+        sleep(self.choose_hold()).await;
+        let (end_us, groups) = (self.get_time_us(), self.list_groups(node_id));
+        for expectation in expectations.iter().cloned() {
+            let window = Window { expectation, groups: groups.clone(), start_us, end_us };
+            self.load.client.recorder.record_event(Event::Window(window));
+        }
+    }
+
+    /// Returns true once each group of `node_id` has acknowledged an expected write that is newer than `start_us`.
+    async fn wait_for_writes(
+        &self,
+        node_id: Option<u32>,
+        start_us: u64,
+        timeout: Duration,
+        is_expected: impl Fn(AcknowledgedWrite) -> bool,
+    ) -> bool {
+        let (deadline, group_ids) = (Instant::now() + timeout, self.list_groups(node_id));
+        while Instant::now() < deadline {
+            let groups = self.load.groups.iter().filter(|group| group_ids.contains(&group.id));
+            let mut latest_writes = groups.map(|group| group.lock_hints().latest_write);
+            if latest_writes.all(|write| write.is_some_and(|write| write.created_us > start_us && is_expected(write))) {
+                return true;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        false
+    }
+}

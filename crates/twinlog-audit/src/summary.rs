@@ -1,0 +1,27 @@
+//! Counts what a history contains, so that a run that exercised nothing does not pass unnoticed.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Body, Event, History, Request};
+
+/// Returns the number of replies of each kind, and of the errors with each code.
+pub fn count_outcomes(history: &History) -> BTreeMap<String, u64> {
+    let mut counts = BTreeMap::new();
+    let mut count_outcome = |name: &str| *counts.entry(name.to_owned()).or_default() += 1;
+    for event in &history.events {
+        match event {
+            Event::Attempt(attempt) => match (&attempt.request, attempt.reply.as_ref().map(|success| &success.body)) {
+                (_, Err(failure)) => count_outcome(&format!("error.{:?}", failure.code)),
+                (_, Ok(Body::Append(reply))) if reply.deduplicated => count_outcome("append.deduplicated"),
+                (_, Ok(Body::Append(reply))) => count_outcome(&format!("append.copies_{}", reply.copies)),
+                (Request::Read { source, .. }, _) => count_outcome(&format!("{source:?}").to_lowercase()),
+                (Request::Trim { .. }, _) => count_outcome("trim"),
+                _ => count_outcome("get"),
+            },
+            Event::Window(_) => count_outcome("window"),
+            Event::ForcedRecovery { .. } => count_outcome("forced_recovery"),
+            _ => {}
+        }
+    }
+    counts
+}
