@@ -6,6 +6,9 @@
 pub mod bench;
 pub mod checker;
 pub mod clock;
+pub mod comparison;
+pub mod fleet;
+pub mod floor;
 pub mod history;
 pub mod load;
 pub mod local;
@@ -14,3 +17,10 @@ pub mod records;
 pub mod report;
 pub mod wait;
 pub mod workload;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Locks `mutex`, also after a panic of another thread, which ends the run anyway.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, hash_map::Entry},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     history::{CopySummary, GroupLog},
     load::GroupCursor,
+    lock_mutex,
     records::{format_key, summarize_record},
 };
 
@@ -86,7 +87,7 @@ impl Collector {
         let mut workers = tokio::task::JoinSet::new();
         for _ in 0..worker_count {
             let (collector, queue) = (self.clone(), queue.clone());
-            let take_job = move || queue.lock().unwrap_or_else(PoisonError::into_inner).pop();
+            let take_job = move || lock_mutex(&queue).pop();
             workers.spawn(async move {
                 // Each worker has its own connections, because one HTTP/2 connection uses one core.
                 let (mut channels, mut finished_jobs) = (HashMap::new(), Vec::new());

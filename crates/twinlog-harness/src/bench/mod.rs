@@ -21,6 +21,7 @@ pub use self::schedule::FaultDriver;
 use self::{collector::Collector, run::Run};
 use crate::{
     checker::{Verdict, check_history, check_with_porcupine},
+    fleet::LoadPlacement,
     history::History,
     local::{ClusterFile, ClusterOptions, LocalCluster, Ownership, create_control_network, create_temporary_directory},
     report::Report,
@@ -54,6 +55,7 @@ pub struct BenchOptions {
     pub uses_porcupine: bool,
     /// Sends direct calls to both replicas at all times, for faults that the workload does not list.
     pub is_always_direct: bool,
+    pub placement: LoadPlacement,
 }
 
 /// What a run produced.

@@ -31,7 +31,7 @@ impl ProgressDisplay {
 
     /// Shows the rate and the planned faults once a second. Never returns.
     pub async fn show_load(&self, context: &LoadContext, faults: &[FaultRecord]) {
-        let workload = &context.workload;
+        let workload = &context.plan.workload;
         self.bar.set_length(workload.get_time_us(workload.duration_s));
         let mut last_answer_count = 0;
         for time_us in (1..).map(|second| Duration::from_secs(second).as_micros() as u64) {

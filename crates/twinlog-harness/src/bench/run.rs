@@ -1,9 +1,6 @@
 //! The stages of one run.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::LocalBoxFuture};
@@ -23,16 +20,14 @@ use super::{
 };
 use crate::{
     checker::ViolationKind,
-    clock::RunClock,
+    fleet::Fleet,
     history::{ClusterSettings, FaultRecord, GroupLog, History, Stream, UnpairedGroup},
-    load::{GroupCursor, KeySpace, LoadContext, MachineShare, Progress, run_followers, run_load, run_on_own_thread},
+    load::{GroupCursor, LoadContext, LoadPlan, run_followers, run_load, run_on_own_thread},
     local::LocalCluster,
     report::{Measurements, Report},
     workload::Workload,
 };
 
-/// The time that the load threads get to start.
-const START_DELAY: Duration = Duration::from_millis(100);
 /// Direct calls go on for this long after a fault, when a deposed leader is reachable again.
 const DIRECT_PERIOD_EXTENSION_US: u64 = 2_000_000;
 /// With retention, the logs are read at this interval, before their records are trimmed.
@@ -49,6 +44,7 @@ pub(super) struct Run<'a> {
     display: ProgressDisplay,
     driver: FaultDriver<'a>,
     collector: Collector,
+    fleet: Fleet,
     first_terms: Vec<u64>,
     logs: Vec<GroupLog>,
     monitor: JoinHandle<Samples>,
@@ -83,7 +79,8 @@ impl<'a> Run<'a> {
         };
         let mut logs: Vec<_> = cursors.iter().map(create_log).collect();
         snapshot.describe_groups(target, &mut logs).await;
-        let context = Arc::new(create_load_context(workload, target, &options, metadata, cursors, &planned_faults)?);
+        let plan = create_load_plan(workload, target, &options, metadata, cursors, &planned_faults);
+        let (context, fleet) = options.placement.start_load(plan, target.client_network.clone()).await?;
         let monitor = Monitor {
             network: target.control_network.clone(),
             node_addresses: metadata.nodes.iter().map(|node| node.client_address.clone()).collect(),
@@ -105,6 +102,7 @@ impl<'a> Run<'a> {
             options,
             driver: FaultDriver::new(target.cluster, context.clock),
             collector,
+            fleet,
             first_terms: snapshot.get_terms(),
             logs,
             monitor_guard: monitor.stop.clone().drop_guard(),
@@ -122,11 +120,13 @@ impl<'a> Run<'a> {
         inject_faults: impl AsyncFnOnce(&FaultDriver<'_>) -> Result<()>,
     ) -> Result<Vec<Stream>> {
         let Self { context, target, display, driver, collector, logs, planned_faults, .. } = self;
-        let work = async {
-            tokio::try_join!(run_load(context.clone()), tail_logs(collector, context, logs), inject_faults(driver))
-        };
+        let work =
+            async { tokio::try_join!(run_load(context), tail_logs(collector, context, logs), inject_faults(driver)) };
         let observers = async {
-            tokio::join!(watch_recovery(target, &context.metadata, driver), display.show_load(context, planned_faults))
+            tokio::join!(
+                watch_recovery(target, &context.plan.metadata, driver),
+                display.show_load(context, planned_faults)
+            )
         };
         tokio::select! {
             result = work => Ok(result?.0),
@@ -136,7 +136,8 @@ impl<'a> Run<'a> {
 
     /// Waits for the groups to recover, reads their logs, checks the history and builds the report.
     pub async fn finish_run(mut self, mut streams: Vec<Stream>) -> Result<BenchOutcome> {
-        let (target, workload) = (self.target, &self.context.workload);
+        let (target, workload) = (self.target, &self.context.plan.workload);
+        streams.extend(self.fleet.collect_streams().await?);
         self.display.show_message("waiting for every group to be paired".into());
         let snapshot = wait_for_recovery(target, &self.driver, &mut self.logs).await?;
         drop(self.monitor_guard);
@@ -164,7 +165,7 @@ impl<'a> Run<'a> {
         }
         let terms = self.first_terms.iter().zip(snapshot.get_terms());
         let measurements = Measurements {
-            node_count: self.context.metadata.nodes.len(),
+            node_count: self.context.plan.metadata.nodes.len(),
             samples: self.monitor.await?,
             term_growth: terms.map(|(first_term, last_term)| last_term.saturating_sub(*first_term)).collect(),
         };
@@ -172,15 +173,14 @@ impl<'a> Run<'a> {
     }
 }
 
-fn create_load_context(
+fn create_load_plan(
     workload: &Workload,
     target: &Target<'_>,
     options: &BenchOptions,
     metadata: &Arc<ClusterMetadata>,
     cursors: Vec<GroupCursor>,
     faults: &[FaultRecord],
-) -> Result<LoadContext> {
-    let hash_ranges = metadata.hash_ranges.clone().context("the cluster metadata has no hash ranges")?;
+) -> LoadPlan {
     // Records of other runs must not have the IDs of ours.
     let is_exclusive = target.cluster.is_some() && cursors.iter().all(|cursor| cursor.end_offset == 0);
     let first_stream_id = if is_exclusive { 0 } else { rand::random_range(1 << 20..1 << 31) };
@@ -189,23 +189,12 @@ fn create_load_context(
     } else {
         faults.iter().map(|record| record.span_us.start..record.span_us.end + DIRECT_PERIOD_EXTENSION_US).collect()
     };
-    Ok(LoadContext {
-        workload: workload.clone(),
-        metadata: metadata.clone(),
-        network: target.client_network.clone(),
-        key_space: KeySpace::new(&workload.load, hash_ranges),
-        cursors,
-        machine: MachineShare { index: 0, machine_count: 1, first_stream_id, clock_error_us: 0 },
-        direct_periods_us,
-        progress: Progress::default(),
-        cancellation: CancellationToken::new(),
-        clock: RunClock::new(Instant::now() + START_DELAY),
-    })
+    LoadPlan { cursors, direct_periods_us, first_stream_id, ..LoadPlan::new(workload.clone(), metadata.clone()) }
 }
 
 /// With retention, reads the new records of every group repeatedly until the load ends.
 async fn tail_logs(collector: &Collector, context: &LoadContext, logs: &mut Vec<GroupLog>) -> Result<()> {
-    while has_retention(&context.metadata) && context.is_running() {
+    while has_retention(&context.plan.metadata) && context.is_running() {
         let jobs =
             (0..).zip(logs.drain(..)).map(|(group, log)| CollectionJob { group, log, end_offset: None }).collect();
         *logs = tokio::join!(collector.collect_logs(jobs, TAIL_WORKER_COUNT), tokio::time::sleep(TAIL_INTERVAL)).0?;

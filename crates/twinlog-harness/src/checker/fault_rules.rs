@@ -144,9 +144,7 @@ impl<'a> FaultRules<'a> {
     fn is_blocked(&self, sender: Endpoint, receiver: Endpoint, interval_us: &Range<u64>) -> bool {
         self.get_covering_faults(interval_us).map(|record| &record.fault).any(|fault| match fault.spec.kind {
             FaultKind::Cut => fault.affects_link(sender, receiver),
-            kind if kind.ends_process() || kind == FaultKind::Pause => {
-                fault.targets.contains(&sender) || fault.targets.contains(&receiver)
-            }
+            kind if kind.halts_process() => fault.targets.contains(&sender) || fault.targets.contains(&receiver),
             _ => false,
         })
     }

@@ -1,14 +1,14 @@
 //! The open-loop load generator. Each client has its own thread, runtime, connections and stream.
 
+mod context;
 mod generator;
 mod key_space;
 mod recorder;
 mod side_streams;
 
 use std::{
-    ops::Range,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -17,21 +17,25 @@ use std::{
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::sync::{mpsc, oneshot};
-use tokio_util::sync::CancellationToken;
-use twinlog_client::{Client, ClientConfig};
-use twinlog_net::Network;
-use twinlog_proto::v1::{ClusterMetadata, call::Request};
+use twinlog_client::Client;
+use twinlog_proto::v1::{call::Request, call_reply::Result as CallResult};
 
-pub use self::{generator::ArrivalTimes, key_space::KeySpace, recorder::GroupCursor};
+pub use self::{
+    context::{LoadContext, LoadPlan},
+    generator::ArrivalTimes,
+    key_space::KeySpace,
+    recorder::GroupCursor,
+    side_streams::run_followers,
+};
 use self::{
     generator::{OperationGenerator, PlannedOperation},
     recorder::{CallTime, MIX_READ_RECORDS, Recorder},
 };
 use crate::{
-    clock::{PreciseTimer, RunClock},
+    clock::PreciseTimer,
     history::{OperationKind, Stream, StreamRole},
+    lock_mutex,
     wait::wait_until,
-    workload::Workload,
 };
 
 /// A client wakes up at most this often, and then sends everything that is due. The wait counts as latency.
@@ -41,40 +45,25 @@ const MAX_BURST_OPERATIONS: usize = 512;
 /// How long after the timeout of its last call a client waits for the result.
 const DRAIN_MARGIN: Duration = Duration::from_secs(30);
 
-/// What the streams of one load machine share.
-pub struct LoadContext {
-    pub workload: Workload,
-    pub metadata: Arc<ClusterMetadata>,
-    pub network: Network,
-    pub key_space: KeySpace,
-    /// The state of each group before the load.
-    pub cursors: Vec<GroupCursor>,
-    pub clock: RunClock,
-    pub machine: MachineShare,
-    /// The periods in which calls also go straight to both replicas.
-    pub direct_periods_us: Vec<Range<u64>>,
-    pub progress: Progress,
-    /// Ends the load early.
-    pub cancellation: CancellationToken,
-}
-
-/// The part of the load that one machine offers.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub struct MachineShare {
-    pub index: u32,
-    pub machine_count: u32,
-    /// The streams of the run take consecutive IDs from this one.
-    pub first_stream_id: u32,
-    pub clock_error_us: u64,
-}
-
 /// Live counts for the progress display.
 #[derive(Clone, Debug, Default)]
 pub struct Progress(Arc<[AtomicU64; 2]>);
 
+/// The client of a system under load.
+pub trait Submitter {
+    /// Sends `request`, and calls `callback` once with its result.
+    fn submit_request(&self, request: Request, timeout: Duration, callback: impl FnOnce(CallResult) + Send + 'static);
+}
+
+impl Submitter for Client {
+    fn submit_request(&self, request: Request, timeout: Duration, callback: impl FnOnce(CallResult) + Send + 'static) {
+        self.submit(request, timeout, callback);
+    }
+}
+
 /// A client whose calls are recorded in one stream.
-struct RecordingClient {
-    client: Client,
+struct RecordingClient<S = Client> {
+    client: S,
     recorder: Arc<Mutex<Recorder>>,
     timeout: Duration,
 }
@@ -94,24 +83,33 @@ impl Progress {
     }
 }
 
-/// Offers this machine's share of the load, and returns its streams once every call has a result.
-pub async fn run_load(context: Arc<LoadContext>) -> Result<Vec<Stream>> {
-    let load = &context.workload.load;
-    let machine = context.machine;
-    let clients = (0..load.clients).filter(|index| index % machine.machine_count == machine.index).map(|index| {
-        let context = context.clone();
-        run_on_own_thread(format!("load-{index}"), async move || run_client(&context, index).await)
-    });
-    let run_direct_calls = {
-        let context = context.clone();
-        run_on_own_thread("load-direct".into(), async move || side_streams::run_direct_calls(&context).await)
-    };
-    let (mut streams, direct_stream) = tokio::try_join!(try_join_all(clients), run_direct_calls)?;
+/// Offers this machine's share of the load to the cluster, and returns its streams once every call has a result.
+pub async fn run_load(context: &Arc<LoadContext>) -> Result<Vec<Stream>> {
+    let (client_context, direct_context) = (context.clone(), context.clone());
+    let run_direct_calls = async move || side_streams::run_direct_calls(&direct_context).await;
+    let (mut streams, direct_stream) = tokio::try_join!(
+        run_clients(context, async move || Ok(client_context.create_client())),
+        run_on_own_thread("load-direct".into(), run_direct_calls)
+    )?;
     streams.push(direct_stream);
     Ok(streams)
 }
 
-pub use side_streams::run_followers;
+/// Runs this machine's clients. Each calls `connect` on its own thread.
+pub async fn run_clients<S: Submitter>(
+    context: &Arc<LoadContext>,
+    connect: impl AsyncFnOnce() -> Result<S> + Clone + Send + 'static,
+) -> Result<Vec<Stream>> {
+    let plan = &context.plan;
+    let start_client = |index| {
+        let (context, connect) = (context.clone(), connect.clone());
+        run_on_own_thread(format!("load-{index}"), async move || run_client(&context, index, connect().await?).await)
+    };
+    try_join_all(
+        (plan.machine_index..plan.workload.load.clients).step_by(plan.machine_count as usize).map(start_client),
+    )
+    .await
+}
 
 /// Runs the future that `create_future` returns on a new thread with a single-threaded runtime.
 pub fn run_on_own_thread<T: Send + 'static, F: AsyncFnOnce() -> Result<T> + Send + 'static>(
@@ -130,9 +128,9 @@ pub fn run_on_own_thread<T: Send + 'static, F: AsyncFnOnce() -> Result<T> + Send
     }
 }
 
-async fn run_client(context: &LoadContext, client_index: u32) -> Result<Stream> {
-    let workload = &context.workload;
-    let client = RecordingClient::new(context, StreamRole::Load, client_index, context.create_client()?);
+async fn run_client(context: &LoadContext, client_index: u32, submitter: impl Submitter) -> Result<Stream> {
+    let workload = &context.plan.workload;
+    let client = RecordingClient::new(context, StreamRole::Load, client_index, submitter);
     let mut generator = OperationGenerator::new(workload, &context.key_space, client_index);
     let mut arrivals = ArrivalTimes::new(workload, client_index, workload.load.clients).peekable();
     // Holds at most one element for each call in flight.
@@ -164,47 +162,15 @@ async fn run_client(context: &LoadContext, client_index: u32) -> Result<Stream> 
     client.finish_stream().await
 }
 
-impl LoadContext {
-    /// Returns true until the end of the load.
-    pub fn is_running(&self) -> bool {
-        self.clock.get_time_us() < self.workload.get_time_us(self.workload.duration_s)
-            && !self.cancellation.is_cancelled()
-    }
-
-    /// Creates a client whose connections belong to the current runtime.
-    fn create_client(&self) -> Result<Client> {
-        let config = ClientConfig { network: self.network.clone(), ..ClientConfig::default() };
-        Ok(Client::with_metadata(self.metadata.clone(), config))
-    }
-
-    /// `index` counts the streams of `role` over all machines.
-    fn create_stream(&self, role: StreamRole, index: u32) -> Stream {
-        let load = &self.workload.load;
-        let counts = [load.clients, self.machine.machine_count, load.subscribers];
-        let first_index: u32 = counts[..role as usize].iter().sum();
-        Stream {
-            id: self.machine.first_stream_id + first_index + index,
-            role,
-            machine: self.machine.index,
-            clock_error_us: self.machine.clock_error_us,
-            ..Stream::default()
-        }
-    }
-}
-
-fn lock_recorder(recorder: &Mutex<Recorder>) -> MutexGuard<'_, Recorder> {
-    recorder.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-impl RecordingClient {
-    fn new(context: &LoadContext, role: StreamRole, index: u32, client: Client) -> Self {
-        let cursors = if role == StreamRole::Subscriber { Vec::new() } else { context.cursors.clone() };
+impl<S: Submitter> RecordingClient<S> {
+    fn new(context: &LoadContext, role: StreamRole, index: u32, client: S) -> Self {
+        let cursors = if role == StreamRole::Subscriber { Vec::new() } else { context.plan.cursors.clone() };
         let recorder = Recorder::new(context, context.create_stream(role, index), cursors);
-        Self { client, recorder: Arc::new(Mutex::new(recorder)), timeout: context.workload.get_timeout() }
+        Self { client, recorder: Arc::new(Mutex::new(recorder)), timeout: context.plan.workload.get_timeout() }
     }
 
     fn lock_recorder(&self) -> MutexGuard<'_, Recorder> {
-        lock_recorder(&self.recorder)
+        lock_mutex(&self.recorder)
     }
 
     /// For a transfer, sends the index of its get and the size of its values to `transfers` once the get succeeds.
@@ -244,8 +210,8 @@ impl RecordingClient {
     fn submit_call(&self, (index, request): (usize, Request), on_success: impl FnOnce(usize) + Send + 'static) {
         let delay = Duration::from_micros(self.lock_recorder().stream.operations[index].delay_us.into());
         let recorder = self.recorder.clone();
-        self.client.submit(request, self.timeout.saturating_sub(delay), move |result| {
-            if lock_recorder(&recorder).complete_operation(index, result).is_success() {
+        self.client.submit_request(request, self.timeout.saturating_sub(delay), move |result| {
+            if lock_mutex(&recorder).complete_operation(index, result).is_success() {
                 on_success(index);
             }
         });

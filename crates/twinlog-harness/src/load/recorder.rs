@@ -18,7 +18,7 @@ pub const MIX_READ_RECORDS: u32 = 100;
 const PROGRESS_BATCH_SIZE: u64 = 64;
 
 /// What a stream knows about a group.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct GroupCursor {
     pub start_offset: u64,
     pub end_offset: u64,
@@ -57,12 +57,12 @@ impl CallTime {
 impl Recorder {
     /// `cursors` may be empty for a stream that neither reads from random offsets nor transfers.
     pub fn new(context: &LoadContext, stream: Stream, cursors: Vec<GroupCursor>) -> Self {
-        let seed = context.workload.seed;
+        let seed = context.plan.workload.seed;
         Self {
             stream,
             in_flight_count: 0,
             seed,
-            min_copies: context.workload.load.min_copies,
+            min_copies: context.plan.workload.load.min_copies,
             clock: context.clock,
             factory: RecordFactory::new(seed),
             cursors,

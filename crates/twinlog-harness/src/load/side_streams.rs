@@ -8,8 +8,11 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::sync::watch;
 use twinlog_proto::{limits::MAX_READ_RECORDS, v1::SubscribeRequest};
 
-use super::{LoadContext, RecordingClient, generator::OperationGenerator, lock_recorder, recorder::CallTime};
-use crate::history::{OperationKind, Stream, StreamRole};
+use super::{LoadContext, RecordingClient, generator::OperationGenerator, recorder::CallTime};
+use crate::{
+    history::{OperationKind, Stream, StreamRole},
+    lock_mutex,
+};
 
 /// The time between two rounds of direct calls, each of which is a read and a write to both replicas of a group.
 const MIN_DIRECT_INTERVAL_US: u64 = 2000;
@@ -23,28 +26,30 @@ const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Sends reads and writes with `no_forward` to both replicas of popular groups, during the direct periods.
 pub(super) async fn run_direct_calls(context: &LoadContext) -> Result<Stream> {
-    let (workload, machine) = (&context.workload, context.machine);
-    let mut client = RecordingClient::new(context, StreamRole::Direct, machine.index, context.create_client()?);
+    let (workload, plan) = (&context.plan.workload, &context.plan);
+    let mut client = RecordingClient::new(context, StreamRole::Direct, plan.machine_index, context.create_client());
     client.timeout = client.timeout.min(MAX_DIRECT_TIMEOUT);
-    let mut generator = OperationGenerator::new(workload, &context.key_space, workload.load.clients + machine.index);
+    let mut generator =
+        OperationGenerator::new(workload, &context.key_space, workload.load.clients + plan.machine_index);
     let interval_us = (1e6 * CALLS_PER_DIRECT_ROUND / MAX_DIRECT_SHARE / workload.load.rate) as u64;
-    let interval_us = interval_us.max(MIN_DIRECT_INTERVAL_US) * u64::from(machine.machine_count);
+    let interval_us = interval_us.max(MIN_DIRECT_INTERVAL_US) * u64::from(plan.machine_count);
     let round_times_us = (0..workload.get_time_us(workload.duration_s)).step_by(interval_us as usize);
-    for time_us in round_times_us.filter(|time_us| context.direct_periods_us.iter().any(|span| span.contains(time_us)))
+    for time_us in
+        round_times_us.filter(|time_us| context.plan.direct_periods_us.iter().any(|span| span.contains(time_us)))
     {
         if context.cancellation.run_until_cancelled(context.clock.sleep_until(time_us)).await.is_none() {
             break;
         }
         let key = generator.draw_key(time_us);
         let group = context.key_space.find_group(key);
-        for node_id in context.metadata.groups[group as usize].list_node_ids() {
+        for node_id in context.plan.metadata.groups[group as usize].list_node_ids() {
             let time = CallTime::read_clock(context.clock);
             let get = client.lock_recorder().start_get(time, OperationKind::Get, group, &[key]);
             let append = client.lock_recorder().start_append(time, group, key, generator.draw_value_bytes());
             for (index, request) in [get, append] {
                 let recorder = client.recorder.clone();
                 client.client.submit_to_node(node_id, request, client.timeout, move |result| {
-                    lock_recorder(&recorder).complete_operation(index, result);
+                    lock_mutex(&recorder).complete_operation(index, result);
                 });
             }
         }
@@ -57,9 +62,9 @@ pub async fn run_followers(
     context: &LoadContext,
     end_offsets: watch::Receiver<Option<Vec<u64>>>,
 ) -> Result<Vec<Stream>> {
-    let load = &context.workload.load;
+    let load = &context.plan.workload.load;
     let groups = if load.subscribers > 0 { context.key_space.rank_groups(load) } else { Vec::new() };
-    let client = context.create_client()?;
+    let client = context.create_client();
     let subscribers = (0..load.subscribers).zip(groups).map(|(index, group)| {
         let client = RecordingClient::new(context, StreamRole::Subscriber, index, client.clone());
         run_subscriber(context, client, group, end_offsets.clone())
@@ -76,7 +81,7 @@ async fn run_subscriber(
     group: u32,
     mut end_offsets: watch::Receiver<Option<Vec<u64>>>,
 ) -> Result<Stream> {
-    let mut next_offset = context.cursors[group as usize].end_offset;
+    let mut next_offset = context.plan.cursors[group as usize].end_offset;
     // An empty first delivery names the group, even if nothing is ever delivered.
     client.lock_recorder().record_delivery(group, next_offset, Ok(Default::default()));
     'subscriptions: loop {
@@ -111,8 +116,8 @@ async fn run_subscriber(
 
 /// Reads random groups from their first to their last record, until the load ends.
 async fn run_scanner(context: &LoadContext, scanner_index: u32) -> Result<Stream> {
-    let client = RecordingClient::new(context, StreamRole::Scanner, scanner_index, context.create_client()?);
-    let mut rng = SmallRng::seed_from_u64(context.workload.seed ^ u64::from(scanner_index));
+    let client = RecordingClient::new(context, StreamRole::Scanner, scanner_index, context.create_client());
+    let mut rng = SmallRng::seed_from_u64(context.plan.workload.seed ^ u64::from(scanner_index));
 
     let mut position = None;
     context.clock.sleep_until(0).await;
@@ -120,7 +125,7 @@ async fn run_scanner(context: &LoadContext, scanner_index: u32) -> Result<Stream
         let (group, from_offset) = match position.take() {
             Some(position) => position,
             None => {
-                let group = rng.random_range(0..context.cursors.len() as u32);
+                let group = rng.random_range(0..context.plan.cursors.len() as u32);
                 (group, crate::bench::read_cursor(&client.client, group).await.map_or(0, |cursor| cursor.start_offset))
             }
         };

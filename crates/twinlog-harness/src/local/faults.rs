@@ -199,7 +199,8 @@ impl LocalCluster {
     async fn start_processes(&self, state: &mut ClusterFile) -> Result<Vec<usize>> {
         let mut started_indexes = Vec::new();
         for (index, entry) in state.processes.iter_mut().enumerate() {
-            if has_fault(&state.faults, entry, FaultKind::ends_process) {
+            // The checker relies on a pause: the process must not run during it, not even to exit or to restart.
+            if has_fault(&state.faults, entry, FaultKind::halts_process) {
                 continue;
             }
             match entry.find_running_process() {

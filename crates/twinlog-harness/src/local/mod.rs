@@ -13,7 +13,7 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::Child,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
@@ -30,9 +30,9 @@ pub use self::{
     faults::{FaultChanges, Injection},
     options::{ClusterOptions, ClusterSetup, Site},
     ports::PortReservation,
-    process::{ProcessHandle, exit_with_parent_if_requested, spawn_process},
+    process::{ChildProcesses, ProcessHandle, exit_with_parent_if_requested, spawn_process},
 };
-use crate::wait::wait_until;
+use crate::{lock_mutex, wait::wait_until};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long `stop_processes` waits after SIGTERM before it sends SIGKILL.
@@ -74,10 +74,6 @@ pub fn create_temporary_directory() -> Result<TempDir> {
 /// Returns `network` with a fault injector that has no faults. Servers then do not count its connections as clients.
 pub(crate) fn create_control_network(network: &Network) -> Network {
     network.clone().with_faults(FaultInjector::from_faults(FaultFile::default()))
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl LocalCluster {

@@ -66,6 +66,25 @@ pub fn spawn_process(command_line: &[String], log_path: &Path, exits_with_parent
     result.recv()?.with_context(|| format!("cannot start {program}"))
 }
 
+/// Child processes that are killed when this value is dropped.
+#[derive(Default)]
+pub struct ChildProcesses(Vec<Child>);
+
+impl ChildProcesses {
+    /// Starts `command_line`, with its output appended to `log_path`.
+    pub fn start_process(&mut self, command_line: &[String], log_path: &Path) -> Result<()> {
+        spawn_process(command_line, log_path, true).map(|child| self.0.push(child))
+    }
+}
+
+impl Drop for ChildProcesses {
+    fn drop(&mut self) {
+        // Both calls fail only for a child that has already been reaped.
+        self.0.iter_mut().for_each(|child| drop(child.kill()));
+        self.0.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
 fn read_stat_fields(path: impl AsRef<Path>) -> Option<Vec<String>> {
     let text = fs::read_to_string(path).ok()?;
     let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect();

@@ -1,5 +1,6 @@
 //! The report of a run, as JSON, text or HTML. docs/benchmark.md defines each key.
 
+mod html;
 mod latency;
 mod text;
 mod totals;
@@ -13,6 +14,7 @@ use self::totals::{KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_s
 use crate::{
     bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth},
     checker::Verdict,
+    comparison::ComparisonReport,
     history::{FaultRecord, History, StreamRole},
     workload::FaultKind,
 };
@@ -52,6 +54,8 @@ pub struct Report {
     pub node_counters: BTreeMap<String, u64>,
     pub timeline: Vec<TimelineEntry>,
     pub faults: Vec<FaultReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub floor: Option<ComparisonReport>,
 }
 
 /// The figures of one second.
@@ -61,6 +65,7 @@ pub struct TimelineEntry {
     pub succeeded: u64,
     pub missed: u64,
     pub append_p99_ms: f64,
+    pub acknowledged_writes: u64,
     pub single_copy_acks: u64,
     pub witness_operations: u64,
     pub witness_probes: u64,
@@ -139,6 +144,7 @@ impl Report {
                 succeeded: second.succeeded,
                 missed: second.missed,
                 append_p99_ms: second.append_latency.build_summary().p99_ms,
+                acknowledged_writes: second.acknowledged_writes,
                 single_copy_acks: second.single_copy_acks,
                 witness_operations: witness_reads + witness_cas,
                 witness_probes,
@@ -172,6 +178,7 @@ impl Report {
             node_counters,
             timeline: totals.seconds.iter().enumerate().map(describe_second).collect(),
             errors: totals.error_counts,
+            floor: None,
             faults: history
                 .faults
                 .iter()

@@ -34,6 +34,10 @@ impl fmt::Display for Report {
         for (name, summary) in self.phases.iter().filter(|_| !self.faults.is_empty()) {
             writeln!(formatter, "append, {name:12}{summary}")?;
         }
+        if let Some(floor) = &self.floor {
+            let ratio = self.operations["append"].p99_ms / floor.append.p99_ms;
+            writeln!(formatter, "{:20}{}\nappend p99 is {ratio:.2} times the floor", "floor", floor.append)?;
+        }
         writeln!(formatter)?;
         for fault in &self.faults {
             writeln!(formatter, "{} at {} s for {} s:", fault.description, fault.at_s, fault.duration_s)?;

@@ -27,6 +27,7 @@ struct Sample {
 pub(super) struct SecondTotals {
     /// By the time of the answer.
     pub succeeded: u64,
+    pub acknowledged_writes: u64,
     pub single_copy_acks: u64,
     /// By the scheduled time.
     pub missed: u64,
@@ -108,6 +109,8 @@ impl Totals {
             totals.single_copy_acks += u64::from(is_single_copy);
             if let Some(second) = find_second(sample.end_us) {
                 totals.seconds[second].succeeded += u64::from(sample.outcome.is_success());
+                totals.seconds[second].acknowledged_writes +=
+                    u64::from(sample.outcome.is_success() && operation.kind.is_write());
                 totals.seconds[second].single_copy_acks += u64::from(is_single_copy);
             }
             let Some(second) = find_second(sample.scheduled_us) else { continue };
@@ -135,6 +138,7 @@ impl Totals {
             second.succeeded += other_second.succeeded;
             second.single_copy_acks += other_second.single_copy_acks;
             second.missed += other_second.missed;
+            second.acknowledged_writes += other_second.acknowledged_writes;
             second.append_latency.merge_from(&other_second.append_latency);
         }
         self.single_copy_acks += other.single_copy_acks;

@@ -121,6 +121,11 @@ impl FaultKind {
         matches!(self, Self::Kill | Self::Stop | Self::Wipe | Self::Rollback)
     }
 
+    /// Returns true if the fault ends or pauses its target processes.
+    pub fn halts_process(self) -> bool {
+        self.ends_process() || self == Self::Pause
+    }
+
     /// Returns true if the fault discards data that the target had flushed.
     pub fn destroys_storage(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback)

@@ -5,7 +5,12 @@ mod target;
 #[cfg(test)]
 mod tests;
 
-use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -104,6 +109,35 @@ pub struct Mix {
 pub struct RateStep {
     pub at_s: f64,
     pub rate: f64,
+}
+
+/// The flags that select a workload file and override its values.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadArguments {
+    /// The workload file
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// Operations per second, instead of load.rate
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// The measured seconds, instead of duration_s
+    #[arg(long, value_name = "N")]
+    duration_s: Option<f64>,
+    /// The number of clients, instead of load.clients
+    #[arg(long, value_name = "N")]
+    clients: Option<u32>,
+}
+
+impl WorkloadArguments {
+    /// Reads the workload file and applies the overrides.
+    pub fn load_workload(&self) -> Result<Workload> {
+        let mut workload = Workload::read_file(self.workload.as_ref().context("--workload FILE is required")?)?;
+        workload.load.rate = self.rate.unwrap_or(workload.load.rate);
+        workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        workload.load.clients = self.clients.unwrap_or(workload.load.clients);
+        workload.validate_values().context("the workload is invalid with --rate, --duration-s or --clients")?;
+        Ok(workload)
+    }
 }
 
 fn get_default_timeout_ms() -> u32 {

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use twinlog_harness::bench::{BenchOptions, BenchOutcome, Target, run_benchmark, run_on_new_cluster};
+use twinlog_harness::fleet::{LoadPlacement, join_fleet};
+use twinlog_harness::floor::{DEFAULT_FLUSH_THREADS, measure_local_floor};
 use twinlog_harness::local::{ClusterOptions, ClusterSetup};
-use twinlog_harness::workload::Workload;
+use twinlog_harness::workload::{Workload, WorkloadArguments};
 use twinlog_net::{listen_for_termination, raise_open_file_limit};
 
 use super::check::print_checked_result;
@@ -18,18 +20,14 @@ use crate::arguments::{ClusterArguments, OutputArguments};
 /// the end. A cluster that already runs in --dir is used and left running.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The workload file
-    #[arg(long, value_name = "FILE")]
-    workload: PathBuf,
-    /// Operations per second, instead of the workload's load.rate
-    #[arg(long, value_name = "N")]
-    rate: Option<f64>,
-    /// The measured seconds, instead of the workload's duration_s
-    #[arg(long, value_name = "N")]
-    duration_s: Option<f64>,
+    #[command(flatten)]
+    workload: WorkloadArguments,
     /// Write the report as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Write the report as an HTML page with charts
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// Write the history, for `twinlog check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -39,6 +37,9 @@ pub struct Arguments {
     /// Send calls straight to both replicas at all times, not only during the workload's faults
     #[arg(long)]
     always_direct: bool,
+    /// Afterwards, measure the bare relay at the same rate on this machine
+    #[arg(long, conflicts_with = "endpoints")]
+    floor: bool,
     /// Show no progress
     #[arg(long)]
     quiet: bool,
@@ -48,18 +49,33 @@ pub struct Arguments {
     cluster: ClusterArguments,
     #[command(flatten)]
     setup: ClusterSetup,
+    #[command(flatten)]
+    placement: LoadPlacement,
+    /// Offer a share of the load of the `bench` or `floor run` that listens at this address
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["workload", "report", "html", "history", "listen"])]
+    join: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let mut workload = Workload::read_file(&arguments.workload)?;
-    workload.load.rate = arguments.rate.unwrap_or(workload.load.rate);
-    workload.duration_s = arguments.duration_s.unwrap_or(workload.duration_s);
-    workload.validate_values().context("the workload is invalid with --rate or --duration-s")?;
+    if let Some(address) = &arguments.join {
+        let call_count = run_until_interrupted(join_fleet(address, arguments.cluster.create_network()?))?;
+        eprintln!("Sent the history of {call_count} calls to {address}, which checks it and reports.");
+        return Ok(());
+    }
+    let workload = arguments.workload.load_workload()?;
     // A path that cannot be written must fail before the run, not after it.
-    for path in [&arguments.report, &arguments.history].into_iter().flatten() {
+    for path in [&arguments.report, &arguments.html, &arguments.history].into_iter().flatten() {
         File::options().create(true).append(true).open(path).with_context(|| describe_write_error(path))?;
     }
-    let BenchOutcome { report, history } = run_until_interrupted(run_workload(&arguments, &workload))?;
+    let BenchOutcome { mut report, history } = run_until_interrupted(run_workload(&arguments, &workload))?;
+    if arguments.floor {
+        let (program, directory) = (std::env::current_exe()?, arguments.cluster.dir.as_deref());
+        report.floor =
+            Some(run_until_interrupted(measure_local_floor(&workload, &program, directory, DEFAULT_FLUSH_THREADS))?);
+    }
+    if let Some(path) = &arguments.html {
+        std::fs::write(path, report.render_html()?).with_context(|| describe_write_error(path))?;
+    }
     if let Some(path) = &arguments.report {
         std::fs::write(path, serde_json::to_vec_pretty(&report)?).with_context(|| describe_write_error(path))?;
     }
@@ -76,6 +92,7 @@ async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Res
         shows_progress: !arguments.quiet,
         uses_porcupine: arguments.porcupine,
         is_always_direct: arguments.always_direct,
+        placement: arguments.placement.clone(),
     };
     let cluster = &arguments.cluster;
     if cluster.dir.is_some() || cluster.endpoints.is_empty() {

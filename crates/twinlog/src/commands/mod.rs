@@ -8,6 +8,7 @@ mod data;
 mod demo;
 mod dump;
 mod fault_test;
+mod floor;
 mod local;
 mod node;
 mod tls;
@@ -39,6 +40,7 @@ pub enum Command {
     Demo(demo::Arguments),
     Local(local::Arguments),
     Bench(bench::Arguments),
+    Floor(floor::Arguments),
     Check(check::Arguments),
     FaultTest(fault_test::Arguments),
 }
@@ -69,6 +71,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Local(arguments) => local::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Floor(arguments) => floor::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::FaultTest(arguments) => fault_test::run(arguments),
         }

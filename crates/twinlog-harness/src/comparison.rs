@@ -1,0 +1,68 @@
+//! Offers a workload's appends to another system, with the same arrivals, records and accounting as `bench`.
+
+use std::{fmt, sync::Arc};
+
+use anyhow::Result;
+use serde::Serialize;
+use twinlog_net::Network;
+use twinlog_proto::v1::{ClusterMetadata, HashRangeMap};
+
+use crate::{
+    checker::Verdict,
+    fleet::LoadPlacement,
+    history::{ClusterSettings, History},
+    load::{LoadPlan, Submitter, run_clients},
+    report::{LatencySummary, Measurements, Report},
+    workload::{Mix, Workload},
+};
+
+/// The figures of a system other than twinlog. Its answers are counted, and not verified.
+#[derive(Clone, Debug, Serialize)]
+pub struct ComparisonReport {
+    pub system: String,
+    pub offered_rate: f64,
+    pub achieved_rate: f64,
+    pub append: LatencySummary,
+    /// The p99 of each second.
+    pub timeline_p99_ms: Vec<f64>,
+}
+
+/// Runs the load of `workload` as appends and without faults. Each client calls `connect` on its own thread.
+/// `relay_addresses` tells other load machines where to send.
+pub async fn run_comparison<S: Submitter>(
+    system: &str,
+    workload: &Workload,
+    relay_addresses: Vec<String>,
+    placement: LoadPlacement,
+    connect: impl AsyncFnOnce() -> Result<S> + Clone + Send + 'static,
+) -> Result<ComparisonReport> {
+    let mut workload = Workload { faults: Vec::new(), ..workload.clone() };
+    workload.load.mix = Mix { append: 1.0, ..Mix::default() };
+    // A first connection waits until the system is ready, before the clock starts.
+    connect.clone()().await?;
+    let hash_ranges = Some(HashRangeMap::create_even(workload.cluster.groups));
+    let metadata = Arc::new(ClusterMetadata { hash_ranges, ..ClusterMetadata::default() });
+    let plan = LoadPlan { relay_addresses, ..LoadPlan::new(workload.clone(), metadata) };
+    let (context, fleet) = placement.start_load(plan, Network::default()).await?;
+    let _load_guard = context.cancellation.clone().drop_guard();
+    let mut streams = run_clients(&context, connect).await?;
+    streams.extend(fleet.collect_streams().await?);
+    let history =
+        History { workload, settings: ClusterSettings::default(), faults: Vec::new(), streams, groups: Vec::new() };
+    let report = Report::build_report(&history, &Measurements::default(), Verdict::default());
+    Ok(ComparisonReport {
+        system: system.to_owned(),
+        offered_rate: report.offered_rate,
+        achieved_rate: report.achieved_rate,
+        append: report.operations["append"].clone(),
+        timeline_p99_ms: report.timeline.iter().map(|second| second.append_p99_ms).collect(),
+    })
+}
+
+impl fmt::Display for ComparisonReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { system, offered_rate, achieved_rate, append, .. } = self;
+        writeln!(formatter, "{system}: offered {offered_rate:.0} appends/s, achieved {achieved_rate:.0}")?;
+        write!(formatter, "{:20}{}\n{system:20}{append}", "", LatencySummary::TABLE_HEADER)
+    }
+}

@@ -1,0 +1,109 @@
+//! What the streams of one load share.
+
+use std::{ops::Range, sync::Arc, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use tokio_util::sync::CancellationToken;
+use twinlog_client::{Client, ClientConfig};
+use twinlog_net::Network;
+use twinlog_proto::v1::ClusterMetadata;
+
+use super::{GroupCursor, KeySpace, Progress};
+use crate::{
+    clock::RunClock,
+    history::{Stream, StreamRole},
+    workload::Workload,
+};
+
+/// Everything that determines one machine's share of a load.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LoadPlan {
+    pub workload: Workload,
+    #[serde(serialize_with = "serialize_metadata", deserialize_with = "deserialize_metadata")]
+    pub metadata: Arc<ClusterMetadata>,
+    /// The state of each group before the load.
+    pub cursors: Vec<GroupCursor>,
+    /// The periods in which calls also go straight to both replicas.
+    pub direct_periods_us: Vec<Range<u64>>,
+    /// If not empty, the load goes to these bare relays instead of the cluster.
+    pub relay_addresses: Vec<String>,
+    /// The streams of the run take consecutive IDs from this one.
+    pub first_stream_id: u32,
+    pub machine_index: u32,
+    pub machine_count: u32,
+}
+
+/// A plan, and the state of the load on this machine.
+pub struct LoadContext {
+    pub plan: LoadPlan,
+    pub network: Network,
+    pub key_space: KeySpace,
+    pub clock: RunClock,
+    pub progress: Progress,
+    /// Ends the load early.
+    pub cancellation: CancellationToken,
+}
+
+fn serialize_metadata<S: Serializer>(metadata: &ClusterMetadata, serializer: S) -> Result<S::Ok, S::Error> {
+    metadata.encode_to_vec().serialize(serializer)
+}
+
+fn deserialize_metadata<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<ClusterMetadata>, D::Error> {
+    ClusterMetadata::decode(Vec::deserialize(deserializer)?.as_slice()).map(Arc::new).map_err(D::Error::custom)
+}
+
+impl LoadPlan {
+    /// Returns the plan of a load on one machine, with no direct calls.
+    pub fn new(workload: Workload, metadata: Arc<ClusterMetadata>) -> Self {
+        Self {
+            workload,
+            metadata,
+            cursors: Vec::new(),
+            direct_periods_us: Vec::new(),
+            relay_addresses: Vec::new(),
+            first_stream_id: 0,
+            machine_index: 0,
+            machine_count: 1,
+        }
+    }
+}
+
+impl LoadContext {
+    /// Prepares the load. The caller then replaces `clock` with one that starts in the future.
+    pub fn new(plan: LoadPlan, network: Network) -> Result<Self> {
+        plan.workload.validate_values()?;
+        ensure!(
+            plan.machine_index < plan.machine_count,
+            "machine_index is {}, of {}",
+            plan.machine_index,
+            plan.machine_count
+        );
+        let hash_ranges = plan.metadata.hash_ranges.clone().filter(|ranges| ranges.find_group_by_hash(0).is_some());
+        let key_space =
+            KeySpace::new(&plan.workload.load, hash_ranges.context("the cluster metadata has no hash ranges")?);
+        let (clock, cancellation) = (RunClock::new(Instant::now()), CancellationToken::new());
+        Ok(Self { plan, network, key_space, clock, progress: Progress::default(), cancellation })
+    }
+
+    /// Returns true until the end of the load.
+    pub fn is_running(&self) -> bool {
+        let workload = &self.plan.workload;
+        self.clock.get_time_us() < workload.get_time_us(workload.duration_s) && !self.cancellation.is_cancelled()
+    }
+
+    /// Creates a client whose connections belong to the current runtime.
+    pub(super) fn create_client(&self) -> Client {
+        let config = ClientConfig { network: self.network.clone(), ..ClientConfig::default() };
+        Client::with_metadata(self.plan.metadata.clone(), config)
+    }
+
+    /// `index` counts the streams of `role` over all machines.
+    pub(super) fn create_stream(&self, role: StreamRole, index: u32) -> Stream {
+        let LoadPlan { workload, first_stream_id, machine_index, machine_count, .. } = &self.plan;
+        let counts = [workload.load.clients, *machine_count, workload.load.subscribers];
+        let first_index: u32 = counts[..role as usize].iter().sum();
+        Stream { id: first_stream_id + first_index + index, role, machine: *machine_index, ..Stream::default() }
+    }
+}
