@@ -146,7 +146,7 @@ impl Group {
     pub(super) fn abandon_pending_replies(&mut self, host: &mut Host) {
         let mut abandoned = mem::take(&mut self.calls.awaiting_proof);
         abandoned.extend(self.calls.awaiting_commit.drain(..));
-        self.fail_replies(host, abandoned, ErrorCode::NotLeader, "lost the leadership before it could answer for");
+        self.fail_replies(host, abandoned, ErrorCode::Unavailable, "lost the leadership before it could answer for");
     }
 
     pub(super) fn expire_pending_replies(&mut self, host: &mut Host) {
