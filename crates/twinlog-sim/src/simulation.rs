@@ -20,7 +20,7 @@ use crate::{
     violation::{require, violation},
 };
 
-/// The period at which [`Simulation::run_until`] evaluates its condition.
+/// The period at which [`Simulation::run_until`] evaluates its condition, for each 100 nodes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A simulated cluster with its clients, its store and its checkers.
@@ -162,7 +162,7 @@ impl Simulation {
             if self.now >= deadline {
                 return Ok(false);
             }
-            self.run_for(POLL_INTERVAL)?;
+            self.run_for(POLL_INTERVAL * self.config.node_count.div_ceil(100))?;
         }
         Ok(true)
     }
