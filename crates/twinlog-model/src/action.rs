@@ -100,6 +100,8 @@ pub enum Budget {
     CallTimeout,
     Disconnect,
     Duplicate,
+    /// A delivery that overtakes an earlier message of its link.
+    Reorder,
     Crash,
     Reboot,
     DiskBackup,

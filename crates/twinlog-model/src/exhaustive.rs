@@ -32,7 +32,7 @@ impl Model for Scenario {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let State::Running { world, budgets } = state else { return };
         world.list_actions(actions);
-        actions.retain(|action| action.get_budget().is_none_or(|budget| budgets[budget as usize] > 0));
+        actions.retain(|action| get_budget(world, *action).is_none_or(|budget| budgets[budget as usize] > 0));
         if self.checks_liveness {
             actions.push(Action::CheckLiveness);
         }
@@ -41,7 +41,7 @@ impl Model for Scenario {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let State::Running { world, budgets } = state else { return None };
         let (mut world, mut budgets) = (World::clone(world), *budgets);
-        if let Some(budget) = action.get_budget() {
+        if let Some(budget) = get_budget(&world, action) {
             budgets[budget as usize] -= 1;
         }
         match self.apply_action(&mut world, action) {
@@ -53,6 +53,14 @@ impl Model for Scenario {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always(PROPERTY_NAME, |_, state| *state != State::Violated)]
+    }
+}
+
+/// Reordering needs a bound too, because each rejected entry starts another synchronization.
+fn get_budget(world: &World, action: Action) -> Option<Budget> {
+    match action {
+        Action::Deliver(index) if !world.network.is_oldest_of_link(index) => Some(Budget::Reorder),
+        _ => action.get_budget(),
     }
 }
 

@@ -4,6 +4,7 @@
 //! checker, the random walks and the scripted tests differ only in how they choose the actions.
 
 mod action;
+mod catalog;
 mod enabled;
 mod exhaustive;
 mod history;
@@ -17,10 +18,11 @@ mod store;
 mod world;
 
 pub use action::{Action, Budget, NodeIndex, RestartKind};
+pub use catalog::{list_long_scenarios, list_short_scenarios};
 pub use exhaustive::check_exhaustively;
 pub use network::{Delivery, Envelope, Payload};
 pub use node::{Disk, Node};
 pub use random_walk::{check_random_walk, check_random_walks};
-pub use scenario::{Counterexample, Scenario, Statistics, list_scenarios};
+pub use scenario::{Counterexample, Scenario, Statistics};
 pub use store::{Call, Store};
 pub use world::World;

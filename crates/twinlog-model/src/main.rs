@@ -3,7 +3,9 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
-use twinlog_model::{Counterexample, check_exhaustively, check_random_walks, list_scenarios};
+use twinlog_model::{
+    Counterexample, Scenario, check_exhaustively, check_random_walks, list_long_scenarios, list_short_scenarios,
+};
 
 /// Checks the consensus code against the promises. Prints the run that breaks one, if there is any.
 #[derive(Parser)]
@@ -26,6 +28,10 @@ enum Command {
         #[arg(long, default_value_t = 100_000)]
         count: u64,
     },
+}
+
+fn list_scenarios() -> Vec<Scenario> {
+    [list_short_scenarios(), list_long_scenarios()].concat()
 }
 
 fn run_scenarios(names: &[String], thread_count: usize) -> Result<(), Counterexample> {

@@ -78,10 +78,10 @@ impl Network {
 
     /// Returns the indexes of the envelopes that may arrive next.
     pub fn iterate_deliverable(&self) -> impl Iterator<Item = usize> {
-        (0..self.envelopes.len()).filter(|&index| {
-            self.delivery == Delivery::Unordered
-                || index == 0
-                || self.envelopes[index - 1].get_channel() != self.envelopes[index].get_channel()
-        })
+        (0..self.envelopes.len()).filter(|&index| self.delivery == Delivery::Unordered || self.is_oldest_of_link(index))
+    }
+
+    pub fn is_oldest_of_link(&self, index: usize) -> bool {
+        index == 0 || self.envelopes[index - 1].get_channel() != self.envelopes[index].get_channel()
     }
 }

@@ -1,8 +1,8 @@
-//! The bounded configurations of the exhaustive check, and the results of a check.
+//! A bounded configuration of the exhaustive check, and the results of a check.
 
 use std::fmt;
 
-use twinlog_consensus::{PeerHealth, Term};
+use twinlog_consensus::Term;
 
 use crate::{Action, Budget, Delivery, Payload, World};
 
@@ -21,8 +21,6 @@ pub struct Scenario {
     pub has_instant_flush: bool,
     /// Runs the liveness check from every state.
     pub checks_liveness: bool,
-    /// Small enough for the test suite.
-    pub is_short: bool,
 }
 
 /// The size of a check that has passed.
@@ -119,74 +117,4 @@ impl fmt::Debug for Counterexample {
         }
         write!(formatter, "violation: {}", self.violation)
     }
-}
-
-const ELECT: Action = Action::Campaign(0, PeerHealth::Healthy);
-/// Node 0 leads term 1, paired with node 1.
-const PAIRED: &[Action] = &[ELECT];
-/// Node 0 commits alone in epoch 1.1, and the link is down.
-const SOLO: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0)];
-const ADD_LEARNER: Action = Action::SetLearner { leader: 0, learner: Some(2) };
-
-/// Returns every scenario of the exhaustive check.
-pub fn list_scenarios() -> Vec<Scenario> {
-    use Budget::*;
-    let create = |name, setup, budgets| Scenario {
-        name,
-        node_count: 2,
-        delivery: Delivery::Ordered,
-        setup,
-        budgets,
-        max_term: 3,
-        has_instant_flush: false,
-        checks_liveness: false,
-        is_short: false,
-    };
-    let unordered = |scenario| Scenario { delivery: Delivery::Unordered, ..scenario };
-    let live = |scenario| Scenario { checks_liveness: true, ..scenario };
-    let short = |scenario| Scenario { is_short: true, ..scenario };
-    let three_nodes = |scenario| Scenario { node_count: 3, ..scenario };
-    let instant = |scenario| Scenario { has_instant_flush: true, ..scenario };
-    let with_backup: &[Action] = &[ELECT, Action::BackUpDisk(1)];
-    let with_learner: &[Action] = &[ELECT, ADD_LEARNER];
-    let with_store_backup: &[Action] = &[ELECT, Action::BackUpStore];
-    vec![
-        short(live(create("cut", PAIRED, &[(Fence, 1), (Campaign, 1)]))),
-        short(create("reads", PAIRED, &[(Campaign, 1), (Read, 1), (Append, 1)])),
-        short(create("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)])),
-        short(instant(create("reboot", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)]))),
-        short(instant(create("old-follower", with_backup, &[(Append, 1), (OldDisk, 1), (Campaign, 1)]))),
-        short(live(three_nodes(create("move", with_learner, &[(Pair, 1), (Crash, 1)])))),
-        short(live(create("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]))),
-        short(live(create("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]))),
-        short(live(create("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]))),
-        short(live(create("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]))),
-        live(create("bootstrap", &[], &[(Campaign, 2), (Deadline, 1), (CallTimeout, 1)])),
-        instant(create(
-            "late-replies",
-            PAIRED,
-            &[(Fence, 2), (Pair, 1), (Campaign, 1), (CallTimeout, 1), (Deadline, 1)],
-        )),
-        instant(create("both-read-paths", PAIRED, &[(Fence, 1), (Pair, 1), (Campaign, 1), (Read, 1), (Append, 1)])),
-        instant(unordered(create("reordering", PAIRED, &[(Fence, 1), (Pair, 1), (Append, 1), (Read, 1)]))),
-        create("crash", PAIRED, &[(Fence, 1), (Campaign, 1), (Crash, 1)]),
-        live(create("reboot-solo", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)])),
-        instant(create("reboot-both", SOLO, &[(Pair, 1), (Campaign, 1), (Reboot, 2)])),
-        instant(create("old-disk", PAIRED, &[(Fence, 1), (Append, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)])),
-        instant(three_nodes(create("replacement", with_learner, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]))),
-        instant(live(create("wiped-peer", SOLO, &[(Wipe, 1), (Learner, 1), (Pair, 1), (Campaign, 1), (Crash, 1)]))),
-        live(create(
-            "forced-recovery",
-            PAIRED,
-            &[(Fence, 1), (Retire, 1), (ForcedRecovery, 1), (CallTimeout, 1), (Deadline, 1), (Crash, 1)],
-        )),
-        instant(live(create("store-loss", PAIRED, &[(StoreLoss, 1), (NewStore, 1), (Fence, 1), (Campaign, 1)]))),
-        instant(create("store-restore", with_store_backup, &[(Fence, 2), (Pair, 1), (Campaign, 1), (StoreRestore, 1)])),
-        instant(create(
-            "snapshots",
-            SOLO,
-            &[(Append, 1), (Compact, 1), (Snapshot, 1), (Pair, 1), (Crash, 1), (Campaign, 1)],
-        )),
-        live(create("transfers", PAIRED, &[(Transfer, 2), (Append, 1), (Fence, 1), (Read, 1), (Pair, 1)])),
-    ]
 }

@@ -1,12 +1,12 @@
-//! The short model checks. `docs/protocol.md` has the commands for the long ones.
+//! The short model checks. `docs/model-check.md` has the commands for the long ones.
 
-use twinlog_model::{check_exhaustively, check_random_walks, list_scenarios};
+use twinlog_model::{check_exhaustively, check_random_walks, list_short_scenarios};
 
 const THREAD_COUNT: usize = 2;
 
 #[test]
 fn short_scenarios_have_no_violation() {
-    for scenario in list_scenarios().iter().filter(|scenario| scenario.is_short) {
+    for scenario in &list_short_scenarios() {
         let statistics = check_exhaustively(scenario, THREAD_COUNT)
             .unwrap_or_else(|counterexample| panic!("scenario {}:\n{counterexample:?}", scenario.name));
         assert!(statistics.state_count > 1_000, "scenario {} has only {statistics:?}", scenario.name);

@@ -72,7 +72,8 @@ fn witness_vote_waits_until_the_own_vote_is_durable() {
     group.run(Action::Disconnect(A, B));
     group.hold(Hold::Flushes(B));
     group.campaign_alone(B);
-    assert_eq!(group.get_register().voted_for, None);
+    group.run(Action::Disconnect(A, B));
+    assert_eq!((group.get_term(B), group.get_register().voted_for), (2, None));
 }
 
 #[test]

@@ -42,7 +42,10 @@ fn paired_commit_needs_both_flushes() {
     for node in [A, B] {
         let mut group = TestGroup::start_paired();
         group.hold(Hold::Flushes(node));
-        assert!(!group.try_commit(A));
+        let expected_commit_index = group.get_replica(A).get_commit_index();
+        group.run(Action::Append(A));
+        assert!(group.try_read(A));
+        assert_eq!(group.get_replica(A).get_commit_index(), expected_commit_index);
         group.release(Hold::Flushes(node));
         assert_eq!(group.get_replica(A).get_two_copy_index(), group.get_replica(A).get_log().get_last_index());
     }

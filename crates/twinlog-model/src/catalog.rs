@@ -1,0 +1,135 @@
+//! The scenarios of the exhaustive check.
+
+use twinlog_consensus::PeerHealth;
+
+use crate::{
+    Action,
+    Budget::{self, *},
+    Delivery, RestartKind, Scenario,
+};
+
+const ELECT: Action = Action::Campaign(0, PeerHealth::Healthy);
+const CRASH_LEADER: Action = Action::Restart { node: 0, kind: RestartKind::Crash, kept_write_count: 0 };
+
+/// Node 0 leads term 1, paired with node 1.
+const PAIRED: &[Action] = &[ELECT];
+/// Node 0 commits alone in epoch 1.1, and the link is down.
+const SOLO: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0)];
+/// Both replicas are verified and connected, and neither leads.
+const LEADERLESS: &[Action] = &[ELECT, CRASH_LEADER, Action::Connect(0, 1)];
+/// Node 2 has copied the log of a paired group.
+const WITH_LEARNER: &[Action] = &[ELECT, Action::SetLearner { leader: 0, learner: Some(2) }];
+const WITH_FOLLOWER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(1)];
+const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
+
+impl Scenario {
+    fn new(name: &'static str, setup: &'static [Action], budgets: &'static [(Budget, u8)]) -> Self {
+        Self {
+            name,
+            node_count: if setup == WITH_LEARNER { 3 } else { 2 },
+            delivery: Delivery::Ordered,
+            setup,
+            budgets,
+            max_term: 3,
+            has_instant_flush: false,
+            checks_liveness: false,
+        }
+    }
+
+    fn with_instant_flush(self) -> Self {
+        Self { has_instant_flush: true, ..self }
+    }
+
+    fn with_liveness(self) -> Self {
+        Self { checks_liveness: true, ..self }
+    }
+
+    fn with_reordering(self) -> Self {
+        Self { delivery: Delivery::Unordered, ..self }
+    }
+}
+
+/// Returns the scenarios that are small enough for the test suite.
+pub fn list_short_scenarios() -> Vec<Scenario> {
+    vec![
+        Scenario::new("cut", PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
+        Scenario::new("duel", LEADERLESS, &[(Campaign, 2)]).with_instant_flush(),
+        Scenario::new("reads", PAIRED, &[(Campaign, 1), (Fence, 1), (Read, 2)]).with_instant_flush(),
+        Scenario::new("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)]),
+        Scenario::new("reboot", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)]).with_instant_flush(),
+        Scenario::new("old-follower", WITH_FOLLOWER_BACKUP, &[(Append, 1), (OldDisk, 1), (Campaign, 1)])
+            .with_instant_flush(),
+        Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
+        Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
+        Scenario::new("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]).with_liveness(),
+        Scenario::new("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]).with_liveness(),
+        Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
+    ]
+}
+
+/// Returns the scenarios that take seconds to minutes each.
+pub fn list_long_scenarios() -> Vec<Scenario> {
+    let with_delayed_flush = [
+        Scenario::new("bootstrap", &[], &[(Campaign, 2), (Deadline, 2), (CallTimeout, 1)]).with_liveness(),
+        Scenario::new("crashes", PAIRED, &[(Fence, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
+        Scenario::new("reboot-solo", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1), (Append, 1)]).with_liveness(),
+        Scenario::new(
+            "old-disk-flushes",
+            WITH_FOLLOWER_BACKUP,
+            &[(Append, 1), (OldDisk, 1), (Campaign, 1), (Crash, 1)],
+        ),
+        Scenario::new(
+            "forced-recovery",
+            PAIRED,
+            &[(Fence, 1), (Append, 1), (Retire, 1), (ForcedRecovery, 1), (CallTimeout, 1), (Deadline, 1), (Crash, 1)],
+        )
+        .with_liveness(),
+        Scenario::new(
+            "transfers",
+            PAIRED,
+            &[(Transfer, 2), (Append, 1), (Fence, 1), (Read, 1), (Pair, 1), (Disconnect, 1)],
+        )
+        .with_liveness(),
+    ];
+    let with_instant_flush = [
+        Scenario::new("late-replies", PAIRED, &[(Fence, 2), (Pair, 1), (Campaign, 1), (CallTimeout, 2), (Deadline, 2)]),
+        Scenario::new("duels", LEADERLESS, &[(Campaign, 2), (CallTimeout, 1), (Deadline, 2)]).with_liveness(),
+        Scenario::new("both-read-paths", PAIRED, &[(Fence, 1), (Pair, 1), (Campaign, 1), (Read, 2), (Append, 1)]),
+        Scenario::new(
+            "reordered-log",
+            PAIRED,
+            &[(Fence, 1), (Pair, 1), (Append, 1), (Read, 1), (Reorder, 2), (Duplicate, 1)],
+        )
+        .with_reordering()
+        .with_liveness(),
+        Scenario::new("reordered-election", PAIRED, &[(Campaign, 1), (Fence, 1), (Read, 1), (Reorder, 2)])
+            .with_reordering(),
+        Scenario::new("reboot-both", SOLO, &[(Pair, 1), (Campaign, 1), (Reboot, 2), (Append, 1)]),
+        Scenario::new(
+            "old-disk",
+            PAIRED,
+            &[(Fence, 1), (Pair, 1), (Append, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)],
+        ),
+        Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
+        Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
+        Scenario::new(
+            "wiped-peer",
+            SOLO,
+            &[(Wipe, 1), (Learner, 1), (Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)],
+        )
+        .with_liveness(),
+        Scenario::new("store-loss", PAIRED, &[(StoreLoss, 1), (NewStore, 1), (Fence, 1), (Campaign, 1), (Deadline, 1)])
+            .with_liveness(),
+        Scenario::new(
+            "store-restore",
+            WITH_STORE_BACKUP,
+            &[(Fence, 2), (Pair, 1), (Campaign, 1), (StoreRestore, 1), (Append, 1)],
+        ),
+        Scenario::new(
+            "snapshots",
+            SOLO,
+            &[(Append, 1), (Compact, 1), (Snapshot, 1), (Pair, 1), (Crash, 1), (Campaign, 1)],
+        ),
+    ];
+    with_delayed_flush.into_iter().chain(with_instant_flush.map(Scenario::with_instant_flush)).collect()
+}
