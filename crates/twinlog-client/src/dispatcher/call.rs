@@ -94,6 +94,11 @@ impl PendingCall {
         }
     }
 
+    /// Returns the time since the submission, up to the timeout.
+    pub fn get_age_ms(&self, now_ms: u64) -> u64 {
+        self.timeout_ms.saturating_sub(self.deadline_ms.saturating_sub(now_ms + 1))
+    }
+
     /// Returns how long the node may hold the call although it is healthy.
     pub fn get_wait_ms(&self) -> u64 {
         match &self.message.request {

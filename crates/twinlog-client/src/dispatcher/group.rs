@@ -45,6 +45,8 @@ pub struct Group {
     pub last_failure: Option<String>,
     /// No call is sent before this time.
     pub retry_time_ms: u64,
+    /// The node in whose congestion window the group waits for a turn.
+    pub blocking_node_id: Option<u32>,
     pub hedge: HedgeState,
 }
 
@@ -64,6 +66,7 @@ impl Group {
             failure_count: 0,
             last_failure: None,
             retry_time_ms: 0,
+            blocking_node_id: None,
             hedge: HedgeState::default(),
         }
     }
@@ -143,8 +146,13 @@ impl Dispatcher {
         self.send_waiting_calls(group);
     }
 
-    /// Starts attempts in submission order, as far as the backoff, the window and the sequences allow.
+    /// Starts attempts in submission order, as far as the backoff, the windows and the sequences allow.
     pub(super) fn send_waiting_calls(&mut self, group: u32) {
+        self.send_calls_with_turn(group, 0);
+    }
+
+    /// The first `turn_call_count` calls go ahead of the other groups that wait for the same node.
+    pub(super) fn send_calls_with_turn(&mut self, group: u32, mut turn_call_count: usize) {
         if self.groups[group as usize].producer.is_expired {
             self.replace_expired_producer(group);
         }
@@ -157,10 +165,15 @@ impl Dispatcher {
                     self.record_unreachable_group(group);
                     return;
                 }
-            } else if self.calls[&call_id].assigned_sequence.is_none_or(|s| self.can_send_sequence(group, s)) {
+            } else if !self.shed_late_call(group) {
+                let sequence = self.calls[&call_id].assigned_sequence;
+                if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence))
+                    || !self.acquire_window(group, turn_call_count > 0)
+                {
+                    return;
+                }
+                turn_call_count = turn_call_count.saturating_sub(1);
                 self.start_routed_attempt(group, call_id);
-            } else {
-                return;
             }
         }
     }
@@ -238,7 +251,7 @@ impl Dispatcher {
     /// Makes `node_id` the target. Calls that can be sent again do not wait for the earlier target.
     pub(super) fn switch_target(&mut self, group: u32, node_id: u32) {
         let state = &mut self.groups[group as usize];
-        (state.target_node_id, state.uses_forwarding) = (node_id, false);
+        (state.target_node_id, state.uses_forwarding, state.blocking_node_id) = (node_id, false, None);
         state.round = state.round.wrapping_add(1);
         for call_id in state.attempted_calls.clone() {
             if let Some(call) = self.calls.get_mut(&call_id).filter(|call| call.can_resend()) {

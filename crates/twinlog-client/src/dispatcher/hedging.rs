@@ -51,7 +51,8 @@ impl Dispatcher {
 
     pub(super) fn handle_hedge_timer(&mut self, group: u32, timer_ms: u64) {
         let state = &mut self.groups[group as usize];
-        if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() || state.in_flight_count == 0 {
+        let is_idle = state.in_flight_count == 0 && state.blocking_node_id.is_none();
+        if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() || is_idle {
             return;
         }
         if self.now_ms < state.hedge.due_time_ms {

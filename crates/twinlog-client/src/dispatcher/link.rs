@@ -10,6 +10,7 @@ use twinlog_proto::limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES};
 
 use super::Dispatcher;
 use super::call::AttemptId;
+use super::congestion::Congestion;
 use crate::{Error, ErrorCode};
 
 /// A batch ends with the call that takes it to this size.
@@ -53,6 +54,7 @@ pub struct Link {
     reconnect_time_ms: u64,
     /// The node has stayed silent about a group that it no longer leads, and has decided no call since.
     pub is_suspected: bool,
+    pub congestion: Congestion,
 }
 
 impl Link {
@@ -91,6 +93,7 @@ impl Dispatcher {
     pub(super) fn enqueue_attempt(&mut self, node_id: u32, attempt_id: AttemptId) {
         let link = self.links.entry(node_id).or_default();
         link.queue.push_back(attempt_id);
+        link.congestion.record_attempt_start();
         match link.state {
             ConnectionState::Established => link.wake_sender(),
             ConnectionState::Connecting => {}
@@ -110,7 +113,10 @@ impl Dispatcher {
             && let Some(attempt_id) = link.queue.pop_front()
         {
             let call = self.calls.get_mut(&attempt_id.get_call_id());
-            let Some(call) = call.filter(|call| call.is_current_attempt(attempt_id, node_id)) else { continue };
+            let Some(call) = call.filter(|call| call.is_current_attempt(attempt_id, node_id)) else {
+                link.congestion.record_attempt_end();
+                continue;
+            };
             if batch.is_empty() {
                 batch.reserve((call.reserved_bytes as usize * (link.queue.len() + 1)).min(TARGET_BATCH_BYTES));
             }
@@ -119,11 +125,13 @@ impl Dispatcher {
             message.encode_length_delimited(&mut batch).expect("a Vec grows as needed");
             call_count += 1;
         }
-        if batch.is_empty() {
-            link.waker = Some(waker.clone());
-            return Poll::Pending;
+        if !batch.is_empty() {
+            return Poll::Ready(Some(batch.into()));
         }
-        Poll::Ready(Some(batch.into()))
+        link.waker = Some(waker.clone());
+        // No reply follows a skipped attempt, so the room that it leaves is used here.
+        self.resume_blocked_groups(node_id);
+        Poll::Pending
     }
 
     pub fn handle_connection_established(&mut self, node_id: u32) {
@@ -143,11 +151,13 @@ impl Dispatcher {
         }
         (link.state, link.last_failure) = (ConnectionState::Closed, Some(cause.to_owned()));
         link.connection_id += 1;
+        link.congestion.reset_window();
         link.reconnect_time_ms = self.now_ms + (1 << link.failure_count.min(MAX_RECONNECT_EXPONENT));
         link.failure_count = link.failure_count.saturating_add(1);
         link.wake_sender();
         for attempt_id in attempt_ids {
             self.handle_attempt_failure(node_id, attempt_id, Error::outcome_unknown(ErrorCode::Unavailable, cause));
         }
+        self.resume_blocked_groups(node_id);
     }
 }

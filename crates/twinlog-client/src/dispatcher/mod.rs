@@ -5,6 +5,7 @@
 //! number of affected groups and not with the number of waiting calls.
 
 mod call;
+mod congestion;
 mod group;
 mod hedging;
 mod link;
@@ -253,18 +254,8 @@ impl Dispatcher {
     }
 
     fn expire_call(&mut self, call_id: CallId) {
-        let Some(call) = self.calls.get(&call_id) else { return };
-        let (kind, attempt) = (call.kind, call.attempt);
-        let mut message = format!("no result within {} ms", call.timeout_ms);
-        if let Some(attempt) = attempt {
-            message += &format!(" from node {}", attempt.node_id);
-        }
-        if let CallKind::Routed(group) = kind {
-            let last_failure = self.groups[group as usize].last_failure.as_deref();
-            message = format!("group {group}: {message}");
-            message.extend(last_failure.into_iter().flat_map(|failure| ["; last failure: ", failure]));
-        }
-        self.complete_call(call_id, CallResult::Error(Error::not_applied(ErrorCode::DeadlineExceeded, message)));
+        let Some((kind, attempt)) = self.calls.get(&call_id).map(|call| (call.kind, call.attempt)) else { return };
+        self.fail_with_timeout(call_id);
         if let CallKind::Routed(group) = kind {
             // A timeout below the hedge delay must not keep the group on a silent node.
             if attempt.is_some() {
@@ -272,6 +263,20 @@ impl Dispatcher {
             }
             self.send_waiting_calls(group);
         }
+    }
+
+    fn fail_with_timeout(&mut self, call_id: CallId) {
+        let call = &self.calls[&call_id];
+        let mut message = format!("no result after {} of {} ms", call.get_age_ms(self.now_ms), call.timeout_ms);
+        if let Some(attempt) = call.attempt {
+            message += &format!(" from node {}", attempt.node_id);
+        }
+        if let CallKind::Routed(group) = call.kind {
+            let last_failure = self.groups[group as usize].last_failure.as_deref();
+            message = format!("group {group}: {message}");
+            message.extend(last_failure.into_iter().flat_map(|failure| ["; last failure: ", failure]));
+        }
+        self.complete_call(call_id, CallResult::Error(Error::not_applied(ErrorCode::DeadlineExceeded, message)));
     }
 }
 

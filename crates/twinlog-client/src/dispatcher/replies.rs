@@ -56,12 +56,20 @@ impl Dispatcher {
                 let message = format!("the reply of node {node_id} has no result of a known type");
                 CallResult::Error(Error::outcome_unknown(ErrorCode::Unspecified, message))
             });
+            let congestion = &mut self.links.entry(node_id).or_default().congestion;
+            congestion.record_attempt_end();
+            match &result {
+                CallResult::Error(error) if error.code() == ErrorCode::Overloaded => congestion.record_overload(),
+                CallResult::Error(error) if !error.logged => {}
+                _ => congestion.record_success(),
+            }
             match result {
                 CallResult::Error(error) if !error.logged => self.handle_attempt_failure(node_id, attempt_id, error),
                 // A success or a logged refusal is final, even if its attempt was superseded.
                 result => self.handle_final_result(node_id, attempt_id.get_call_id(), result),
             }
         }
+        self.resume_blocked_groups(node_id);
     }
 
     fn handle_final_result(&mut self, node_id: u32, call_id: CallId, result: CallResult) {

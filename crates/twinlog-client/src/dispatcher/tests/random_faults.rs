@@ -164,6 +164,7 @@ fn run_simulation(seed: u64) -> [usize; 3] {
     let sizes =
         [dispatcher.calls.len(), dispatcher.timers.len(), state.waiting_calls.len(), state.attempted_calls.len()];
     assert_eq!((sizes, state.in_flight_count), ([0; 4], 0), "seed {seed}: state has leaked");
+    assert!(dispatcher.links.values().all(|link| link.congestion.outstanding_count == 0), "seed {seed}");
     counts
 }
 

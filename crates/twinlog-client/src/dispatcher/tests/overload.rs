@@ -1,0 +1,140 @@
+//! Open-loop overload of a model node with a bounded queue, for which a refusal also costs time.
+
+use std::collections::{HashSet, VecDeque};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::*;
+
+const GROUP_COUNT: u32 = 500;
+const CAPACITY_PER_MS: usize = 10;
+/// An append costs as much time as this many refusals.
+const APPEND_COST: usize = 4;
+/// 400 ms of work, which is above the hedge delay.
+const QUEUE_LIMIT: usize = 4000;
+const BURST_MS: usize = 10_000;
+
+#[derive(Default)]
+struct ModelNode {
+    queue: VecDeque<Call>,
+    /// The group and sequence of each accepted append.
+    accepted: HashSet<(u32, u64)>,
+    work_credit: isize,
+    refusal_count: usize,
+}
+
+impl ModelNode {
+    fn run_one_ms(&mut self, client: &mut TestClient) {
+        self.work_credit = self.work_credit.min(0) + (CAPACITY_PER_MS * APPEND_COST) as isize;
+        for call in client.receive_calls(NODE_A) {
+            let &AppendRequest { group, sequence, after_sequence, confirmed_sequence, .. } = get_append(&call);
+            let group = group.unwrap();
+            let code = if self.queue.len() >= QUEUE_LIMIT {
+                ErrorCode::Overloaded
+            } else if after_sequence > confirmed_sequence && !self.accepted.contains(&(group, after_sequence)) {
+                ErrorCode::SequenceGap
+            } else {
+                self.accepted.insert((group, sequence));
+                self.queue.push_back(call);
+                continue;
+            };
+            self.refuse_call(client, NODE_A, &call, create_refusal(code));
+        }
+        for probe in client.receive_calls(NODE_B) {
+            self.refuse_call(client, NODE_B, &probe, create_redirect(NODE_A));
+        }
+        while self.work_credit > 0
+            && let Some(call) = self.queue.pop_front()
+        {
+            self.work_credit -= APPEND_COST as isize;
+            client.send_reply(NODE_A, &call, create_success(NODE_A, 1));
+        }
+        client.advance_time(1);
+    }
+
+    fn refuse_call(&mut self, client: &mut TestClient, node_id: u32, call: &Call, result: CallResult) {
+        self.work_credit -= 1;
+        self.refusal_count += 1;
+        client.send_reply(node_id, call, result);
+    }
+}
+
+#[derive(Debug)]
+struct OverloadResult {
+    /// The successes during the burst, as a percentage of the capacity.
+    goodput_percent: usize,
+    /// The refused attempts and probes, as a percentage of the capacity.
+    refusal_percent: usize,
+    unknown_count: usize,
+    /// The time after the burst until no backlog is left.
+    recovery_ms: usize,
+}
+
+/// Offers `load_factor` times the capacity with skewed groups, and then a fifth of the capacity.
+fn run_overload(load_factor: usize) -> OverloadResult {
+    let mut client = TestClient::new();
+    let metadata = create_metadata(2, 2);
+    let groups = vec![metadata.groups[0]; GROUP_COUNT as usize];
+    client.dispatcher.update_metadata(Arc::new(ClusterMetadata { groups, ..(*metadata).clone() }));
+    let (mut node, mut random) = (ModelNode::default(), SmallRng::seed_from_u64(1));
+    let mut run_one_ms = |client: &mut TestClient, call_count| {
+        for _ in 0..call_count {
+            client.submit(create_append((f64::from(GROUP_COUNT) * random.random::<f64>().powi(3)) as u32));
+        }
+        node.run_one_ms(client);
+    };
+    (0..BURST_MS).for_each(|_| run_one_ms(&mut client, load_factor * CAPACITY_PER_MS));
+    let count_results = |client: &TestClient, is_counted: fn(&CallResult) -> bool| {
+        client.results.lock().unwrap().iter().flatten().filter(|result| is_counted(result)).count()
+    };
+    let success_count = count_results(&client, |result| matches!(result, CallResult::Append(_)));
+    let mut recovery_ms = 0;
+    while client.dispatcher.calls.len() > CAPACITY_PER_MS && recovery_ms < BURST_MS {
+        run_one_ms(&mut client, CAPACITY_PER_MS / 5);
+        recovery_ms += 1;
+    }
+    OverloadResult {
+        goodput_percent: 100 * success_count / (CAPACITY_PER_MS * BURST_MS),
+        refusal_percent: 100 * node.refusal_count / (CAPACITY_PER_MS * BURST_MS),
+        unknown_count: count_results(
+            &client,
+            |result| matches!(result, CallResult::Error(error) if !error.is_not_applied()),
+        ),
+        recovery_ms,
+    }
+}
+
+#[test]
+fn overload_keeps_the_goodput_and_leaves_a_short_backlog() {
+    for result in [2, 5].map(run_overload) {
+        assert!(result.goodput_percent >= 95 && result.refusal_percent <= 10, "{result:?}");
+        assert!(result.unknown_count == 0 && result.recovery_ms <= 2000, "{result:?}");
+    }
+}
+
+#[test]
+fn backlogged_call_near_its_deadline_is_not_sent() {
+    let mut client = TestClient::new();
+    client.stopped_nodes.extend([NODE_A, NODE_B]);
+    let late_index = client.submit(create_append(0));
+    client.advance_time(TIMEOUT_MS - 500);
+    client.submit_appends(1);
+    client.stopped_nodes.remove(&NODE_B);
+    client.advance_time(499);
+    client.assert_error(late_index, ErrorCode::DeadlineExceeded, Outcome::NotApplied);
+    let appends = client.receive_calls(NODE_B).into_iter().filter(|call| call.request.as_ref().unwrap().is_write());
+    assert_eq!(list_sequences(&appends.collect::<Vec<_>>()), [(2, 0, 1)]);
+}
+
+#[test]
+fn group_that_waits_for_the_window_of_a_silent_node_is_hedged() {
+    let mut client = TestClient::new();
+    client.submit_appends(100);
+    let calls = client.receive_calls(NODE_A);
+    client.send_reply(NODE_A, &calls[99], create_refusal(ErrorCode::Overloaded));
+    client.submit(create_append(1));
+    client.advance_time(300);
+    assert_eq!(client.receive_calls(NODE_A), []);
+    let is_probe_of_group_1 = |call: &Call| matches!(call.request, Some(Request::Read(ReadRequest { group: 1, .. })));
+    assert!(client.receive_calls(NODE_B).iter().any(is_probe_of_group_1));
+}
