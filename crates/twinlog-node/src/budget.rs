@@ -73,6 +73,10 @@ pub(crate) struct Charge {
 }
 
 impl Charge {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Increases the charge, even beyond the limit.
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.byte_count += byte_count;

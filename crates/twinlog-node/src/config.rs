@@ -48,6 +48,8 @@ pub struct NodeConfig {
     /// The mean time between two checks of the store for newer cluster metadata.
     #[serde(with = "humantime_serde")]
     pub metadata_poll_interval: Duration,
+    /// The threads that serve clients. With 0, the shard's thread does.
+    pub client_threads: u8,
     pub witness: WitnessConfig,
     pub shard: ShardConfig,
     pub storage: StorageSettings,
@@ -73,6 +75,7 @@ impl Default for NodeConfig {
             insecure: false,
             is_old_disk: false,
             metadata_poll_interval: Duration::from_secs(10),
+            client_threads: 0,
             witness: WitnessConfig::default(),
             shard: ShardConfig::default(),
             storage: StorageSettings::default(),

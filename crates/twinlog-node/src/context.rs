@@ -16,6 +16,7 @@ use crate::{
     budget::{Charge, ClientBudgets},
     event::{Event, EventSender},
     forwarding::Forwarder,
+    intake::{Intake, estimate_work_units},
     metadata::MetadataCache,
     metrics::{CallMetrics, add_process_metrics},
 };
@@ -27,6 +28,7 @@ pub(crate) struct NodeContext {
     pub metadata: Arc<MetadataCache>,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
+    pub intake: Intake,
     pub metrics: CallMetrics,
     /// Cancelled when a graceful stop begins.
     pub stopping: CancellationToken,
@@ -65,8 +67,9 @@ impl NodeContext {
 
     /// Executes `call` on this node's shard.
     pub async fn execute_locally(&self, call: Call, charge: Charge) -> call_reply::Result {
+        let _permit = self.intake.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
         let (reply, result) = oneshot::channel();
-        self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply });
+        self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply, _permit });
         result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()))
     }
 

@@ -134,11 +134,12 @@ impl EventLoop {
                 self.streams.insert(client_id, replies);
                 None
             }
+            Event::StreamCalls { client_id, calls, .. } => Some(Input::Calls { client_id, calls }),
             Event::CloseStream { client_id } => {
                 self.streams.remove(&client_id);
                 None
             }
-            Event::SingleCall { mut call, charge, reply } => {
+            Event::SingleCall { mut call, charge, reply, .. } => {
                 call.id = self.single_calls.insert((reply, charge)) as u64;
                 Some(Input::Calls { client_id: SINGLE_CALL_CLIENT_ID, calls: vec![*call] })
             }

@@ -6,6 +6,7 @@
 
 mod arguments;
 mod budget;
+mod client_threads;
 mod config;
 mod context;
 mod controller;
@@ -15,6 +16,7 @@ mod event;
 mod event_loop;
 mod forwarding;
 mod grpc;
+mod intake;
 mod metadata;
 mod metrics;
 mod monitoring;

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use tokio::{
+    runtime::Handle,
     sync::{mpsc, watch},
     task::{JoinError, JoinSet},
     time::timeout,
@@ -18,6 +19,7 @@ use twinlog_witness::Witness;
 use crate::{
     NodeConfig, NodeError,
     budget::ClientBudgets,
+    client_threads::ClientThreads,
     config::convert_to_bytes,
     context::NodeContext,
     controller::start_controller,
@@ -43,6 +45,7 @@ pub struct Node {
     shard_task: AbortOnDropHandle<Result<(), NodeError>>,
     server_task: AbortOnDropHandle<Result<(), NodeError>>,
     _auxiliary_tasks: JoinSet<()>,
+    _client_threads: ClientThreads,
 }
 
 impl Node {
@@ -71,7 +74,14 @@ impl Node {
         let (storage, recovery) = convert_task_result(recovery_task.await)?;
 
         // Listening starts after recovery, so that peers and clients are refused until the node can answer.
-        let client_listener = network.listen(client_listen_address, config.limits.get_connection_limits()).await?;
+        let client_threads = ClientThreads::start(config.client_threads.into()).map_err(NodeError::SpawnThread)?;
+        let client_listener = listen_on_runtime(
+            &client_threads.get_handle(),
+            &network,
+            client_listen_address,
+            config.limits.get_connection_limits(),
+        )
+        .await?;
         let peer_listener = network.listen(peer_listen_address, ConnectionLimits::default()).await?;
         let info = NodeInfo {
             node_id: node_id.0,
@@ -113,10 +123,13 @@ impl Node {
         };
         Ok(Self {
             shard_task: AbortOnDropHandle::new(tokio::spawn(launcher.run_shard(event_receiver))),
-            server_task: AbortOnDropHandle::new(tokio::spawn(serve_clients(context.clone(), client_listener))),
+            server_task: AbortOnDropHandle::new(
+                client_threads.get_handle().spawn(serve_clients(context.clone(), client_listener)),
+            ),
             context,
             metrics_address,
             _auxiliary_tasks: auxiliary_tasks,
+            _client_threads: client_threads,
         })
     }
 
@@ -175,10 +188,22 @@ fn create_context(
         metadata,
         budgets: ClientBudgets::new(node_limit_bytes, address_limit_bytes),
         metrics: CallMetrics::default(),
+        intake: Default::default(),
         stopping: Default::default(),
         draining: Default::default(),
         next_stream_id: Default::default(),
     }
+}
+
+/// Returns a listener whose sockets `runtime` polls.
+async fn listen_on_runtime(
+    runtime: &Handle,
+    network: &Network,
+    address: &str,
+    limits: ConnectionLimits,
+) -> Result<Listener, NodeError> {
+    let (network, address) = (network.clone(), address.to_owned());
+    convert_task_result(runtime.spawn(async move { Ok(network.listen(&address, limits).await?) }).await)
 }
 
 /// Returns `address`, with the port of `listener` in place of port 0.

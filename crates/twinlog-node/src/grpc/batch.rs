@@ -11,7 +11,7 @@ use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
     v1::{BatchReply, Call, CallReply, Error, call_reply},
 };
-use twinlog_shard::{ClientId, Input};
+use twinlog_shard::ClientId;
 
 use super::{
     Caller,
@@ -23,11 +23,10 @@ use crate::{
     context::{NodeContext, create_stopped_error, create_stopping_error},
     event::Event,
     forwarding::{copy_for_forwarding, is_forwardable},
+    intake::{IntakePermit, TURN_UNITS, estimate_work_units},
     metrics::CallKind,
 };
 
-/// The session yields the thread after it has decoded this many bytes of one message.
-const DECODE_QUANTUM_BYTES: usize = 256 << 10;
 /// The most that the tag and length of one `CallReply` add to a `BatchReply`.
 const REPLY_FRAMING_BYTES: usize = 5;
 /// An upper bound on the encoding of the reply to a write, apart from its balances.
@@ -40,6 +39,44 @@ struct PendingCall {
     charged_bytes: usize,
     arrival_time: Instant,
     forwardable_copy: Option<Box<Call>>,
+}
+
+/// Consecutive calls of one message, for which the event loop has room.
+struct Turn {
+    encoded_calls: Vec<Bytes>,
+    arrival_time: Instant,
+    permit: IntakePermit,
+}
+
+/// Splits the messages of a stream into turns.
+struct TurnReader {
+    reader: MessageReader,
+    context: Arc<NodeContext>,
+    /// The remaining calls of the current message, its arrival time and its charge.
+    message: Option<(std::vec::IntoIter<Bytes>, Instant, Charge)>,
+}
+
+impl TurnReader {
+    async fn read_turn(&mut self) -> Result<Option<Turn>, Error> {
+        loop {
+            self.message.take_if(|(calls, ..)| calls.len() == 0);
+            let Some((calls, arrival_time, _)) = &mut self.message else {
+                let Some((message, charge)) = self.reader.read_message().await? else { return Ok(None) };
+                self.message = Some((split_batch(&message)?.into_iter(), Instant::now(), charge));
+                continue;
+            };
+            let mut encoded_calls = Vec::with_capacity(calls.len().min(TURN_UNITS));
+            let mut unit_count = 0;
+            while unit_count < TURN_UNITS
+                && let Some(call) = calls.next()
+            {
+                unit_count += estimate_work_units(call.len());
+                encoded_calls.push(call);
+            }
+            let permit = self.context.intake.acquire_permit(unit_count).await;
+            return Ok(Some(Turn { encoded_calls, arrival_time: *arrival_time, permit }));
+        }
+    }
 }
 
 /// The state of one `Batch` stream.
@@ -77,8 +114,9 @@ impl BatchSession {
     pub async fn run(mut self, reader: MessageReader) {
         let (replies, mut shard_replies) = mpsc::unbounded_channel();
         self.context.events.send_event(Event::OpenStream { client_id: self.client_id, replies });
-        let mut messages = pin!(futures::stream::unfold(reader, |mut reader| async {
-            reader.read_message().await.transpose().map(|message| (message, reader))
+        let turn_reader = TurnReader { reader, context: self.context.clone(), message: None };
+        let mut turns = pin!(futures::stream::unfold(turn_reader, |mut turn_reader| async {
+            turn_reader.read_turn().await.transpose().map(|turn| (turn, turn_reader))
         }));
         let mut draining = pin!(self.context.draining.clone().cancelled_owned());
         let mut end_status = None;
@@ -90,8 +128,8 @@ impl BatchSession {
                     None => return drop(self.output.send(Err(create_stopped_error()))),
                 },
                 Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result),
-                message = messages.next(), if end_status.is_none() => end_status = match message {
-                    Some(Ok(message)) => self.submit_calls(message).await.err().map(Err),
+                turn = turns.next(), if end_status.is_none() => end_status = match turn {
+                    Some(Ok(turn)) => self.submit_calls(turn).err().map(Err),
                     Some(Err(error)) => Some(Err(error)),
                     None => Some(Ok(())),
                 },
@@ -105,35 +143,22 @@ impl BatchSession {
         self.context.events.send_event(Event::CloseStream { client_id: self.client_id });
     }
 
-    async fn submit_calls(&mut self, message: Bytes) -> Result<(), Error> {
-        let arrival_time = Instant::now();
-        let mut encoded_calls = split_batch(&message)?.into_iter();
-        loop {
-            let mut calls = Vec::with_capacity(encoded_calls.len());
-            let result = self.admit_calls(&mut encoded_calls, arrival_time, &mut calls);
-            if !calls.is_empty() {
-                self.context.events.send_event(Event::Input(Input::Calls { client_id: self.client_id, calls }));
-            }
-            if result.is_err() || encoded_calls.len() == 0 {
-                return result;
-            }
-            tokio::task::yield_now().await;
-        }
+    fn submit_calls(&mut self, turn: Turn) -> Result<(), Error> {
+        let mut calls = Vec::with_capacity(turn.encoded_calls.len());
+        let result = self.admit_calls(turn.encoded_calls, turn.arrival_time, &mut calls);
+        self.context.events.send_event(Event::StreamCalls { client_id: self.client_id, calls, _permit: turn.permit });
+        result
     }
 
-    /// Decodes up to [`DECODE_QUANTUM_BYTES`] of `encoded_calls`, and appends the admitted ones to `calls`.
+    /// Decodes `encoded_calls`, and appends the admitted ones to `calls`. Fails at the first malformed one.
     fn admit_calls(
         &mut self,
-        encoded_calls: &mut impl Iterator<Item = Bytes>,
+        encoded_calls: Vec<Bytes>,
         arrival_time: Instant,
         calls: &mut Vec<Call>,
     ) -> Result<(), Error> {
-        let mut decoded_bytes = 0;
-        while decoded_bytes < DECODE_QUANTUM_BYTES
-            && let Some(encoded_call) = encoded_calls.next()
-        {
+        for encoded_call in encoded_calls {
             let encoded_bytes = encoded_call.len();
-            decoded_bytes += encoded_bytes;
             let mut call = decode_call(encoded_call)?;
             let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
             match self.caller.admit_call(&self.context, &call, charged_bytes) {

@@ -39,9 +39,9 @@ impl MessageReader {
         Self { body, unread_bytes: Bytes::new(), budget }
     }
 
-    /// Returns the next message, or `None` at the end of the body. While the budget has no room for the message,
+    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no room for the message,
     /// this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
-    pub async fn read_message(&mut self) -> Result<Option<Bytes>, Error> {
+    pub async fn read_message(&mut self) -> Result<Option<(Bytes, Charge)>, Error> {
         if !self.fill_buffer().await? {
             return Ok(None);
         }
@@ -54,13 +54,13 @@ impl MessageReader {
             let message = format!("the message has {message_bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}");
             return Err(Error::invalid_argument(message));
         }
-        let _charge = loop {
+        let charge = loop {
             match self.budget.try_charge(message_bytes) {
                 Ok(charge) => break charge,
                 Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
             }
         };
-        self.read_bytes(message_bytes).await.map(Some)
+        self.read_bytes(message_bytes).await.map(|message| Some((message, charge)))
     }
 
     async fn read_bytes(&mut self, byte_count: usize) -> Result<Bytes, Error> {
@@ -165,9 +165,9 @@ mod tests {
     async fn messages_are_reassembled_across_chunks() {
         let mut reader = create_reader(&[b"\0\0", b"\0\0\x03a", b"", b"bc\0\0\0\0\0\0\0\0\0\x01d"], 100);
         for expected in ["abc", "", "d"] {
-            assert_eq!(reader.read_message().await.unwrap().unwrap(), expected);
+            assert_eq!(reader.read_message().await.unwrap().unwrap().0, expected);
         }
-        assert_eq!(reader.read_message().await.unwrap(), None);
+        assert!(reader.read_message().await.unwrap().is_none());
     }
 
     #[tokio::test]

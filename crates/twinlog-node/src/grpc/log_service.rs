@@ -144,7 +144,7 @@ async fn read_only_message(mut reader: MessageReader) -> Result<Bytes, Error> {
     let message = timeout(REQUEST_TIMEOUT, reader.read_message()).await.map_err(|_| {
         Error::not_applied(ErrorCode::DeadlineExceeded, format!("the request was incomplete after {REQUEST_TIMEOUT:?}"))
     })?;
-    message?.ok_or_else(|| Error::invalid_argument("the call has no request message"))
+    message?.map(|(message, _charge)| message).ok_or_else(|| Error::invalid_argument("the call has no request message"))
 }
 
 fn create_single_message(message: &impl Message, caller: &Caller) -> Messages {
