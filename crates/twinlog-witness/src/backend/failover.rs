@@ -23,8 +23,10 @@ use crate::StoreError;
 
 /// The delay between the first connection attempts to successive endpoints.
 const ATTEMPT_STAGGER: Duration = Duration::from_millis(25);
-/// The delay after a failed attempt.
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The delay after a failed attempt or health check doubles within this range, so that hundreds of
+/// nodes do not keep a store busy that is trying to elect a leader.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// A silent attempt is joined by a new one at this interval, which avoids TCP's exponential back-off.
 const SILENT_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits a connection attempt with its health check. It allows for a round trip of several seconds.
@@ -101,6 +103,12 @@ fn create_silence_error(address: &str) -> StoreError {
     StoreError::Unavailable(format!("no answer from {address}"))
 }
 
+/// Waits for the next of a series of growing, jittered intervals.
+async fn wait_before_retry(interval: &mut Duration) {
+    sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
+    *interval = (*interval * 2).min(MAX_RETRY_INTERVAL);
+}
+
 impl<C: Connector> Failover<C> {
     /// Connects at the first call. `endpoints` must not be empty.
     pub fn new(connector: C, endpoints: Vec<String>) -> Self {
@@ -170,29 +178,29 @@ impl<C: Connector> Supervisor<C> {
     /// Returns once `link` has stopped working and another one works.
     async fn wait_for_replacement(&self, link: &SharedLink<C>) -> SharedLink<C> {
         let silence_interval = C::SILENCE_INTERVAL + link.round_trip;
+        // A process that is slow but healthy is checked less and less often.
+        let mut check_interval = silence_interval;
         loop {
             if !link.has_pending_calls() {
                 link.call_started.notified().await;
             }
             let answer_count = link.answer_count.load(Ordering::Relaxed);
+            sleep(check_interval).await;
             // Calls that fail at once are never pending for long, but `call_started` shows them.
-            sleep(silence_interval).await;
             let is_in_use = link.has_pending_calls() || link.call_started.notified().now_or_never().is_some();
             if link.answer_count.load(Ordering::Relaxed) != answer_count || !is_in_use {
+                check_interval = silence_interval;
                 continue;
             }
-            let wait_until_healthy = async {
-                while self.connector.check_health(&link.connection).await.is_err() {
-                    sleep(C::SILENCE_INTERVAL).await;
-                }
-            };
+            check_interval = (check_interval * 2).min(silence_interval * 4);
+            let wait_until_healthy = self.wait_until_healthy(&link.connection, None);
             let find_replacement = async {
                 sleep(silence_interval).await;
                 self.select_link(link.endpoint_index + 1).await
             };
             tokio::select! {
                 biased;
-                () = wait_until_healthy => {}
+                _ = wait_until_healthy => {}
                 replacement = find_replacement => return replacement,
             }
         }
@@ -222,6 +230,7 @@ impl<C: Connector> Supervisor<C> {
             sleep(start_delay).await;
         }
         let mut attempts = FuturesUnordered::new();
+        let mut retry_interval = MIN_RETRY_INTERVAL;
         loop {
             if attempts.is_empty() {
                 attempts.push(self.open_link(endpoint_index));
@@ -229,13 +238,37 @@ impl<C: Connector> Supervisor<C> {
             match timeout(SILENT_ATTEMPT_INTERVAL, attempts.next()).await {
                 Ok(Some(Ok(link))) => return link,
                 Ok(Some(Err(error))) => {
-                    if !is_open(&self.current.borrow()) {
-                        self.current.send_modify(|current| *current = Err(error));
-                    }
-                    sleep(RETRY_INTERVAL).await;
+                    self.report_failure(error);
+                    wait_before_retry(&mut retry_interval).await;
                 }
                 Ok(None) | Err(_) => attempts.push(self.open_link(endpoint_index)),
             }
+        }
+    }
+
+    /// Repeats the health check until it passes, or fails after `give_up_time`. Returns the round
+    /// trip of the check that passed.
+    async fn wait_until_healthy(
+        &self,
+        connection: &C::Connection,
+        give_up_time: Option<Instant>,
+    ) -> Result<Duration, StoreError> {
+        let mut retry_interval = MIN_RETRY_INTERVAL;
+        loop {
+            let start = Instant::now();
+            match self.connector.check_health(connection).await {
+                Ok(()) => return Ok(start.elapsed()),
+                Err(error) if give_up_time.is_some_and(|time| Instant::now() >= time) => return Err(error),
+                Err(error) => self.report_failure(error),
+            }
+            wait_before_retry(&mut retry_interval).await;
+        }
+    }
+
+    /// Makes `error` the result of the calls that find no link.
+    fn report_failure(&self, error: StoreError) {
+        if !is_open(&self.current.borrow()) {
+            self.current.send_modify(|current| *current = Err(error));
         }
     }
 
@@ -244,12 +277,13 @@ impl<C: Connector> Supervisor<C> {
         let attempt = async {
             let closed = CancellationToken::new();
             let connection = self.connector.open_connection(address, closed.clone()).await?;
-            let start = Instant::now();
-            self.connector.check_health(&connection).await?;
+            // A process that answers keeps its connection for a while, because a handshake costs more.
+            let round_trip =
+                self.wait_until_healthy(&connection, Some(Instant::now() + SILENT_ATTEMPT_INTERVAL / 2)).await?;
             Ok(Arc::new(Link {
                 connection,
                 endpoint_index,
-                round_trip: start.elapsed(),
+                round_trip,
                 closed,
                 call_started: Notify::new(),
                 pending_call_count: AtomicUsize::new(0),
