@@ -178,10 +178,13 @@ impl Load {
     /// Chooses among the presumed leader, either replica for itself only, and any node with forwarding.
     fn choose_route(&self, group: &Group, rng: &mut StdRng) -> Route {
         let replica_node_id = self.client.get_replica_node_ids(group.id)[rng.random_range(0..2)];
+        let node_ids = self.client.get_node_ids();
+        // During a move, the leader can be a node that the client's metadata lacks.
+        let leader_node_id = group.lock_hints().leader_node_id.filter(|node_id| node_ids.contains(node_id));
         let (node_id, no_forward) = match rng.random_range(0..10) {
-            0..4 => (group.lock_hints().leader_node_id.unwrap_or(replica_node_id), rng.random()),
+            0..4 => (leader_node_id.unwrap_or(replica_node_id), rng.random()),
             4..7 => (replica_node_id, true),
-            _ => (*self.client.get_node_ids().choose(rng).unwrap_or(&replica_node_id), false),
+            _ => (*node_ids.choose(rng).unwrap_or(&replica_node_id), false),
         };
         Route { node_id, no_forward, uses_batch: rng.random() }
     }
