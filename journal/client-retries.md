@@ -1,0 +1,68 @@
+# Client retries, order and hedging
+
+## Problem
+
+A rack cut or a killed node fails thousands of calls at once. The client must send them again without applying one
+twice, without reordering them, without calling an unknown outcome "not applied" (R16), and without a retry storm. It
+must also leave a leader that is silent because it is isolated or paused. All of that has to cost about a microsecond
+per call, because the benchmark's clients share the machine with the nodes.
+
+The options below were compared by reasoning and by scripted tests on virtual time. Only the chosen ones were built.
+
+## State per group, not per call
+
+A task with its own retry loop and timer for each call is the usual design. Its retry traffic is the number of waiting
+calls times the retry rate, and it grows for as long as an outage lasts. Calls also overtake each other.
+
+The client is instead one state machine without I/O (`dispatcher`), behind one mutex. The target node, backoff and send
+window belong to the group. After the first failure all calls move to the other replica at once, because that is what a
+killed or stopped leader needs. After the second, one call searches for the leader and the rest wait. In the test
+`retry_traffic_does_not_grow_with_the_waiting_calls`, a group with up to 4,000 waiting calls makes at most 50 attempts
+in 3 s.
+
+Callers and connection tasks lock the state directly. A central task with a channel would add a wake-up to each
+direction. HTTP/2 pulls a batch when it can send, so batches grow with the load and there is no linger timer.
+
+## One counter decides the outcome
+
+A call counts its attempts that were sent and not answered with "not applied". It is "not applied" only if the count is
+0 or the refusal is logged. A lost connection, a timeout and a superseded attempt need no handling of their own: they
+never decrement the count. No call is sent before the node's response headers arrive, so calls for a node that accepts
+TCP connections but is paused stay "not applied".
+
+Reading the shard's code against the client showed three wrong guesses:
+
+- I assumed that `PRODUCER_EXPIRED` is "not applied". The leader has to call it unknown, since it has dropped the
+  results. The client would then never have moved a call to a new producer. It now refines that answer for its own
+  producer, whose earlier attempts it has counted.
+- I assumed that a node reports its own timeout as `DEADLINE_EXCEEDED`. A held call ends as `UNAVAILABLE`, which the
+  client retried in the last milliseconds, and that turned "not applied" into "unknown". Any refusal after the node's
+  deadline is now final.
+- The node's deadline was 50 ms before the client's, but nodes check deadlines every 50 ms. It is now 100 ms.
+
+## Order
+
+Each append names the previous pending sequence in `after_sequence`. If one is refused, its successors in flight get
+`SEQUENCE_GAP`. Resending each of them as it fails never ends on a busy group: new calls keep arriving behind a doomed
+one, and are refused in turn. So a failure marks the attempts behind it, and a call waits while its predecessor is marked.
+
+`confirmed_sequence` is the lowest pending sequence minus 1. It passes a call that timed out, which also stops a delayed
+copy of that call. The price is that the caller cannot ask for that result later. Callers who need to do so pass their
+own producer ID.
+
+## Hedging with a read
+
+The first plan was to send the oldest append to the other replica as well. That copies the payload, gives a call two
+current attempts, and cannot be done for a forwarded append without a producer ID. The client sends a read beyond the end
+of the log instead. A follower refuses it at once or holds it through the election, and only a leader answers
+`OFFSET_OUT_OF_RANGE`. That costs one more round trip in a failover that takes 400 ms or more.
+
+The hedge delay is 300 ms. In a rack cut the old leader answers after about 250 ms, so a shorter delay would probe every
+group for nothing. A follower campaigns at 400 ms, and only for groups with a waiting call, so a longer delay would add
+to the stall. Once a node has lost one group silently, its other groups are probed after 5 ms.
+
+## Check
+
+`random_faults.rs` runs 400,000 appends in 200 seeded runs against a model of R16, with leader changes, resets, pauses,
+reordering, expiry and lost replies. It checks that each append is applied at most once, in order and as reported, and
+that no state leaks.
