@@ -98,7 +98,10 @@ impl AdminClient {
     }
 
     async fn get_report(&self, metadata: &ClusterMetadata, node: &NodeDescriptor) -> Result<NodeStatus, String> {
-        let status = self.get_node_status(&node.client_address).await.map_err(|error| error.to_string())?;
+        let status = self.get_node_status(&node.client_address).await.map_err(|error| match error {
+            ClusterError::Node { reason, .. } => reason,
+            error => error.to_string(),
+        })?;
         match &status.info {
             Some(info) if (info.cluster_id, info.node_id) != (metadata.cluster_id, node.node_id) => Err(format!(
                 "{} answers as node {} of cluster {:016x}",

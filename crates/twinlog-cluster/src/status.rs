@@ -69,7 +69,7 @@ pub struct SingleCopyGroup {
     /// The Unix time at which the group lost its second copy.
     pub since_unix_ms: u64,
     pub exposed_bytes: u64,
-    /// What keeps any of its replicas from serving, such as a lost register.
+    /// Set if the second copy may need an operator: the register is lost, or a replica has stopped.
     pub remark: String,
 }
 
@@ -178,7 +178,8 @@ impl ClusterStatus {
         let is_catching_up = leader.state() == GroupState::CatchingUp;
         *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
         self.exposed_bytes += leader.exposed_bytes;
-        let blocked_replicas = replicas.iter().filter(|(_, replica)| !replica.blocked_reason.is_empty());
+        let blocked_replicas =
+            replicas.iter().filter(|(_, replica)| replica.register_invalid || replica.role() == ReplicaRole::Stopped);
         let remarks: Vec<_> =
             blocked_replicas.map(|(id, replica)| format!("node {id}: {}", replica.blocked_reason)).collect();
         self.single_copy_groups.push(SingleCopyGroup {
@@ -225,7 +226,7 @@ fn find_required_nodes(
         return vec![leader_node_id];
     }
     let can_commit_alone = |node_id: &u32| {
-        replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.old)
+        replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.register_invalid)
             && nodes.get(node_id).is_some_and(|node| !node.is_store_unreachable)
     };
     let pair = &leader.pair_node_ids;
@@ -257,6 +258,8 @@ fn explain_unavailable_group(
     let action = if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
         "restore the nodes' access to the witness store; if its data is lost, run `twinlog cluster rebuild-store`"
             .to_owned()
+    } else if replicas.values().any(|replica| replica.register_invalid) {
+        format!("run `twinlog cluster rebuild-store` once; if the group stays unavailable, {recovery_advice}")
     } else if !unreachable_node_ids.is_empty() {
         format!("start or reconnect the nodes {unreachable_node_ids:?}; if their storage is lost, {recovery_advice}")
     } else if replicas.values().all(|replica| replica.blocked_reason.is_empty()) && replicas.len() > 1 {

@@ -21,6 +21,10 @@ use crate::{
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The operator forces the recovery of a group that has lost storage and stays unavailable for this long.
 const RECOVERY_DELAY: Duration = Duration::from_secs(3);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The gauges that return to 0 without load, unless something leaks.
+const IDLE_GAUGES: [&str; 4] =
+    ["pending_call_bytes", "witness_queued_calls", "storage_unflushed_bytes", "storage_damaged_groups"];
 
 impl Simulation {
     /// Ends all faults, and requires that every group becomes paired, commits, and has two correct copies.
@@ -51,7 +55,11 @@ impl Simulation {
             }
         }
         self.set_request_rate(0.0);
-        (0..self.config.group_count).try_for_each(|group| self.verify_group(group))
+        (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
+        self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
+            simulation.run_for(IDLE_POLL_INTERVAL)?;
+            IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))
+        })
     }
 
     /// Returns the replica of `group` on a node whose process runs.
@@ -60,7 +68,11 @@ impl Simulation {
     }
 
     fn list_replicas(&self, group: u32) -> impl Iterator<Item = (u32, &Replica)> {
-        (0..self.config.node_count).filter_map(move |node_id| Some((node_id, self.get_replica(node_id, group)?)))
+        self.get_metadata()
+            .nodes
+            .iter()
+            .map(|node| node.node_id)
+            .filter_map(move |node_id| Some((node_id, self.get_replica(node_id, group)?)))
     }
 
     /// Returns the nodes of the leader and the follower, if `group` is paired and both agree on that.

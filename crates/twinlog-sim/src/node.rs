@@ -397,6 +397,7 @@ impl Simulation {
             return;
         }
         self.statistics.add_count("storage_jobs", 1);
+        self.statistics.add_count(job.get_name(), 1);
         let result = job.run();
         if self.nodes[key.node_id as usize].file_system.is_operation_limit_reached() {
             return self.complete_crash(key.node_id);

@@ -49,7 +49,7 @@ impl Simulation {
     /// Returns the status of each node that runs, without advancing the time.
     pub fn collect_reports(&mut self) -> Result<NodeReports, Violation> {
         let mut reports = NodeReports::new();
-        for node_id in 0..self.config.node_count {
+        for node_id in self.get_metadata().clone().nodes.iter().map(|node| node.node_id) {
             let request_id =
                 self.send_admin_request(node_id, AdminRequest::GetNodeStatus(GetNodeStatusRequest::default()))?;
             let report = match self.operator.replies.remove(&request_id) {
@@ -59,6 +59,13 @@ impl Simulation {
             reports.insert(node_id, report);
         }
         Ok(reports)
+    }
+
+    /// Returns the sum of a counter or a gauge over the nodes that run.
+    pub fn sum_metric(&mut self, name: &str) -> Result<u64, Violation> {
+        let statuses = self.collect_reports()?.into_values().flatten();
+        let values = statuses.map(|status| status.counters.get(name).or(status.gauges.get(name)).copied());
+        values.sum::<Option<u64>>().ok_or_else(|| violation!(Stability, "the nodes have no metric {name}"))
     }
 
     fn send_admin_request(&mut self, node_id: u32, request: AdminRequest) -> Result<u64, Violation> {
@@ -122,6 +129,8 @@ impl Simulation {
         tracing::info!(time = ?self.now, ?change, ?goal, "the operator changes the cluster");
         let mut metadata = ClusterMetadata::clone(self.get_metadata());
         if change.is_some_and(|change| change.apply_to(&mut metadata).is_ok()) {
+            self.statistics
+                .add_count("node_removals", u64::from(metadata.nodes.len() < self.get_metadata().nodes.len()));
             self.commit_edit(metadata);
         }
         if self.operator.move_goal.replace(goal).is_none() {

@@ -7,7 +7,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_cluster::{MetadataChange, MoveGoal};
-use twinlog_proto::v1::NodeInfo;
+use twinlog_proto::v1::{NodeInfo, NodeState};
 
 use crate::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, config::choose, violation::violation};
 
@@ -255,7 +255,13 @@ impl Schedule {
 
     fn move_replicas(&mut self, node_id: u32) {
         let info = NodeInfo { node_id, rack: format!("rack-{}", node_id % 2), ..NodeInfo::default() };
-        let (change, goal) = match self.random.random_range(0..4) {
+        let (change, goal) = match self.random.random_range(0..5) {
+            4 => {
+                let nodes = &self.simulation.get_metadata().nodes;
+                let node_id =
+                    nodes.iter().find(|node| node.state() == NodeState::Draining).map_or(node_id, |node| node.node_id);
+                (Some(MetadataChange::RemoveNode { node_id }), MoveGoal::default())
+            }
             0 | 1 => (Some(MetadataChange::DrainNode { node_id }), MoveGoal::default()),
             2 => (Some(MetadataChange::AddNode(info)), MoveGoal { rebalance: true, ..MoveGoal::default() }),
             _ => {

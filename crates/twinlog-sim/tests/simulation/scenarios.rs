@@ -19,7 +19,7 @@ fn wait_until_register_names(simulation: &mut Simulation, node_id: u32) -> TestR
 }
 
 fn wait_until_metric_is_positive(simulation: &mut Simulation, name: &str) -> TestResult {
-    simulation.run_until(name, SETTLE_TIMEOUT, |simulation| Ok(sum_metric(simulation, name)? > 0))
+    simulation.run_until(name, SETTLE_TIMEOUT, |simulation| Ok(simulation.sum_metric(name)? > 0))
 }
 
 #[test]
@@ -147,12 +147,12 @@ fn rack_that_was_down_for_ten_minutes_catches_up_without_an_election() -> TestRe
             simulation.start_fault(Fault::PowerLoss { node_id });
         }
         simulation.run_for(SECOND * 600)?;
-        let election_count = sum_metric(&mut simulation, "elections_won")?;
+        let election_count = simulation.sum_metric("elections_won")?;
         simulation.take_statistics();
         simulation.end_all_faults();
         wait_until_paired(&mut simulation)?;
-        assert!(sum_metric(&mut simulation, "storage_installed_snapshots")? >= 4);
-        assert_eq!(sum_metric(&mut simulation, "elections_won")?, election_count);
+        assert!(simulation.sum_metric("storage_installed_snapshots")? >= 4);
+        assert_eq!(simulation.sum_metric("elections_won")?, election_count);
         let statistics = simulation.take_statistics();
         // A request that first goes to a node which is still down costs one hedge of 300 ms.
         assert!(statistics.max_append_latency < SECOND / 2, "{statistics:?}");
@@ -170,12 +170,12 @@ fn transfer_that_outlasts_compactions_completes() -> TestResult {
     let stop = simulation.start_fault(Fault::Kill { node_id: NODE_B });
     simulation.run_for(SECOND * 60)?;
     assert_eq!(simulation.get_cluster_status()?.single_copy_groups.len(), 1);
-    let checkpoint_count = sum_metric(&mut simulation, "storage_checkpoints")?;
+    let checkpoint_count = simulation.sum_metric("storage_checkpoints")?;
     simulation.end_fault(stop);
     simulation.start_fault(Fault::Delay { from: Target::Node(NODE_A), to: Target::Node(NODE_B), delay: SECOND / 20 });
     simulation.run_until("B has caught up", SECOND * 60, |simulation| Ok(simulation.find_pair(0).is_some()))?;
-    assert!(sum_metric(&mut simulation, "storage_checkpoints")? > checkpoint_count);
-    assert!((1..=3).contains(&sum_metric(&mut simulation, "storage_installed_snapshots")?));
+    assert!(simulation.sum_metric("storage_checkpoints")? > checkpoint_count);
+    assert!((1..=3).contains(&simulation.sum_metric("storage_installed_snapshots")?));
     simulation.finish()
 }
 

@@ -74,9 +74,3 @@ pub fn assert_refuses_service(simulation: &mut Simulation, node_id: u32) -> Test
     assert!(matches!(get_result, Some(CallResult::Error(_))), "{get_result:?}");
     Ok(())
 }
-
-/// Returns the sum of a counter or gauge over the nodes that run.
-pub fn sum_metric(simulation: &mut Simulation, name: &str) -> Result<u64, Violation> {
-    let statuses: Vec<_> = simulation.collect_reports()?.into_values().flatten().collect();
-    Ok(statuses.iter().map(|status| status.counters.get(name).unwrap_or_else(|| &status.gauges[name])).sum())
-}

@@ -49,9 +49,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         print_json(&result)?;
     } else if arguments.dry_run {
         print_line(format_args!(
-            "dry run: the store would be rebuilt from metadata version {}; {rebuilt_count} groups are paired, and {} are not: {}",
+            "dry run: the store would be rebuilt from metadata version {}; {rebuilt_count} groups are paired; not paired: {}",
             metadata.version,
-            pending_groups.len(),
             format_group_list(&pending_groups)
         ))?;
     } else {

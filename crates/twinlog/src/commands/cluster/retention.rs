@@ -11,6 +11,8 @@ use super::StoreArguments;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
+const DAY_MS: u64 = 86_400_000;
+
 /// Show or change how much history each group keeps
 ///
 /// The latest record of each key stays readable whatever the limits are.
@@ -58,7 +60,11 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         return print_json(&json!({ "max_age_ms": policy.max_age_ms, "max_bytes": policy.max_bytes }));
     }
     let describe_limit = |limit: u64, text: String| if limit == 0 { "unlimited".to_owned() } else { text };
-    let age = humantime::format_duration(Duration::from_millis(policy.max_age_ms)).to_string();
+    // `humantime` would print 90 days as months, days, hours, minutes and seconds.
+    let age = match policy.max_age_ms % DAY_MS {
+        0 => format!("{}d", policy.max_age_ms / DAY_MS),
+        _ => humantime::format_duration(Duration::from_millis(policy.max_age_ms)).to_string(),
+    };
     let size = ByteSize(policy.max_bytes).display().si().to_string();
     print_line(format_args!(
         "retention per group{}: age {}, size {}",

@@ -158,6 +158,7 @@ fn format_single_copy_row([group, state, node_id, exposed, duration, remark]: [&
 pub fn format_group_list(groups: &[u32]) -> String {
     let listed = groups.iter().take(DEFAULT_ROW_LIMIT).map(u32::to_string).collect::<Vec<_>>().join(", ");
     match groups.len().saturating_sub(DEFAULT_ROW_LIMIT) {
+        _ if groups.is_empty() => "none".to_owned(),
         0 => listed,
         omitted_count => format!("{listed} and {omitted_count} more"),
     }
