@@ -5,12 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use twinlog_net::{CertificateAuthority, Role, TlsOptions};
 use twinlog_witness::{Backend, WitnessConfig};
 
-use super::{ClusterOptions, process::ProcessHandle};
+use super::{ClusterOptions, faults::ignore_missing, process::ProcessHandle};
 use crate::workload::{ClusterShape, Endpoint, Fault, RACK_NAMES, WITNESS_PROCESS_COUNT};
 
 const FILE_NAME: &str = "cluster.json";
@@ -39,7 +39,8 @@ pub struct ClusterFile {
     pub faults: Vec<ActiveFault>,
     /// The ID of the next fault.
     pub(super) next_fault_id: u64,
-    pub(super) is_initialized: bool,
+    /// False until `cluster init` has completed. Before that, the cluster holds no records.
+    pub is_initialized: bool,
 }
 
 /// One process of a local cluster.
@@ -111,6 +112,16 @@ impl ClusterFile {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// Deletes what `create_layout` and the processes have created, except the logs.
+    pub(super) fn remove_files(&self, directory: &Path) -> Result<()> {
+        let data_directories = self.processes.iter().map(|entry| entry.data_dir.clone());
+        let tls_directory = self.tls.ca.as_ref().map(|_| directory.join("tls"));
+        for path in data_directories.chain(tls_directory) {
+            ignore_missing(fs::remove_dir_all(&path)).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(fs::remove_file(directory.join(FILE_NAME))?)
+    }
+
     /// Plans the processes of a new cluster, and writes the files that they read. `directory` must be absolute.
     pub(super) fn create_layout(directory: &Path, options: &ClusterOptions, ports: &[u16]) -> Result<Self> {
         for subdirectory in ["logs", "faults"] {
@@ -163,6 +174,9 @@ impl ClusterFile {
             entry.set_flag("--index", index);
             entry.set_flag("--addresses", witness.endpoints.join(","));
             processes.push(entry);
+        }
+        if let Some(entry) = processes.iter().find(|entry| entry.data_dir.exists()) {
+            bail!("{} exists, but {} has no {FILE_NAME}", entry.data_dir.display(), directory.display());
         }
         Ok(Self {
             version: FORMAT_VERSION,

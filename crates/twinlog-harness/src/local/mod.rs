@@ -83,6 +83,10 @@ impl LocalCluster {
         options.shape.validate_values()?;
         raise_open_file_limit();
         let mut ports = PortReservation::default();
+        // Settings with which the first start failed must not stay in force.
+        if let Ok(unused_cluster) = Self::open_directory(directory) && !unused_cluster.layout.is_initialized && !unused_cluster.is_running()? {
+            unused_cluster.layout.remove_files(directory)?;
+        }
         if !ClusterFile::exists_in(directory) {
             fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
             let directory = directory.canonicalize()?;

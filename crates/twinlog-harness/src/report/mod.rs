@@ -2,6 +2,8 @@
 
 mod html;
 mod latency;
+#[cfg(test)]
+mod tests;
 mod text;
 mod totals;
 

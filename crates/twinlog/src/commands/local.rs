@@ -122,7 +122,7 @@ fn open_running_cluster(directory: &Path) -> anyhow::Result<LocalCluster> {
 async fn start_cluster(arguments: UpArguments, output: OutputArguments) -> anyhow::Result<()> {
     let directory = &arguments.directory.dir;
     let existing_shape = ClusterFile::exists_in(directory).then(|| ClusterFile::read_from(directory)).transpose()?;
-    let existing_shape = existing_shape.map(|file| file.shape);
+    let existing_shape = existing_shape.filter(|file| file.is_initialized).map(|file| file.shape);
     let default_shape = existing_shape.clone().unwrap_or_default();
     let shape = ClusterShape {
         nodes: arguments.nodes.unwrap_or(default_shape.nodes),

@@ -4,9 +4,11 @@
 //! whole history, and every group must have returned to two identical copies.
 
 mod disks;
+mod namespaces;
 mod network;
 mod processes;
 mod scenario;
 #[path = "../support/mod.rs"]
 mod support;
+mod tools;
 mod witness;

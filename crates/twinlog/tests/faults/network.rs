@@ -32,11 +32,7 @@ async fn forgotten_leader_answers_nothing_while_its_peer_commits() {
     });
     let history = script.await;
     assert_every_group_committed_alone(&history, 0);
-    let cut_us = history.faults[0].effective_us[0].clone();
-    let mut operations = get_started_operations(&history, cut_us.clone()).filter(|sent| {
-        READS_AND_WRITES.contains(&sent.kind) && sent.outcome.is_success() && sent.get_end_us() < cut_us.end
-    });
-    assert_eq!(operations.find(|answered| answered.node_id == 0), None);
+    assert_node_0_answered_nothing(&history, history.faults[0].effective_us[0].clone());
 }
 
 /// Promise 4.
