@@ -70,15 +70,19 @@ impl EtcdClient {
         Ok(Self(Network::default().create_channel(address, ServerIdentity::Host)?))
     }
 
-    async fn call_method<Q: Message + 'static, R: Message + Default + 'static>(self, path: &'static str, request: Q) -> Result<R, Status> {
+    async fn call_method<Q: Message + 'static, R: Message + Default + 'static>(
+        self,
+        path: &'static str,
+        request: Q,
+    ) -> Result<R, Status> {
         let mut grpc = Grpc::new(self.0);
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let response = grpc.unary(tonic::Request::new(request), PathAndQuery::from_static(path), ProstCodec::default());
         Ok(response.await?.into_inner())
     }
 
-    async fn is_leader(self) -> bool {
-        let status: Result<StatusResponse, _> = self.call_method("/etcdserverpb.Maintenance/Status", ()).await;
+    async fn is_leader(&self) -> bool {
+        let status: Result<StatusResponse, _> = self.clone().call_method("/etcdserverpb.Maintenance/Status", ()).await;
         status.is_ok_and(|status| status.header.is_some_and(|header| header.member_id == status.leader))
     }
 }
@@ -106,7 +110,8 @@ async fn main() -> Result<()> {
     let reservation = PortReservation::reserve_ports(2 * MEMBER_COUNT)?;
     let addresses: Vec<_> = reservation.ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
     let (client_addresses, peer_addresses) = addresses[..2 * MEMBER_COUNT].split_at(MEMBER_COUNT);
-    let peers: Vec<_> = (0..MEMBER_COUNT).map(|index| format!("member-{index}=http://{}", peer_addresses[index])).collect();
+    let peers: Vec<_> =
+        (0..MEMBER_COUNT).map(|index| format!("member-{index}=http://{}", peer_addresses[index])).collect();
     let mut members = ChildProcesses::default();
     for (index, (client_address, peer_address)) in client_addresses.iter().zip(peer_addresses).enumerate() {
         let data_directory = directory.path().join(format!("member-{index}"));
@@ -126,7 +131,9 @@ async fn main() -> Result<()> {
     let mut leader_address = None;
     wait_until("etcd to elect a leader", ELECTION_TIMEOUT, async || {
         for address in client_addresses {
-            if let Ok(client) = EtcdClient::connect_member(address) && client.is_leader().await {
+            if let Ok(client) = EtcdClient::connect_member(address)
+                && client.is_leader().await
+            {
                 leader_address = Some(address.clone());
             }
         }

@@ -84,7 +84,10 @@ impl LocalCluster {
         raise_open_file_limit();
         let mut ports = PortReservation::default();
         // Settings with which the first start failed must not stay in force.
-        if let Ok(unused_cluster) = Self::open_directory(directory) && !unused_cluster.layout.is_initialized && !unused_cluster.is_running()? {
+        if let Ok(unused_cluster) = Self::open_directory(directory)
+            && !unused_cluster.layout.is_initialized
+            && !unused_cluster.is_running()?
+        {
             unused_cluster.layout.remove_files(directory)?;
         }
         if !ClusterFile::exists_in(directory) {

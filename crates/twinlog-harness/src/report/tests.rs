@@ -58,7 +58,8 @@ fn transfer_is_one_operation_and_its_conflict_is_an_answer() {
 
 #[test]
 fn stall_covers_writes_in_flight_at_the_fault_and_splits_the_phases() {
-    let create_append = |outcome, start_ms, end_ms| create_operation(OperationKind::Append, outcome, start_ms, start_ms, end_ms);
+    let create_append =
+        |outcome, start_ms, end_ms| create_operation(OperationKind::Append, outcome, start_ms, start_ms, end_ms);
     let report = build_demo_report(vec![
         create_append(Outcome::Succeeded, 2000, 2900),
         create_append(Outcome::SucceededSingleCopy, 2990, 3290),

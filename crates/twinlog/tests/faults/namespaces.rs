@@ -23,8 +23,13 @@ struct Namespaces {
 }
 
 fn run_ip(arguments: &str) -> Result<(), String> {
-    let output = Command::new("ip").args(arguments.split_whitespace()).output().map_err(|error| format!("ip: {error}"))?;
-    if output.status.success() { Ok(()) } else { Err(format!("ip {arguments}: {}", String::from_utf8_lossy(&output.stderr))) }
+    let output =
+        Command::new("ip").args(arguments.split_whitespace()).output().map_err(|error| format!("ip: {error}"))?;
+    if output.status.success() {
+        Ok(())
+    } else {
+        Err(format!("ip {arguments}: {}", String::from_utf8_lossy(&output.stderr)))
+    }
 }
 
 fn get_site_address(site: usize) -> String {
@@ -66,7 +71,12 @@ impl Drop for Namespaces {
 /// `action` is `add` or `delete`. The router discards the packets of each (sender, receiver) pair without a reply.
 fn change_drop_rules(action: &str, directions: &[(usize, usize)]) {
     for (sender, receiver) in directions {
-        run_ip(&format!("rule {action} from {} to {} blackhole", get_site_address(*sender), get_site_address(*receiver))).unwrap();
+        run_ip(&format!(
+            "rule {action} from {} to {} blackhole",
+            get_site_address(*sender),
+            get_site_address(*receiver)
+        ))
+        .unwrap();
     }
 }
 
@@ -87,7 +97,11 @@ fn real_packet_drops_keep_every_promise() {
     command.args(["netns", "exec", &format!("{}-router", namespaces.prefix)]).arg(std::env::current_exe().unwrap());
     let output = command.args(["--exact", TEST_NAME]).env(PREFIX_VARIABLE, &namespaces.prefix).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && text.contains("1 passed"), "{text}\n{}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success() && text.contains("1 passed"),
+        "{text}\n{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
 }
 
 async fn run_scenarios(prefix: &str) {

@@ -195,7 +195,8 @@ pub fn assert_none_succeeded(history: &History, interval_us: Range<u64>, kinds: 
 /// Asserts that node 0 answered no read or write that was sent and answered within `interval_us`.
 #[track_caller]
 pub fn assert_node_0_answered_nothing(history: &History, interval_us: Range<u64>) {
-    let mut answered_operations = get_started_operations(history, interval_us.clone())
-        .filter(|sent| READS_AND_WRITES.contains(&sent.kind) && sent.outcome.is_success() && sent.get_end_us() < interval_us.end);
+    let mut answered_operations = get_started_operations(history, interval_us.clone()).filter(|sent| {
+        READS_AND_WRITES.contains(&sent.kind) && sent.outcome.is_success() && sent.get_end_us() < interval_us.end
+    });
     assert_eq!(answered_operations.find(|answered| answered.node_id == 0), None);
 }

@@ -93,7 +93,10 @@ fn bench_writes_every_report_key_and_a_history_that_check_judges() {
     let html = fs::read_to_string(path.join("r.html")).unwrap();
     assert!(html.contains("small &lt;cut&gt;") && html.matches("<svg").count() == 5);
 
-    assert_eq!(run_json_command(path, "check --history history --porcupine")["verified_records"], report["verified_records"]);
+    assert_eq!(
+        run_json_command(path, "check --history history --porcupine")["verified_records"],
+        report["verified_records"]
+    );
     let mut history = History::read_file(&path.join("history")).unwrap();
     history.groups[0].records.remove(0);
     history.write_file(&path.join("history")).unwrap();
@@ -146,7 +149,8 @@ async fn interrupted_or_killed_bench_leaves_no_process() {
     for signal in ["INT", "KILL"] {
         let directory = create_workload_directory();
         let (path, _guard) = (directory.path(), ClusterGuard(directory.path()));
-        let mut bench = create_command(path, "bench --workload workload.toml --duration-s 600 --dir . --quiet").spawn().unwrap();
+        let mut bench =
+            create_command(path, "bench --workload workload.toml --duration-s 600 --dir . --quiet").spawn().unwrap();
         let has_fault = async || ClusterFile::read_from(path).is_ok_and(|state| !state.faults.is_empty());
         wait_until("the fault", CONDITION_TIMEOUT, has_fault).await.unwrap();
         let state = ClusterFile::read_from(path).unwrap();
@@ -161,7 +165,8 @@ async fn interrupted_or_killed_bench_leaves_no_process() {
 #[test]
 fn cluster_that_cannot_start_reports_the_cause_and_leaves_no_process() {
     let directory = create_temporary_directory().unwrap();
-    let output = create_command(directory.path(), "local up --dir . --detach --set shard.unknown_key=1").output().unwrap();
+    let output =
+        create_command(directory.path(), "local up --dir . --detach --set shard.unknown_key=1").output().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("unknown_key"));
     assert!(!LocalCluster::open_directory(directory.path()).is_ok_and(|cluster| cluster.is_running().unwrap()));
     let _guard = ClusterGuard(directory.path());
@@ -170,6 +175,7 @@ fn cluster_that_cannot_start_reports_the_cause_and_leaves_no_process() {
 
 #[test]
 fn first_random_schedules_pass() {
-    let summary: Value = serde_json::from_str(&get_stdout(run_program(&["fault-test", "--count", "2", "--json"]))).unwrap();
+    let summary: Value =
+        serde_json::from_str(&get_stdout(run_program(&["fault-test", "--count", "2", "--json"]))).unwrap();
     assert!(summary["total"]["verified_records"].as_u64() > Some(0), "{summary}");
 }
