@@ -109,9 +109,10 @@ pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a 
         .filter(|(_, replica)| replica.role() == ReplicaRole::Leader)
         .max_by_key(|(_, replica)| (replica.generation, replica.term))?;
     // A paired leader needs its peer, which refuses it after adopting a higher term.
-    let is_superseded = replicas.values().any(|replica| {
+    let is_superseded = replicas.iter().any(|(node_id, replica)| {
         replica.generation > leader.generation
             || (leader.state() == GroupState::Paired
+                && leader.pair_node_ids.contains(node_id)
                 && replica.generation == leader.generation
                 && replica.term > leader.term)
     });
@@ -329,6 +330,14 @@ pub(crate) mod tests {
         assert_eq!(status.groups, GroupCounts { total: 1, solo: 1, ..GroupCounts::default() });
         assert_eq!((status.exposed_bytes, status.single_copy_groups[0].since_unix_ms), (300, 17));
         assert_eq!(get_safe_node_ids(&status), [0]);
+    }
+
+    #[test]
+    fn higher_term_of_a_replaced_replica_does_not_supersede_the_leader() {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 1).replicas.push(ReplicaStatus { generation: 1, term: 2, ..ReplicaStatus::default() });
+        assert!(summarize_reports(&metadata, &reports).is_fully_paired());
     }
 
     #[test]

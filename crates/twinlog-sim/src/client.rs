@@ -120,7 +120,7 @@ impl Simulation {
         let burst_size = choose(&mut self.random, &[1, 1, 1, 2, 5]);
         for _ in 0..burst_size {
             let history = self.checker.get_history(group as usize);
-            let mut request = draw_request(&mut self.random, group, history, self.config.max_value_bytes);
+            let mut request = draw_request(&mut self.random, group, history, &self.config);
             if let Request::Append(append) = &mut request
                 && self.random.random_ratio(4, 5)
             {

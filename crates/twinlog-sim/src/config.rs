@@ -20,7 +20,10 @@ pub struct SimulationConfig {
     pub client_count: usize,
     /// New requests per second, over all clients.
     pub request_rate: f64,
+    /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
     pub max_value_bytes: usize,
+    /// The keys of a group, besides a few hot ones. With more than 100, some appends have many records.
+    pub cold_key_count: u32,
     /// The typical one-way latency of the network. The tail reaches 20 times this value.
     pub network_latency: Duration,
     /// The typical duration of a storage job. The tail reaches 20 times this value.
@@ -42,6 +45,7 @@ impl SimulationConfig {
             client_count: 3,
             request_rate: 100.0,
             max_value_bytes: 200,
+            cold_key_count: 60,
             network_latency: Duration::from_micros(300),
             disk_latency: Duration::from_micros(500),
             returns_conflicting_value: true,
@@ -50,7 +54,8 @@ impl SimulationConfig {
 
     /// Draws every parameter, so that each seed stresses another combination of limits.
     pub(crate) fn draw(seed: u64, random: &mut impl Rng) -> Self {
-        let mut config = Self::new(seed, choose(random, &[2, 2, 3, 4, 4, 6]), choose(random, &[1, 1, 2, 3, 6]));
+        let mut config =
+            Self::new(seed, choose(random, &[2, 2, 3, 4, 4, 6]), choose(random, &[1, 1, 1, 2, 2, 3, 6, 16]));
         let shard = &mut config.shard;
         shard.leader_return_delay = Duration::from_millis(choose(random, &[300, 1000, 5000]));
         shard.max_rejoin_delay = Duration::from_millis(choose(random, &[100, 1000, 4000]));
@@ -68,6 +73,8 @@ impl SimulationConfig {
         config.client_count = choose(random, &[1, 3, 5]);
         config.request_rate = choose(random, &[5.0, 30.0, 60.0, 150.0]);
         config.max_value_bytes = choose(random, &[20, 200, 600]);
+        config.cold_key_count = choose(random, &[10, 60, 60, 3000]);
+        config.storage.memory_budget_bytes = choose(random, &[1 << 20, 16 << 20]);
         config.network_latency = Duration::from_micros(choose(random, &[50, 300, 2000]));
         config.disk_latency = Duration::from_micros(choose(random, &[100, 1000, 4000]));
         config.returns_conflicting_value = random.random();

@@ -50,7 +50,7 @@ impl Simulation {
             }
             for group in 0..self.config.group_count {
                 if self.needs_forced_recovery(group) {
-                    self.recover_group(group, self.choose_kept_node(group))?;
+                    self.recover_group(group, self.choose_kept_node(group), None)?;
                 }
             }
         }
@@ -123,7 +123,8 @@ impl Simulation {
         let Some(register) = self.get_register(group).filter(|_| self.has_valid_register(group)) else {
             // Without a register, only two verified members of one pair can elect a leader.
             let pairs: Vec<_> = self.list_replicas(group).map(|(_, replica)| replica.get_status().pair).collect();
-            let is_intact = !has_damage && self.list_replicas(group).all(|(_, replica)| is_verified(replica));
+            let is_intact = !has_damage
+                && self.list_replicas(group).all(|(_, replica)| is_verified(replica) && replica.get_peer().is_some());
             return !(is_intact && pairs.len() == 2 && pairs[0] == pairs[1]);
         };
         let is_intact = |id: ReplicaId| self.has_storage(id) && !self.is_damaged(id.node_id.0, group);

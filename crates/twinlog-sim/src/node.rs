@@ -18,6 +18,7 @@ use twinlog_witness::{ProbeConfig, SchedulerConfig};
 use crate::{
     Fault, Simulation, Target, Violation,
     checker::{Attempt, Contact, NodeView, OperationId},
+    config::choose,
     event::{Event, ProcessKey},
     link::ConnectionId,
     store::StoreCall,
@@ -202,7 +203,7 @@ impl Simulation {
             replicas,
             disk_status,
         };
-        let clock_skew_ms = self.random.random_range(0..300);
+        let clock_skew_ms = choose(&mut self.random, &[0, 20, 300, 300, 7_200_000]);
         Ok(Some(Process {
             key: ProcessKey { node_id, start_count: node.start_count },
             process_id,

@@ -89,8 +89,17 @@ impl Simulation {
     }
 
     /// Starts a forced recovery of `group` (R12). Returns false if the command or a node refuses it.
-    pub fn recover_group(&mut self, group: u32, keep_node_id: u32) -> Result<bool, Violation> {
-        let request = RecoveryRequest { groups: vec![group], keep_node_id, stopped_node_ids: [].into() };
+    pub fn recover_group(
+        &mut self,
+        group: u32,
+        keep_node_id: u32,
+        stopped_node_id: Option<u32>,
+    ) -> Result<bool, Violation> {
+        let request = RecoveryRequest {
+            groups: vec![group],
+            keep_node_id,
+            stopped_node_ids: stopped_node_id.into_iter().collect(),
+        };
         let reports = self.collect_reports()?;
         let plans = plan_recovery(self.get_metadata(), &reports, &request);
         tracing::info!(time = ?self.now, ?plans, "the operator plans a forced recovery");

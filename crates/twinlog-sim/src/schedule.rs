@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{NodeInfo, NodeState};
 
@@ -86,7 +86,8 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
     let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
-    for _ in 0..schedule.random.random_range(3..20) {
+    let max_action_count = choose(&mut schedule.random, &[8, 20, 20, 50]);
+    for _ in 0..schedule.random.random_range(3..max_action_count) {
         schedule.wait()?;
         let action = choose(&mut schedule.random, &actions);
         schedule.perform_action(action)?;
@@ -116,8 +117,8 @@ fn draw_actions(random: &mut SmallRng) -> Vec<Action> {
     if actions.contains(&Action::LoseStore) {
         actions.retain(|action| *action != Action::Rollback);
     }
-    // A generation repeats if the store and every replica that knew it are lost.
-    if actions.contains(&Action::LoseStore) && actions.contains(&Action::Wipe) {
+    // A generation repeats if the store and every replica that knew it are lost or attested to be.
+    if actions.contains(&Action::LoseStore) {
         actions.retain(|action| *action != Action::Recover);
     }
     actions.push(Action::Cut);
@@ -148,6 +149,10 @@ impl Schedule {
             }
         }
         Ok(())
+    }
+
+    fn is_fully_paired(&self) -> bool {
+        (0..self.simulation.config.group_count).all(|group| self.simulation.find_pair(group).is_some())
     }
 
     fn draw_link(&mut self, node_id: u32) -> (Target, Target) {
@@ -228,7 +233,7 @@ impl Schedule {
                 // One node at most is ever corrupted, and only while its peers hold all its data.
                 let simulation = &self.simulation;
                 let node_id = (0..node_count).find(|id| simulation.nodes[*id as usize].is_corrupted).unwrap_or(node_id);
-                if !(0..simulation.config.group_count).all(|group| simulation.find_pair(group).is_some()) {
+                if !self.is_fully_paired() {
                     return Ok(());
                 }
                 Fault::FlipBit { node_id, file_name_part: "" }
@@ -237,19 +242,50 @@ impl Schedule {
                 self.simulation.rebuild_store();
                 return Ok(());
             }
-            Action::LoseStore => Fault::EmptyStore,
+            Action::LoseStore if self.random.random() => Fault::EmptyStore,
+            Action::LoseStore => {
+                self.simulation.back_up_store();
+                self.perform_action(Action::Cut)?;
+                self.simulation.run_for(self.time_scale * 4)?;
+                // A replica cannot detect a store that has returned to the state that it last saw, so a backup is
+                // safe only while no group is solo.
+                if !self.is_fully_paired() {
+                    return Ok(());
+                }
+                Fault::RestoreStore
+            }
             Action::Move => {
                 self.move_replicas(node_id);
                 return Ok(());
             }
-            Action::Recover => {
-                let group = self.random.random_range(0..self.simulation.config.group_count);
-                let placement = self.simulation.get_metadata().groups[group as usize];
-                let keep_node_id = choose(&mut self.random, &[placement.primary_node_id, placement.secondary_node_id]);
-                return self.simulation.recover_group(group, keep_node_id).map(drop);
-            }
+            Action::Recover => return self.recover_group(),
         };
         self.simulation.inject_fault(fault, duration);
+        Ok(())
+    }
+
+    /// Forces a recovery that the group may not need, from either replica.
+    fn recover_group(&mut self) -> Result<(), Violation> {
+        let simulation = &mut self.simulation;
+        let group = self.random.random_range(0..simulation.config.group_count);
+        let mut node_ids: Vec<u32> = simulation.get_metadata().groups[group as usize].list_node_ids().take(2).collect();
+        node_ids.shuffle(&mut self.random);
+        let (keep_node_id, other_node_id) = (node_ids[0], node_ids[1]);
+        if self.random.random() {
+            return simulation.recover_group(group, keep_node_id, None).map(drop);
+        }
+        // The attested node returns on its old disk once the register excludes it, and otherwise on an empty one.
+        let kill = simulation.start_fault(Fault::Kill { node_id: other_node_id });
+        let get_generation =
+            |simulation: &Simulation| simulation.get_register(group).map(|register| register.generation);
+        let old_generation = get_generation(simulation);
+        if simulation.recover_group(group, keep_node_id, Some(other_node_id))?
+            && !simulation
+                .try_run_until(self.time_scale, |simulation| Ok(get_generation(simulation) > old_generation))?
+        {
+            simulation.wipe_disk(other_node_id);
+        }
+        simulation.end_fault(kill);
         Ok(())
     }
 

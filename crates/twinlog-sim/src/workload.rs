@@ -5,26 +5,24 @@ use rand::Rng;
 use twinlog_consensus::Generation;
 use twinlog_proto::v1::{AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, TrimRequest, call::Request};
 
-use crate::{checker::History, config::choose};
+use crate::{SimulationConfig, checker::History, config::choose};
 
 /// Draws a request for `group`. It consults `history`, so that conditions and offsets are often just right or just wrong.
 pub(crate) fn draw_request(
     random: &mut impl Rng,
     group: u32,
     (Generation(generation), history): (Generation, &History),
-    max_value_bytes: usize,
+    config: &SimulationConfig,
 ) -> Request {
     let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
     match random.random_range(0..100) {
-        0..65 => Request::Append(AppendRequest {
-            group: Some(group),
-            generation,
-            ..draw_append(random, history, max_value_bytes)
-        }),
+        0..65 => {
+            Request::Append(AppendRequest { group: Some(group), generation, ..draw_append(random, history, config) })
+        }
         65..85 => {
             let keys = (0..random.random_range(1..4)).map(|_| match random.random_ratio(1, 4) {
                 true => draw_balance_key(random),
-                false => draw_key(random),
+                false => draw_key(random, config),
             });
             Request::Get(GetRequest { group: Some(group), ..GetRequest::new(keys) })
         }
@@ -47,13 +45,13 @@ pub(crate) fn draw_request(
     }
 }
 
-fn draw_append(random: &mut impl Rng, history: &History, max_value_bytes: usize) -> AppendRequest {
-    let first_key = if random.random_ratio(1, 5) { Bytes::new() } else { draw_key(random) };
-    let mut request = AppendRequest::new([NewRecord::put(first_key, draw_value(random, max_value_bytes))]);
+fn draw_append(random: &mut impl Rng, history: &History, config: &SimulationConfig) -> AppendRequest {
+    let first_key = if random.random_ratio(1, 5) { Bytes::new() } else { draw_key(random, config) };
+    let mut request = AppendRequest::new([NewRecord::put(first_key, draw_value(random, config))]);
     for _ in 0..choose(random, &[0, 0, 1, 3]) {
         request.records.push(match random.random_range(0..4) {
-            0 => NewRecord::put(draw_key(random), draw_value(random, max_value_bytes)),
-            1 => NewRecord::delete(draw_key(random)),
+            0 => NewRecord::put(draw_key(random, config), draw_value(random, config)),
+            1 => NewRecord::delete(draw_key(random, config)),
             _ => NewRecord::add_to_balance(
                 draw_balance_key(random),
                 random.random_range(-10..10),
@@ -61,9 +59,13 @@ fn draw_append(random: &mut impl Rng, history: &History, max_value_bytes: usize)
             ),
         });
     }
+    if config.cold_key_count > 100 && random.random_ratio(1, 10) {
+        let first_key = random.random_range(0..config.cold_key_count);
+        request.records.extend((first_key..first_key + 50).map(|key| NewRecord::put(format!("key-{key}"), "")));
+    }
     let end_offset = history.get_end_offset();
     for _ in 0..choose(random, &[0, 0, 0, 1, 1, 2]) {
-        let (key, read_offset) = (draw_key(random), end_offset.saturating_sub(choose(random, &[0, 0, 0, 5])));
+        let (key, read_offset) = (draw_key(random, config), end_offset.saturating_sub(choose(random, &[0, 0, 0, 5])));
         request.conditions.push(match history.find_latest_record(&key, read_offset) {
             _ if random.random_ratio(1, 6) => Condition::require_next_offset(read_offset + choose(random, &[0, 0, 1])),
             Some(record) => Condition::require_version(key, record.offset),
@@ -75,8 +77,8 @@ fn draw_append(random: &mut impl Rng, history: &History, max_value_bytes: usize)
 }
 
 /// Most keys are hot, so that requests conflict. The others are rarely in a cache.
-fn draw_key(random: &mut impl Rng) -> Bytes {
-    let key_count = choose(random, &[3, 3, 60]);
+fn draw_key(random: &mut impl Rng, config: &SimulationConfig) -> Bytes {
+    let key_count = choose(random, &[3, 3, config.cold_key_count]);
     format!("key-{}", random.random_range(0..key_count)).into()
 }
 
@@ -84,6 +86,7 @@ fn draw_balance_key(random: &mut impl Rng) -> Bytes {
     format!("balance-{}", random.random_range(0..2)).into()
 }
 
-fn draw_value(random: &mut impl Rng, max_value_bytes: usize) -> Vec<u8> {
+fn draw_value(random: &mut impl Rng, config: &SimulationConfig) -> Vec<u8> {
+    let max_value_bytes = config.max_value_bytes * if random.random_ratio(1, 100) { 30 } else { 1 };
     vec![random.random_range(b'a'..=b'z'); random.random_range(0..=max_value_bytes)]
 }
