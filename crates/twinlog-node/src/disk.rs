@@ -87,6 +87,8 @@ pub(crate) fn follow_disk_faults(
         disk_faults.set_full(file.disk.full);
         if file.disk.failed_flush_count > failed_flush_count {
             disk_faults.fail_next_wal_flush();
+        } else if file.disk.failed_flush_count < failed_flush_count {
+            disk_faults.cancel_wal_flush_failure();
         }
         failed_flush_count = file.disk.failed_flush_count;
     };

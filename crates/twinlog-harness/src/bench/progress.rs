@@ -1,6 +1,9 @@
 //! The progress display on standard error.
 
-use std::time::Duration;
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 
@@ -24,7 +27,8 @@ impl ProgressDisplay {
 
     pub fn show_message(&self, message: String) {
         if self.is_enabled && self.bar.is_hidden() {
-            eprintln!("{message}");
+            // A closed standard error must not end the run, as `eprintln!` would.
+            let _ = writeln!(io::stderr(), "{message}");
         }
         self.bar.set_message(message);
     }

@@ -65,10 +65,10 @@ impl<'a> Run<'a> {
         let snapshot = Snapshot::take_snapshot(target).await?;
         let collector = target.create_collector(snapshot.metadata.clone(), workload.seed);
         let metadata = &collector.metadata;
-        let planned_faults = plan_faults(workload, metadata.nodes.len() as u32)?;
-        if let Some(cluster) = target.cluster {
-            planned_faults.iter().try_for_each(|record| cluster.check_fault_support(&record.fault))?;
-        }
+        let planned_faults = plan_faults(workload, |spec, seed| match target.cluster {
+            Some(cluster) => cluster.resolve_fault(spec, seed),
+            None => spec.resolve_targets(metadata.nodes.len() as u32, seed),
+        })?;
         let cursors = read_cursors(&collector.client, 0..metadata.groups.len() as u32).await;
         let cursors: Vec<_> =
             cursors.into_iter().collect::<Result<_, _>>().context("a group is unavailable before the load")?;

@@ -10,7 +10,7 @@ use crate::{
     history::FaultRecord,
     local::{FaultChanges, Injection, LocalCluster},
     records::mix_bits,
-    workload::{FaultKind, FaultSpec, Workload},
+    workload::{Fault, FaultKind, FaultSpec, Workload},
 };
 
 /// The steps of a fault, in the order in which they run at one instant.
@@ -40,11 +40,14 @@ pub struct FaultDriver<'a> {
 }
 
 /// Returns a record of each fault of `workload`, with its planned times and no effective interval.
-pub(super) fn plan_faults(workload: &Workload, node_count: u32) -> Result<Vec<FaultRecord>> {
+pub(super) fn plan_faults(
+    workload: &Workload,
+    resolve_fault: impl Fn(&FaultSpec, u64) -> Result<Fault>,
+) -> Result<Vec<FaultRecord>> {
     let plan_fault = |(spec, index): (&FaultSpec, u64)| {
         let (at_s, duration_s) = (spec.at_s.unwrap_or(0.0), spec.duration_s.unwrap_or(0.0));
         Ok(FaultRecord {
-            fault: spec.resolve_targets(node_count, mix_bits(workload.seed) ^ index)?,
+            fault: resolve_fault(spec, mix_bits(workload.seed) ^ index)?,
             span_us: workload.get_time_us(at_s)..workload.get_time_us(at_s + duration_s),
             effective_us: Vec::new(),
             copy_us: spec.age_s.map(|age_s| workload.get_time_us(at_s - age_s)),
@@ -66,8 +69,8 @@ impl<'a> FaultDriver<'a> {
 
     /// Prepares the fault that `arguments` describe as for `local fault`. A rollback takes its copy now.
     pub async fn prepare_fault(&self, arguments: &str) -> Result<usize> {
-        let node_count = self.cluster.context("faults need a local cluster")?.get_layout().shape.nodes;
-        let fault = FaultSpec::parse_arguments(arguments)?.resolve_targets(node_count, 0)?;
+        let cluster = self.cluster.context("faults need a local cluster")?;
+        let fault = cluster.resolve_fault(&FaultSpec::parse_arguments(arguments)?, 0)?;
         let needs_copy = fault.spec.age_s.is_some();
         let index = self.add_record(FaultRecord {
             fault,

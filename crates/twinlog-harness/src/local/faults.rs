@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     wait::wait_until,
-    workload::{Endpoint, Fault, FaultKind},
+    workload::{Fault, FaultKind},
 };
 
 /// How long a process may take to react to a signal or to start, on a busy machine.
@@ -93,25 +93,18 @@ impl LocalCluster {
             .map(|_| fault_count)
     }
 
-    /// Returns an error if `fault` needs the witness processes, and the store is external.
-    pub fn check_fault_support(&self, fault: &Fault) -> Result<()> {
-        let needs_witness = matches!(fault.spec.kind, FaultKind::WitnessDelay | FaultKind::WitnessLimit)
-            || fault.targets.iter().any(|target| matches!(target, Endpoint::Witness(_)));
-        ensure!(
-            !needs_witness || !self.layout.is_store_external(),
-            "the fault `{}` needs the built-in witness, but the store is external: use cut or delay",
-            fault.spec
-        );
-        Ok(())
-    }
-
     /// Applies `changes`, and returns the IDs of the injected faults once every running process has confirmed them.
     pub async fn change_faults(&self, changes: FaultChanges) -> Result<Vec<u64>> {
-        changes.injected.iter().try_for_each(|injection| self.check_fault_support(&injection.fault))?;
         let (_lock, mut state) = self.lock_state().await?;
         state.faults.retain(|active| !changes.undone_ids.contains(&active.id));
         for active in state.faults.iter_mut().filter(|active| changes.toggled_ids.contains(&active.id)) {
             active.is_suspended = !active.is_suspended;
+        }
+        for entry in &mut state.processes {
+            // A lower count cancels a failure that has not happened yet.
+            if !has_fault(&state.faults, entry, |kind| kind == FaultKind::FlushError) {
+                entry.failed_flush_count = 0;
+            }
         }
         let mut ids = Vec::new();
         for injection in changes.injected {

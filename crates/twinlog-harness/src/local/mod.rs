@@ -32,7 +32,11 @@ pub use self::{
     ports::PortReservation,
     process::{ChildProcesses, ProcessHandle, exit_with_parent_if_requested, spawn_process},
 };
-use crate::{lock_mutex, wait::wait_until};
+use crate::{
+    lock_mutex,
+    wait::wait_until,
+    workload::{Endpoint, Fault, FaultKind, FaultSpec},
+};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long `stop_processes` waits after SIGTERM before it sends SIGKILL.
@@ -61,9 +65,9 @@ pub struct LocalCluster {
     _ports: PortReservation,
 }
 
-/// Creates a temporary directory for a cluster, on a disk if the usual temporary directory is in memory.
+/// Creates a temporary directory for a cluster: in `TMPDIR` if that is set, and otherwise preferably on a disk.
 pub fn create_temporary_directory() -> Result<TempDir> {
-    let candidates = [std::env::temp_dir(), "/var/tmp".into()];
+    let candidates = [std::env::temp_dir(), std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from)];
     let is_on_disk =
         |path: &&PathBuf| rustix::fs::statfs(*path).is_ok_and(|status| status.f_type as u64 != TMPFS_MAGIC);
     let parent = candidates.iter().find(is_on_disk).unwrap_or(&candidates[0]);
@@ -217,6 +221,20 @@ impl LocalCluster {
     /// Reads `cluster.json`.
     pub fn read_state(&self) -> Result<ClusterFile> {
         ClusterFile::read_from(&self.directory)
+    }
+
+    /// Validates `spec`, and selects its endpoints among the current processes.
+    pub fn resolve_fault(&self, spec: &FaultSpec, seed: u64) -> Result<Fault> {
+        let state = self.read_state()?;
+        let nodes = state.processes.iter().filter(|entry| matches!(entry.endpoint, Endpoint::Node(_)));
+        let fault = spec.resolve_targets_in(&nodes.map(|entry| entry.rack.as_str()).collect::<Vec<_>>(), seed)?;
+        let needs_witness = matches!(spec.kind, FaultKind::WitnessDelay | FaultKind::WitnessLimit)
+            || fault.targets.iter().any(|target| matches!(target, Endpoint::Witness(_)));
+        ensure!(
+            !needs_witness || !state.is_store_external(),
+            "the fault `{spec}` needs the built-in witness, but the store is external: use cut or delay"
+        );
+        Ok(fault)
     }
 
     /// Returns true if any process of the cluster runs.

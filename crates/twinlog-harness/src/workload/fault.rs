@@ -7,7 +7,7 @@ use clap::{Args, Command, FromArgMatches, ValueEnum};
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
-use super::{Endpoint, MAX_RATE, MAX_SECONDS, Target, check_range};
+use super::{Endpoint, MAX_RATE, MAX_SECONDS, RACK_NAMES, Target, check_range};
 
 const MAX_DELAY_MS: f64 = 3_600_000.0;
 
@@ -35,7 +35,7 @@ pub enum FaultKind {
     SlowDisk,
     /// Makes every write that needs new space fail with ENOSPC
     DiskFull,
-    /// Makes the next flush fail with EIO, and restarts the node afterwards if it has exited
+    /// Makes the next flush fail with EIO, which ends the node; then a restart
     FlushError,
     /// Delays or loses the replies to register operations
     WitnessDelay,
@@ -145,12 +145,17 @@ impl FaultSpec {
         Ok(Self::from_arg_matches(&command.try_get_matches_from(arguments.split_whitespace())?)?)
     }
 
-    /// Validates the keys and values, and selects the endpoints in a cluster of `node_count` nodes.
+    /// Validates the keys and values, and selects the endpoints in a new cluster of `node_count` nodes.
     pub fn resolve_targets(&self, node_count: u32, seed: u64) -> Result<Fault> {
+        self.resolve_targets_in(&RACK_NAMES.into_iter().cycle().take(node_count as usize).collect::<Vec<_>>(), seed)
+    }
+
+    /// Like [`Self::resolve_targets`], in a cluster whose nodes are in `node_racks`.
+    pub fn resolve_targets_in(&self, node_racks: &[&str], seed: u64) -> Result<Fault> {
         self.validate_keys()?;
         let mut rng = StdRng::seed_from_u64(seed);
         let mut select_endpoints = |key: &str, target: Option<Target>| match target {
-            Some(target) => target.select_endpoints(node_count, &mut rng).context(key.to_owned()),
+            Some(target) => target.select_endpoints(node_racks, &mut rng).context(key.to_owned()),
             None => Ok(BTreeSet::new()),
         };
         let fault = Fault {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// The number of processes of a local cluster's witness service.
 pub const WITNESS_PROCESS_COUNT: u32 = 3;
-/// The racks of a local cluster. Node N is in the rack with index N modulo 2.
+/// The racks of a local cluster. Node N of a new cluster is in the rack with index N modulo 2.
 pub const RACK_NAMES: [&str; 2] = ["rack-a", "rack-b"];
 
 /// A set of processes, as a workload file names it.
@@ -36,10 +36,14 @@ pub enum Endpoint {
 }
 
 impl Target {
-    /// Returns the endpoints that the target selects in a cluster of `node_count` nodes.
-    pub fn select_endpoints(self, node_count: u32, rng: &mut impl Rng) -> Result<BTreeSet<Endpoint>> {
+    /// Returns the endpoints that the target selects in a cluster whose nodes are in `node_racks`.
+    pub fn select_endpoints(self, node_racks: &[&str], rng: &mut impl Rng) -> Result<BTreeSet<Endpoint>> {
+        let node_count = node_racks.len() as u32;
         Ok(match self {
-            Self::Rack(rack_index) => (rack_index..node_count).step_by(2).map(Endpoint::Node).collect(),
+            Self::Rack(rack_index) => (0..node_count)
+                .filter(|node_id| node_racks[*node_id as usize] == RACK_NAMES[rack_index as usize % 2])
+                .map(Endpoint::Node)
+                .collect(),
             Self::Node(node_id) => {
                 ensure!(node_id < node_count, "target {self} does not exist: the cluster has {node_count} nodes");
                 [Endpoint::Node(node_id)].into()

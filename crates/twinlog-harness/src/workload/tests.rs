@@ -87,6 +87,13 @@ fn random_targets_depend_only_on_the_seed() {
 }
 
 #[test]
+fn rack_target_follows_the_racks_of_added_nodes() {
+    let spec = FaultSpec::parse_arguments("kill --target rack-b").unwrap();
+    let fault = spec.resolve_targets_in(&["rack-a", "rack-b", "rack-b"], 0).unwrap();
+    assert_eq!(fault.targets, [Endpoint::Node(1), Endpoint::Node(2)].into());
+}
+
+#[test]
 fn one_way_cut_affects_one_direction() {
     let mut spec = FaultSpec { from: Some(Target::Rack(0)), to: Some(Target::Rack(1)), ..FaultSpec::default() };
     let (node_a, node_b) = (Endpoint::Node(2), Endpoint::Node(1));

@@ -55,7 +55,7 @@ pub struct DirectionFaults {
 pub struct DiskFaults {
     /// Every flush takes this much longer.
     pub flush_delay_ms: u32,
-    /// Each increase while the process runs makes the next flush of the WAL fail with EIO.
+    /// An increase while the process runs makes the next WAL flush fail with EIO, and a decrease cancels that.
     pub failed_flush_count: u32,
     /// Writes that need new space fail with ENOSPC.
     pub full: bool,

@@ -35,6 +35,11 @@ impl DiskFaults {
         self.fails_next_wal_flush.store(true, Relaxed);
     }
 
+    /// Undoes [`Self::fail_next_wal_flush`], unless the flush has failed already.
+    pub fn cancel_wal_flush_failure(&self) {
+        self.fails_next_wal_flush.store(false, Relaxed);
+    }
+
     fn delay_flush(&self) {
         const POLL_INTERVAL: Duration = Duration::from_millis(10);
         let start = Instant::now();

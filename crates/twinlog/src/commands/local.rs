@@ -159,7 +159,7 @@ async fn start_cluster(arguments: UpArguments, output: OutputArguments) -> anyho
 
 async fn inject_fault(directory: &Path, spec: FaultSpec, seed: u64) -> anyhow::Result<(String, serde_json::Value)> {
     let cluster = open_running_cluster(directory)?;
-    let fault = spec.resolve_targets(cluster.get_layout().shape.nodes, seed)?;
+    let fault = cluster.resolve_fault(&spec, seed)?;
     let mut data_copy = None;
     if let Some(age_s) = spec.age_s {
         data_copy = Some(cluster.copy_data(&fault).await?);

@@ -71,7 +71,7 @@ impl TestCluster {
     /// Injects the fault that `arguments` describe as for `local fault`, and returns its ID.
     pub async fn inject(&self, arguments: &str) -> u64 {
         let spec = FaultSpec::parse_arguments(arguments).unwrap();
-        self.inject_fault(spec.resolve_targets(self.read_state().unwrap().shape.nodes, 0).unwrap()).await.unwrap()
+        self.inject_fault(self.resolve_fault(&spec, 0).unwrap()).await.unwrap()
     }
 
     /// Waits until the cluster's status meets `is_expected`, and returns that status.
