@@ -17,7 +17,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use rustix::time::{ClockId, clock_gettime};
-use twinlog_proto::v1::{Error, GroupState, NodeStatus, ReplicaRole, ReplicaStatus, call_reply};
+use twinlog_proto::v1::{Error, GroupState, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply};
 
 /// The upper bounds of the latency buckets. One is the 10 ms of the service's target.
 const LATENCY_BUCKETS_S: [f64; 13] = [0.0005, 0.001, 0.002, 0.004, 0.007, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
@@ -29,6 +29,17 @@ pub(crate) enum CallKind {
     Get,
     Read,
     Trim,
+}
+
+impl CallKind {
+    pub fn from_request(request: &Request) -> Self {
+        match request {
+            Request::Append(_) => Self::Append,
+            Request::Get(_) => Self::Get,
+            Request::Read(_) => Self::Read,
+            Request::Trim(_) => Self::Trim,
+        }
+    }
 }
 
 /// The label of each [`CallKind`], by discriminant.

@@ -15,15 +15,15 @@ use twinlog_shard::ClientId;
 
 use super::{
     Caller,
-    decoding::{decode_call, estimate_call_bytes, split_batch},
+    decoding::{decode_call, estimate_call_bytes},
     framing::{MessageReader, encode_message},
+    turns::{Turn, read_turns},
 };
 use crate::{
     budget::Charge,
     context::{NodeContext, create_stopped_error, create_stopping_error},
     event::Event,
     forwarding::{copy_for_forwarding, is_forwardable},
-    intake::{IntakePermit, TURN_UNITS, estimate_work_units},
     metrics::CallKind,
 };
 
@@ -39,44 +39,6 @@ struct PendingCall {
     charged_bytes: usize,
     arrival_time: Instant,
     forwardable_copy: Option<Box<Call>>,
-}
-
-/// Consecutive calls of one message, for which the event loop has room.
-struct Turn {
-    encoded_calls: Vec<Bytes>,
-    arrival_time: Instant,
-    permit: IntakePermit,
-}
-
-/// Splits the messages of a stream into turns.
-struct TurnReader {
-    reader: MessageReader,
-    context: Arc<NodeContext>,
-    /// The remaining calls of the current message, its arrival time and its charge.
-    message: Option<(std::vec::IntoIter<Bytes>, Instant, Charge)>,
-}
-
-impl TurnReader {
-    async fn read_turn(&mut self) -> Result<Option<Turn>, Error> {
-        loop {
-            self.message.take_if(|(calls, ..)| calls.len() == 0);
-            let Some((calls, arrival_time, _)) = &mut self.message else {
-                let Some((message, charge)) = self.reader.read_message().await? else { return Ok(None) };
-                self.message = Some((split_batch(&message)?.into_iter(), Instant::now(), charge));
-                continue;
-            };
-            let mut encoded_calls = Vec::with_capacity(calls.len().min(TURN_UNITS));
-            let mut unit_count = 0;
-            while unit_count < TURN_UNITS
-                && let Some(call) = calls.next()
-            {
-                unit_count += estimate_work_units(call.len());
-                encoded_calls.push(call);
-            }
-            let permit = self.context.intake.acquire_permit(unit_count).await;
-            return Ok(Some(Turn { encoded_calls, arrival_time: *arrival_time, permit }));
-        }
-    }
 }
 
 /// The state of one `Batch` stream.
@@ -114,10 +76,7 @@ impl BatchSession {
     pub async fn run(mut self, reader: MessageReader) {
         let (replies, mut shard_replies) = mpsc::unbounded_channel();
         self.context.events.send_event(Event::OpenStream { client_id: self.client_id, replies });
-        let turn_reader = TurnReader { reader, context: self.context.clone(), message: None };
-        let mut turns = pin!(futures::stream::unfold(turn_reader, |mut turn_reader| async {
-            turn_reader.read_turn().await.transpose().map(|turn| (turn, turn_reader))
-        }));
+        let mut turns = pin!(read_turns(reader, self.context.clone()));
         let mut draining = pin!(self.context.draining.clone().cancelled_owned());
         let mut end_status = None;
         while end_status.is_none() || !self.pending_calls.is_empty() {
@@ -144,10 +103,25 @@ impl BatchSession {
     }
 
     fn submit_calls(&mut self, turn: Turn) -> Result<(), Error> {
+        let _permit = match turn.permit {
+            Ok(permit) => permit,
+            Err(error) => return self.refuse_calls(turn.encoded_calls, &error),
+        };
         let mut calls = Vec::with_capacity(turn.encoded_calls.len());
         let result = self.admit_calls(turn.encoded_calls, turn.arrival_time, &mut calls);
-        self.context.events.send_event(Event::StreamCalls { client_id: self.client_id, calls, _permit: turn.permit });
+        self.context.events.send_event(Event::StreamCalls { client_id: self.client_id, calls, _permit });
         result
+    }
+
+    fn refuse_calls(&mut self, encoded_calls: Vec<Bytes>, error: &Error) -> Result<(), Error> {
+        for encoded_call in encoded_calls {
+            let call = decode_call(encoded_call)?;
+            if let Some(request) = &call.request {
+                self.context.metrics.record_error(CallKind::from_request(request), error);
+            }
+            self.queue_reply(call.id, call_reply::Result::Error(error.clone()));
+        }
+        Ok(())
     }
 
     /// Decodes `encoded_calls`, and appends the admitted ones to `calls`. Fails at the first malformed one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
-    v1::{Call, Error, ErrorCode, call::Request, call_reply},
+    v1::{Call, Error, ErrorCode, call_reply},
 };
 
 use crate::{budget::Budget, context::NodeContext, metrics::CallKind};
@@ -35,12 +35,12 @@ impl Caller {
 
     /// Checks that `call`, which occupies `call_bytes`, may go to the shard, and returns its kind.
     pub fn admit_call(&self, context: &NodeContext, call: &Call, call_bytes: usize) -> Result<CallKind, Error> {
-        let (kind, permission) = match call.request {
-            Some(Request::Append(_)) => (CallKind::Append, Permission::Append),
-            Some(Request::Get(_)) => (CallKind::Get, Permission::Read),
-            Some(Request::Read(_)) => (CallKind::Read, Permission::Read),
-            Some(Request::Trim(_)) => (CallKind::Trim, Permission::Trim),
-            None => return Err(Error::invalid_argument(format!("call {} has no request", call.id))),
+        let request = call.request.as_ref();
+        let kind = CallKind::from_request(request.ok_or_else(|| Error::invalid_argument("the call has no request"))?);
+        let permission = match kind {
+            CallKind::Append => Permission::Append,
+            CallKind::Get | CallKind::Read => Permission::Read,
+            CallKind::Trim => Permission::Trim,
         };
         let result = self.check_permission(permission).and_then(|()| self.check_budget(call_bytes));
         result.inspect_err(|error| context.metrics.record_error(kind, error)).map(|()| kind)

@@ -21,6 +21,8 @@ use crate::budget::{Budget, Charge};
 
 /// A compression flag and a big-endian length.
 const PREFIX_BYTES: usize = 5;
+/// The memory of a queued message apart from its bytes. It bounds the number of empty messages.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// How often a reader checks whether its budget has room again.
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
@@ -55,7 +57,7 @@ impl MessageReader {
             return Err(Error::invalid_argument(message));
         }
         let charge = loop {
-            match self.budget.try_charge(message_bytes) {
+            match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
                 Ok(charge) => break charge,
                 Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
             }

@@ -7,6 +7,7 @@ mod decoding;
 mod framing;
 mod log_service;
 mod subscription;
+mod turns;
 
 use std::sync::Arc;
 
