@@ -6,6 +6,7 @@ mod identifiers;
 mod log_summary;
 mod message;
 mod output;
+mod prefetch;
 mod register;
 mod replica;
 mod status;
@@ -17,6 +18,7 @@ pub use identifiers::*;
 pub use log_summary::{EpochRun, LogSummary, LogSummaryError};
 pub use message::{Acknowledgement, Append, Message, MessageBody, SynchronizeReply, VoteDecision};
 pub use output::{Context, DiskWrite, Output};
+pub use prefetch::{prefetch_address, prefetch_front, prefetch_value};
 pub use register::{
     Register, RegisterCallTag, RegisterRank, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet,
     VersionedRegister, Vote,

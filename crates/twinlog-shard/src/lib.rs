@@ -14,6 +14,7 @@ mod host;
 mod interface;
 mod maintenance;
 mod peers;
+mod prefetch;
 mod reconcile;
 mod replication;
 mod shard;

@@ -88,6 +88,7 @@ impl<'a> Command<'a> {
     }
 
     /// Parses the header of `bytes`, which come from a [`CommandEncoder`] or from storage.
+    #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
         decoder.read_u32()?;

@@ -1,9 +1,9 @@
 //! The replicated state of a group that is not in its records: offsets and producers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{LogIndex, prefetch_front, prefetch_value};
 
 use crate::command::{Command, ProducerId, ProducerTag};
 
@@ -13,7 +13,8 @@ pub struct GroupState {
     next_offset: u64,
     start_offset: u64,
     expired_producer_count: u64,
-    producers: BTreeMap<ProducerId, Producer>,
+    /// In ascending order of ID. Unlike the nodes of a tree, a vector can be prefetched.
+    producers: Vec<(ProducerId, Producer)>,
 }
 
 /// The deduplication state of one producer in one group (R16).
@@ -53,7 +54,9 @@ impl GroupState {
             }
             Command::ExpireProducers(producer_ids) => {
                 for producer_id in producer_ids {
-                    self.producers.remove(&producer_id);
+                    if let Ok(position) = self.find_producer(producer_id) {
+                        self.producers.remove(position);
+                    }
                     self.expired_producer_count += 1;
                 }
             }
@@ -61,7 +64,11 @@ impl GroupState {
     }
 
     fn record_result(&mut self, index: LogIndex, timestamp_ms: u64, tag: ProducerTag<'_>, first_offset: Option<u64>) {
-        let producer = self.producers.entry(tag.producer_id).or_default();
+        let position = self.find_producer(tag.producer_id).unwrap_or_else(|position| {
+            self.producers.insert(position, (tag.producer_id, Producer::default()));
+            position
+        });
+        let producer = &mut self.producers[position].1;
         producer.last_activity_ms = producer.last_activity_ms.max(timestamp_ms);
         producer.confirmed_sequence = producer.confirmed_sequence.max(tag.confirmed_sequence);
         while producer.results.pop_front_if(|result| result.sequence <= producer.confirmed_sequence).is_some() {}
@@ -97,7 +104,22 @@ impl GroupState {
 
     /// Returns the state of a producer that has logged a result and has not expired.
     pub fn get_producer(&self, producer_id: ProducerId) -> Option<&Producer> {
-        self.producers.get(&producer_id)
+        self.find_producer(producer_id).ok().map(|position| &self.producers[position].1)
+    }
+
+    fn find_producer(&self, producer_id: ProducerId) -> Result<usize, usize> {
+        self.producers.binary_search_by_key(&producer_id, |(id, _)| *id)
+    }
+
+    /// Starts to load the table of producers into the CPU's cache.
+    #[inline]
+    pub fn prefetch_producers(&self) {
+        prefetch_value(&self.producers[..]);
+    }
+
+    /// Starts to load the oldest result of `producer_id`. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_results(&self, producer_id: ProducerId) {
+        self.get_producer(producer_id).inspect(|producer| prefetch_front(&producer.results));
     }
 
     /// Iterates over the producers that have not expired, in ascending order of ID.
@@ -133,6 +155,10 @@ impl Producer {
     }
 
     fn find_result(&self, sequence: u64) -> Result<usize, usize> {
+        // A new sequence is the common case, and a busy group has thousands of results.
+        if self.results.back().is_none_or(|last| last.sequence < sequence) {
+            return Err(self.results.len());
+        }
         self.results.binary_search_by_key(&sequence, |result| result.sequence)
     }
 }

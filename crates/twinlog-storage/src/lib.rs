@@ -31,7 +31,7 @@ pub use file_system::{
 };
 pub use group_state::{GroupState, Producer, ProducerResult};
 pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, Lane};
-pub use memory::GroupLog;
+pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::Storage;
 pub use types::*;

@@ -93,6 +93,14 @@ impl DiskState {
 }
 
 impl Replica {
+    /// Starts to load the heap memory that the next append or acknowledgement needs.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.log.get_runs().last().inspect(|run| crate::prefetch_value(*run));
+        self.leadership.as_deref().inspect(|leadership| crate::prefetch_value(*leadership));
+        crate::prefetch_front(&self.disk.pending_indexes);
+    }
+
     /// Reports that every write up to and including `write_id` is durable, and covered by the restart marker.
     pub fn handle_writes_durable(&mut self, context: &mut Context, write_id: WriteId) {
         let handler = |replica: &mut Self, context: &mut Context| {

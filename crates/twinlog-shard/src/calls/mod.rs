@@ -26,6 +26,7 @@ use self::release::PendingReply;
 use crate::group::Group;
 use crate::host::Host;
 use crate::peers::Suspicion;
+use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{AdminReply, ClientId, Output, Shard};
 
 /// The memory of a waiting call, apart from its keys and values.
@@ -121,6 +122,11 @@ impl GroupCalls {
             && self.long_polls.is_empty()
     }
 
+    /// Starts to load the oldest reply that waits for a commit.
+    pub fn prefetch_replies(&self) {
+        twinlog_consensus::prefetch_front(&self.awaiting_commit);
+    }
+
     /// Frees the capacity that a burst of calls has left.
     pub fn release_unused_memory(&mut self) {
         self.parked.shrink_to_fit();
@@ -203,10 +209,14 @@ fn estimate_call_bytes(request: &Request) -> usize {
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
         self.host.counters.calls += calls.len() as u64;
-        for call in calls {
-            let caller = self.host.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
-            if let Err(error) = self.admit_call(caller, call.request) {
-                self.host.refuse(caller, error);
+        let mut calls = calls.into_iter();
+        while calls.len() > 0 {
+            self.prefetch_for_calls(&calls.as_slice()[..calls.len().min(PREFETCH_BATCH_SIZE)]);
+            for call in calls.by_ref().take(PREFETCH_BATCH_SIZE) {
+                let caller = self.host.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
+                if let Err(error) = self.admit_call(caller, call.request) {
+                    self.host.refuse(caller, error);
+                }
             }
         }
     }

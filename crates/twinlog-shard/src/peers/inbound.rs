@@ -4,6 +4,7 @@ use bytes::Bytes;
 use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, Message, MessageBody, NodeId, ProcessId, Role};
 
 use super::frame::{FrameError, Item, decode_item, open_frame};
+use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{Lane, LinkId, Output, Shard};
 
 impl Shard {
@@ -24,8 +25,17 @@ impl Shard {
         let (report, mut items) = open_frame(frame)?;
         let item_length = items.len();
         let Some(sender) = self.host.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
+        let mut batch = Vec::new();
         while !items.is_empty() {
-            self.handle_item(sender, decode_item(&mut items)?);
+            batch.reserve(PREFETCH_BATCH_SIZE);
+            while !items.is_empty() && batch.len() < PREFETCH_BATCH_SIZE {
+                batch.push(decode_item(&mut items)?);
+            }
+            self.prefetch_for_messages(batch.iter().filter_map(|item| match item {
+                Item::Consensus { group_id, .. } => Some(*group_id),
+                _ => None,
+            }));
+            batch.drain(..).for_each(|item| self.handle_item(sender, item));
         }
         let host = &mut self.host;
         if let Some(peer) = host.peers.nodes.get_mut(&node_id) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary};
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, prefetch_value};
 
 use super::Arena;
 use super::key_table::KeyTable;
@@ -18,6 +18,20 @@ use crate::{DecodeError, DiskStatus, GroupState, RetentionLimits, StorageError, 
 
 /// The most applied entries that a key lookup may have to index first.
 const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
+
+/// About the size of a command before its first record.
+const COMMAND_HEADER_BYTES: usize = 48;
+
+/// The steps of [`GroupLog::prefetch_for_commit`], in order.
+#[derive(Clone, Copy, Debug)]
+pub enum CommitPrefetchStep {
+    /// The first unapplied entry and the producers.
+    Tables,
+    /// The command of that entry.
+    Command,
+    /// The results of that command's producer.
+    Results,
+}
 
 /// The log and the applied state of one replica.
 pub struct GroupLog {
@@ -59,6 +73,41 @@ impl GroupLog {
         log.append_entries(&checkpoint.unapplied_entries, arena)
             .map_err(|_| DecodeError("an unapplied entry of a checkpoint is invalid"))?;
         Ok(log)
+    }
+
+    /// Starts to load the heap memory that the next append needs.
+    #[inline]
+    pub fn prefetch_for_append(&self) {
+        self.summary.get_runs().last().inspect(|run| prefetch_value(*run));
+        self.memtable.prefetch_slot_after(self.get_last_index());
+    }
+
+    /// Starts to load what the next commit needs. Each `step` follows the pointers that the one before has loaded.
+    #[inline]
+    pub fn prefetch_for_commit(&self, step: CommitPrefetchStep) {
+        if self.applied.index == self.get_last_index() {
+            return;
+        }
+        match step {
+            CommitPrefetchStep::Tables => {
+                self.memtable.prefetch_slot_after(self.applied.index);
+                self.state.prefetch_producers();
+            }
+            CommitPrefetchStep::Command => {
+                if let Some(EntryPayload::Command(bytes)) =
+                    self.get_unapplied_entries().next().map(|entry| &entry.payload)
+                {
+                    prefetch_value(&bytes[..bytes.len().min(COMMAND_HEADER_BYTES)]);
+                }
+            }
+            CommitPrefetchStep::Results => {
+                if let Some(Command::Append { producer: Some(tag), .. }) =
+                    self.get_unapplied_entries().next().and_then(get_command)
+                {
+                    self.state.prefetch_results(tag.producer_id);
+                }
+            }
+        }
     }
 
     /// Returns the state at the applied index.

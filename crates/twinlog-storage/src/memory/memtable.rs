@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use twinlog_consensus::{Entry, EntryPayload, LogIndex};
+use twinlog_consensus::{Entry, EntryPayload, LogIndex, prefetch_address};
 
 use super::Arena;
 use crate::command::{Command, get_command, get_payload_bytes};
@@ -50,6 +50,13 @@ pub(crate) struct Memtable {
 impl Memtable {
     pub fn new(start: LogEnd) -> Self {
         Self { start, end: start, frozen: None, active: Vec::new() }
+    }
+
+    /// Starts to load the slot after `index`. If `index` is the last, that is the memory of the next entry.
+    #[inline]
+    pub fn prefetch_slot_after(&self, index: LogIndex) {
+        let position = index.0.saturating_sub(self.get_frozen_index().0) as usize;
+        prefetch_address(self.active.as_ptr().wrapping_add(position));
     }
 
     /// Returns the end of the log before the first entry.

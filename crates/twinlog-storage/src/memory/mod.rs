@@ -7,5 +7,5 @@ pub(crate) mod memtable;
 mod replica_table;
 
 pub(crate) use arena::Arena;
-pub use group_log::GroupLog;
+pub use group_log::{CommitPrefetchStep, GroupLog};
 pub(crate) use replica_table::{Capture, ReplicaTable};

@@ -18,7 +18,7 @@ use crate::{DecodeError, DiskStatus, GroupState, StorageError, WriteSequence};
 pub(crate) type Garbage = Vec<Box<dyn Send>>;
 
 pub(crate) struct ReplicaTable {
-    logs: HashMap<GroupId, GroupLog, FixedState>,
+    logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub archived: Vec<Arc<ArchivedReplica>>,
     /// The groups that the next checkpoint must capture. A removed group can remain.
     pub dirty_group_ids: Vec<GroupId>,
@@ -59,20 +59,20 @@ impl ReplicaTable {
     }
 
     pub fn get_log(&self, group_id: GroupId) -> Result<&GroupLog, StorageError> {
-        self.logs.get(&group_id).ok_or(StorageError::UnknownGroup(group_id))
+        self.logs.get(&group_id).map(Box::as_ref).ok_or(StorageError::UnknownGroup(group_id))
     }
 
     pub fn get_log_mut(&mut self, group_id: GroupId) -> Result<&mut GroupLog, StorageError> {
-        self.logs.get_mut(&group_id).ok_or(StorageError::UnknownGroup(group_id))
+        self.logs.get_mut(&group_id).map(Box::as_mut).ok_or(StorageError::UnknownGroup(group_id))
     }
 
     /// Returns the replica, unless it was removed or replaced after a job started on `incarnation`.
     pub fn get_incarnation(&mut self, group_id: GroupId, incarnation: WriteSequence) -> Option<&mut GroupLog> {
-        self.logs.get_mut(&group_id).filter(|log| log.incarnation == incarnation)
+        self.logs.get_mut(&group_id).map(Box::as_mut).filter(|log| log.incarnation == incarnation)
     }
 
     pub fn get_logs(&self) -> impl ExactSizeIterator<Item = &GroupLog> {
-        self.logs.values()
+        self.logs.values().map(Box::as_ref)
     }
 
     /// Returns the IDs of all groups in ascending order.
@@ -103,7 +103,7 @@ impl ReplicaTable {
         let log = GroupLog::load(stored, &mut self.arena)?;
         let _ = self.remove_replica(log.get_group_id());
         self.memtable_bytes += log.get_memtable_bytes();
-        self.logs.insert(log.get_group_id(), log);
+        self.logs.insert(log.get_group_id(), Box::new(log));
         Ok(())
     }
 
@@ -111,7 +111,7 @@ impl ReplicaTable {
         let log = self.logs.remove(&group_id).ok_or(StorageError::UnknownGroup(group_id))?;
         self.memtable_bytes -= log.get_memtable_bytes();
         self.cache_bytes -= log.get_cache_bytes();
-        self.garbage.push(Box::new(log));
+        self.garbage.push(log);
         Ok(())
     }
 
