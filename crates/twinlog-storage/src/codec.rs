@@ -15,12 +15,13 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
 }
 
 /// Appends `value` as LEB128.
-pub(crate) fn put_varint(output: &mut impl BufMut, mut value: u64) {
+#[inline]
+pub(crate) fn put_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
-        output.put_u8(value as u8 | 0x80);
+        output.push(value as u8 | 0x80);
         value >>= 7;
     }
-    output.put_u8(value as u8);
+    output.push(value as u8);
 }
 
 /// A bounds-checked cursor. Fixed-width integers are little-endian.
@@ -36,21 +37,25 @@ impl<'a> Decoder<'a> {
         Self { remaining: bytes }
     }
 
+    #[inline(always)]
     pub fn read_bytes(&mut self, length: u64) -> Result<&'a [u8], DecodeError> {
         let length = usize::try_from(length).map_err(|_| Self::TRUNCATED)?;
         self.remaining.split_off(..length).ok_or(Self::TRUNCATED)
     }
 
+    #[inline(always)]
     pub fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], DecodeError> {
         let (array, remaining) = self.remaining.split_first_chunk().ok_or(Self::TRUNCATED)?;
         self.remaining = remaining;
         Ok(*array)
     }
 
+    #[inline(always)]
     pub fn read_u8(&mut self) -> Result<u8, DecodeError> {
         self.read_array().map(u8::from_le_bytes)
     }
 
+    #[inline(always)]
     pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
         self.read_array().map(u32::from_le_bytes)
     }
@@ -59,6 +64,7 @@ impl<'a> Decoder<'a> {
         self.read_array().map(u64::from_le_bytes)
     }
 
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {

@@ -70,6 +70,7 @@ pub enum Command<'a> {
 
 impl<'a> Command<'a> {
     /// Checks the checksum and the structure of `bytes`, and parses them.
+    #[inline(always)]
     pub fn verify(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
         if decoder.read_u32()? != compute_checksum(decoder.remaining) {
@@ -88,7 +89,7 @@ impl<'a> Command<'a> {
     }
 
     /// Parses the header of `bytes`, which come from a [`CommandEncoder`] or from storage.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
         decoder.read_u32()?;
@@ -116,6 +117,7 @@ impl<'a> Command<'a> {
 }
 
 /// Returns the command of an entry that storage has accepted, or `None` for the start of an epoch.
+#[inline(always)]
 pub(crate) fn get_command(entry: &Entry) -> Option<Command<'_>> {
     match &entry.payload {
         EntryPayload::Command(bytes) => Command::parse(bytes).ok(),
@@ -147,6 +149,7 @@ pub(crate) fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<
     })
 }
 
+#[inline(always)]
 fn read_producer_tag<'a>(decoder: &mut Decoder<'a>) -> Result<ProducerTag<'a>, DecodeError> {
     let producer_id = ProducerId(u128::from_le_bytes(decoder.read_array()?));
     let sequence = decoder.read_varint()?;
@@ -169,6 +172,7 @@ impl<'a> Records<'a> {
         self.next_offset..self.end_offset
     }
 
+    #[inline(always)]
     fn read_record(&mut self) -> Result<(u64, RecordRef<'a>), DecodeError> {
         let header = self.decoder.read_varint()?;
         let gap = if header & RECORD_HAS_GAP == 0 { 0 } else { self.decoder.read_varint()? };

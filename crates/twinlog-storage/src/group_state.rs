@@ -39,6 +39,7 @@ pub struct ProducerResult {
 
 impl GroupState {
     /// Applies the command of the entry at `index`.
+    #[inline]
     pub fn apply(&mut self, index: LogIndex, command: &Command<'_>) {
         match *command {
             Command::Append { timestamp_ms, producer, records } => {
