@@ -58,8 +58,8 @@ pub(crate) struct Host {
     pub ready_groups: VecDeque<GroupId>,
     /// Groups that are reconciled at every tick until they have settled.
     pub unsettled_groups: BTreeSet<GroupId>,
-    /// Groups whose followers have not been sent the current commit index.
-    pub commit_notice_groups: Vec<GroupId>,
+    /// Groups whose followers have not been sent the current commit index, and when they will be.
+    pub commit_notice_groups: VecDeque<(MonotonicTime, GroupId)>,
     pub replica_deadlines: BTreeSet<(MonotonicTime, GroupId)>,
     /// How many more planned leadership transfers may start before the next tick.
     pub leadership_transfer_budget: usize,

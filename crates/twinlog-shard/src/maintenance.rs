@@ -1,22 +1,17 @@
-//! Periodic work that no call waits for: commit notices, retention and the expiry of idle producers.
+//! Periodic work that no call waits for: retention and the expiry of idle producers.
 
-use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, GroupId, MonotonicTime};
+use twinlog_consensus::{CommitMode, GroupId};
 use twinlog_storage::{ProducerId, RetentionLimits};
 
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
 
-/// A follower learns of a commit with the next entry, or after this long.
-const COMMIT_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
-
 /// The progress of the periodic work.
 #[derive(Default)]
 pub(crate) struct MaintenanceState {
-    next_commit_notice_at: MonotonicTime,
     /// Each tick visits a share of the groups, starting here.
     next_group_id: GroupId,
     /// Grows with each tick, and one visit costs `maintenance_interval`.
@@ -26,14 +21,6 @@ pub(crate) struct MaintenanceState {
 impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (host, state) = (&mut self.host, &mut self.maintenance);
-        if host.now.monotonic >= state.next_commit_notice_at {
-            state.next_commit_notice_at = host.now.monotonic + COMMIT_NOTICE_INTERVAL;
-            for group_id in mem::take(&mut host.commit_notice_groups) {
-                if let Some(group) = self.groups.get_mut(group_id) {
-                    group.send_commit_notice(host);
-                }
-            }
-        }
         state.visit_credit += host.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(host.config.maintenance_interval) {
             state.visit_credit = remaining_credit;

@@ -122,6 +122,7 @@ impl Shard {
         }
         self.resume_blocked_streams();
         self.advance_ready_groups();
+        self.send_due_commit_notices();
         self.run_catch_up();
         self.release_replies_after_probes();
         self.advance_shutdown();

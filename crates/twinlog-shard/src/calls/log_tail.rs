@@ -28,6 +28,7 @@ pub(super) struct Overlay {
     pub expired_producers: BTreeSet<ProducerId>,
 }
 
+#[inline(always)]
 fn parse_command(bytes: &[u8]) -> Command<'_> {
     Command::parse(bytes).expect("storage verifies each command that enters the log")
 }

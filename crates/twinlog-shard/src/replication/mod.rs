@@ -27,6 +27,9 @@ const MAX_PAIRED_BACKLOG_BYTES: u64 = 64 << 10;
 /// A follower that lacks more bytes than this is not paired with (R7).
 const MAX_REJOIN_LAG_BYTES: u64 = 4 << 20;
 
+/// A follower learns of a commit with the next entry, or after this long and at most one heartbeat interval.
+const COMMIT_NOTICE_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
+
 /// How a follower receives the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -84,6 +87,17 @@ impl Streams {
 }
 
 impl Shard {
+    /// Sends the commit notices that are due. Each has its own time, because thousands at once would delay writes.
+    pub(crate) fn send_due_commit_notices(&mut self) {
+        let host = &mut self.host;
+        while let Some((_, group_id)) = host.commit_notice_groups.pop_front_if(|(time, _)| *time <= host.now.monotonic)
+        {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.send_commit_notice(host);
+            }
+        }
+    }
+
     /// Advances the groups that waited for a replication window which has opened.
     pub(crate) fn resume_blocked_streams(&mut self) {
         let window_bytes = self.host.config.replication_window_bytes;
@@ -126,7 +140,7 @@ impl Group {
     }
 
     /// Sends the commit index to the followers that have not learned it from a later entry.
-    pub fn send_commit_notice(&mut self, host: &mut Host) {
+    fn send_commit_notice(&mut self, host: &mut Host) {
         self.streams.is_commit_notice_scheduled = false;
         self.drop_outdated_streams(host);
         for stream in self.streams.streams.clone() {
@@ -205,7 +219,7 @@ impl Group {
             let has_entries = progress.next_index <= progress.sendable_index;
             if !has_entries && !progress.is_read_round_due {
                 if progress.is_commit_index_due && !mem::replace(&mut self.streams.is_commit_notice_scheduled, true) {
-                    host.commit_notice_groups.push(self.id);
+                    host.commit_notice_groups.push_back((host.now.monotonic + COMMIT_NOTICE_DELAY, self.id));
                 }
                 return self.mark_live(follower, progress.sendable_index);
             }
