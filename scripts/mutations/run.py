@@ -27,6 +27,7 @@ CHECKS = {
     "exhaustive": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "short_scenarios"],
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
+    "processes": ["-p", "twinlog", "--test", "faults", "--", "--skip", "tools::"],
 }
 CORE_CHECKS = ["unit", "scripted", "exhaustive", "walks"]
 
@@ -44,6 +45,7 @@ class Mutation:
     file: str
     old: str
     new: str
+    uses_real_processes: bool
 
     def mutate_source(self) -> str:
         """Returns the mutated contents of the file."""
@@ -56,6 +58,8 @@ class Mutation:
 
     def list_checks(self) -> list[str]:
         """Returns the checks that run the mutated crate."""
+        if self.uses_real_processes:
+            return ["processes"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]
 
 
@@ -122,11 +126,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the mutations to run (default: all)")
     parser.add_argument("--dry-run", action="store_true", help="only check that each mutation still applies")
+    parser.add_argument("--real-processes", action="store_true", help="run the fault tests on real processes instead")
     arguments = parser.parse_args()
     table = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
     if unknown_names := [name for name in arguments.names if name not in table]:
         parser.error(f"unknown mutations {unknown_names}, expected some of {list(table)}")
-    mutations = [Mutation(name=name, **table[name]) for name in arguments.names or table]
+    mutations = [
+        Mutation(name=name, uses_real_processes=arguments.real_processes, **table[name])
+        for name in arguments.names or table
+    ]
     try:
         for mutation in mutations:
             mutation.mutate_source()
