@@ -21,6 +21,8 @@ pub struct MockState {
     pub silent_nodes: BTreeSet<u32>,
     /// The leader applies the next batch, and then resets its stream instead of answering.
     pub resets_next_stream: bool,
+    /// Appends succeed without being stored.
+    pub discards_records: bool,
     pub records: Vec<Record>,
     pub batch_count: usize,
     offsets: HashMap<(String, u64), u64>,
@@ -35,6 +37,9 @@ impl MockState {
         match request {
             _ if node_id != self.leader_node_id => {
                 CallResult::Error(create_error(ErrorCode::NotLeader).with_leader_hint(Some(self.leader_node_id)))
+            }
+            Request::Append(_) if self.discards_records => {
+                CallResult::Append(AppendReply { header: Some(header), ..Default::default() })
             }
             Request::Append(append) => {
                 let first_offset = *self.offsets.entry((append.producer_id, append.sequence)).or_insert_with(|| {
