@@ -4,7 +4,7 @@
 
 A rack cut or a killed node fails thousands of calls at once. The client must send them again without applying one
 twice, without reordering them, without calling an unknown outcome "not applied" (R16), and without a retry storm. It
-must also leave a leader that is silent because it is isolated or paused. All of that has to cost about a microsecond
+must also leave a leader that is silent because it is isolated or paused. All of that has to be cheap
 per call, because the benchmark's clients share the machine with the nodes.
 
 The options below were compared by reasoning and by scripted tests on virtual time. Only the chosen ones were built.
@@ -60,6 +60,23 @@ of the log instead. A follower refuses it at once or holds it through the electi
 The hedge delay is 300 ms. In a rack cut the old leader answers after about 250 ms, so a shorter delay would probe every
 group for nothing. A follower campaigns at 400 ms, and only for groups with a waiting call, so a longer delay would add
 to the stall. Once a node has lost one group silently, its other groups are probed after 5 ms.
+
+## Cost per call
+
+`cargo bench -p twinlog-client` measures the client thread's CPU time per 256 B append, with HTTP/2 and TCP. A profile
+put a third of it in `BTreeMap` operations: three sets per group, and the timers. A group's calls nearly always enter at
+the back and leave at the front, so those three sets became sorted deques. The figures are medians of three alternating
+runs, in µs, with the worst in parentheses. The 32-core machine had a load average near 70, so they are noisy and high.
+
+| Groups | Calls in flight | B-trees | Sorted deques |
+|---|---|---|---|
+| 1 | 500 | 1.6 (1.7) | 1.5 (1.5) |
+| 4,000 | 500 | 2.5 (2.6) | 2.1 (2.3) |
+| 4,000 | 50,000 | 2.5 (2.6) | 2.1 (2.3) |
+| 40,000 | 500 | 3.5 (4.0) | 2.9 (3.2) |
+
+That misses my aim of 1 µs. The growth with the group count points to cache misses on each group's state. One thread
+can still submit about 450,000 appends/s, three times what the benchmark asks of a client, so I stopped there.
 
 ## Check
 

@@ -1,12 +1,11 @@
 //! The calls of one group: which node gets them, and when.
 
-use std::collections::BTreeSet;
-
 use rand::Rng;
 
 use super::call::{CallId, PendingCall};
 use super::hedging::HedgeState;
 use super::producer::Producer;
+use super::sorted_deque::SortedDeque;
 use super::{Dispatcher, Timer};
 use crate::{ReplyHeader, Request};
 
@@ -33,8 +32,8 @@ pub struct Group {
     pub term: u64,
     pub producer: Producer,
     /// The calls without a current attempt. They are sent in this order.
-    pub waiting_calls: BTreeSet<CallId>,
-    pub attempted_calls: BTreeSet<CallId>,
+    pub waiting_calls: SortedDeque<CallId>,
+    pub attempted_calls: SortedDeque<CallId>,
     /// The number of `attempted_calls`, without the reads that wait for records.
     pub in_flight_count: usize,
     pub window: Window,
@@ -58,8 +57,8 @@ impl Group {
             generation: 1,
             term: 0,
             producer: Producer::new(producer_id),
-            waiting_calls: BTreeSet::new(),
-            attempted_calls: BTreeSet::new(),
+            waiting_calls: SortedDeque::new(),
+            attempted_calls: SortedDeque::new(),
             in_flight_count: 0,
             window: Window::Unlimited,
             round: 0,
@@ -76,10 +75,10 @@ impl Group {
         if call.attempt.is_some() {
             self.remove_attempt(call_id, call);
         } else {
-            self.waiting_calls.remove(&call_id);
+            self.waiting_calls.remove(call_id);
         }
         if let Some(sequence) = call.assigned_sequence {
-            self.producer.release_sequence(sequence);
+            self.producer.release_sequence(sequence, call_id);
         }
     }
 
@@ -92,7 +91,7 @@ impl Group {
     }
 
     fn remove_attempt(&mut self, call_id: CallId, call: &PendingCall) {
-        self.attempted_calls.remove(&call_id);
+        self.attempted_calls.remove(call_id);
         self.in_flight_count -= usize::from(call.get_wait_ms() == 0);
     }
 
@@ -158,7 +157,7 @@ impl Dispatcher {
         }
         loop {
             let state = &self.groups[group as usize];
-            let Some(&call_id) = state.waiting_calls.first().filter(|_| state.can_send(self.now_ms)) else { return };
+            let Some(&call_id) = state.waiting_calls.front().filter(|_| state.can_send(self.now_ms)) else { return };
             if !self.check_reachable(state.target_node_id) {
                 if !self.switch_to_next_replica(group) {
                     self.effects.needs_metadata = true;
@@ -167,7 +166,7 @@ impl Dispatcher {
                 }
             } else if !self.shed_late_call(group) {
                 let sequence = self.calls[&call_id].assigned_sequence;
-                if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence))
+                if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id))
                     || !self.acquire_window(group, turn_call_count > 0)
                 {
                     return;
@@ -197,13 +196,14 @@ impl Dispatcher {
             }
             if let Some(sequence) = assigned_sequence {
                 append.confirmed_sequence = state.producer.get_confirmed_sequence();
-                append.after_sequence = state.producer.find_predecessor(sequence).map_or(0, |(sequence, _)| sequence);
+                append.after_sequence =
+                    state.producer.find_predecessor(sequence, call_id).map_or(0, |(sequence, _)| sequence);
             }
         }
         call.get_request_mut().set_no_forward(!state.uses_forwarding);
         let (node_id, wait_ms) = (state.target_node_id, call.get_wait_ms());
         let attempt_id = call.start_attempt(call_id, node_id, state.round);
-        state.waiting_calls.remove(&call_id);
+        state.waiting_calls.remove(call_id);
         state.attempted_calls.insert(call_id);
         if wait_ms > 0 {
             self.start_timer(self.now_ms + wait_ms + self.hedge_delay_ms, Timer::ReadOverdue(call_id));

@@ -11,6 +11,7 @@ mod hedging;
 mod link;
 mod producer;
 mod replies;
+mod sorted_deque;
 #[cfg(test)]
 mod tests;
 

@@ -1,11 +1,10 @@
 //! The client's producer ID and sequences in one group (R16).
 
-use std::collections::BTreeMap;
-
 use twinlog_proto::limits::MAX_UNCONFIRMED_RESULTS;
 
 use super::Dispatcher;
 use super::call::{CallId, PendingCall};
+use super::sorted_deque::SortedDeque;
 use crate::{CallResult, Error, ErrorCode};
 
 /// The most sequences that are sent beyond the confirmed one. It stays well below the node's limit.
@@ -14,40 +13,40 @@ const MAX_SEQUENCE_SPAN: u64 = MAX_UNCONFIRMED_RESULTS as u64 / 2;
 pub struct Producer {
     id: u128,
     last_sequence: u64,
-    /// The calls without a result, by sequence.
-    pending: BTreeMap<u64, CallId>,
+    /// The sequence and ID of each call without a result.
+    pending: SortedDeque<(u64, CallId)>,
     /// The group has answered `PRODUCER_EXPIRED`.
     pub is_expired: bool,
 }
 
 impl Producer {
     pub fn new(id: u128) -> Self {
-        Self { id, last_sequence: 0, pending: BTreeMap::new(), is_expired: false }
+        Self { id, last_sequence: 0, pending: SortedDeque::new(), is_expired: false }
     }
 
     /// Gives the append in `call` this producer's ID and next sequence.
     pub fn assign_sequence(&mut self, call_id: CallId, call: &mut PendingCall) {
         let Some(append) = call.get_append_mut() else { return };
         self.last_sequence += 1;
-        self.pending.insert(self.last_sequence, call_id);
+        self.pending.insert((self.last_sequence, call_id));
         (append.producer_id, append.sequence) = (format_producer_id(self.id), self.last_sequence);
         call.assigned_sequence = Some(self.last_sequence);
     }
 
     /// Records that `sequence` is never sent again.
-    pub fn release_sequence(&mut self, sequence: u64) {
-        self.pending.remove(&sequence);
+    pub fn release_sequence(&mut self, sequence: u64, call_id: CallId) {
+        self.pending.remove((sequence, call_id));
     }
 
     /// Returns the highest sequence up to which no call is pending. Confirming it also stops a
     /// delayed attempt of a call that timed out from being applied.
     pub fn get_confirmed_sequence(&self) -> u64 {
-        self.pending.first_key_value().map_or(self.last_sequence, |(sequence, _)| sequence - 1)
+        self.pending.front().map_or(self.last_sequence, |(sequence, _)| sequence - 1)
     }
 
     /// Returns the pending call with the highest sequence below `sequence`.
-    pub fn find_predecessor(&self, sequence: u64) -> Option<(u64, CallId)> {
-        self.pending.range(..sequence).next_back().map(|(&sequence, &call_id)| (sequence, call_id))
+    pub fn find_predecessor(&self, sequence: u64, call_id: CallId) -> Option<(u64, CallId)> {
+        self.pending.find_index((sequence, call_id)).checked_sub(1).map(|index| self.pending[index])
     }
 }
 
@@ -59,18 +58,19 @@ fn format_producer_id(id: u128) -> String {
 
 impl Dispatcher {
     /// Returns false if an attempt with `sequence` would certainly be refused now.
-    pub(super) fn can_send_sequence(&self, group: u32, sequence: u64) -> bool {
+    pub(super) fn can_send_sequence(&self, group: u32, sequence: u64, call_id: CallId) -> bool {
         let producer = &self.groups[group as usize].producer;
         let follows_gap = |(_, call_id)| self.calls[&call_id].attempt.is_some_and(|attempt| attempt.follows_gap);
         !producer.is_expired
             && sequence - producer.get_confirmed_sequence() <= MAX_SEQUENCE_SPAN
-            && !producer.find_predecessor(sequence).is_some_and(follows_gap)
+            && !producer.find_predecessor(sequence, call_id).is_some_and(follows_gap)
     }
 
     /// Marks the attempts behind `failed_sequence`. New calls then wait until those have been
     /// refused and sent again, and do not extend the chain of refusals.
     pub(super) fn mark_sequence_gap(&mut self, group: u32, failed_sequence: u64) {
-        for (_, call_id) in self.groups[group as usize].producer.pending.range(failed_sequence + 1..) {
+        let pending = &self.groups[group as usize].producer.pending;
+        for (_, call_id) in pending.range(pending.find_index((failed_sequence + 1, CallId(0)))..) {
             match self.calls.get_mut(call_id).and_then(|call| call.attempt.as_mut()) {
                 Some(attempt) if !attempt.follows_gap => attempt.follows_gap = true,
                 _ => break,
@@ -82,10 +82,10 @@ impl Dispatcher {
     /// unknown outcome cannot move to the new producer, because it could be applied twice.
     pub(super) fn replace_expired_producer(&mut self, group: u32) {
         let pending = &self.groups[group as usize].producer.pending;
-        if pending.values().rev().any(|call_id| self.calls[call_id].attempt.is_some()) {
+        if pending.iter().rev().any(|(_, call_id)| self.calls[call_id].attempt.is_some()) {
             return;
         }
-        let call_ids: Vec<CallId> = pending.values().copied().collect();
+        let call_ids: Vec<CallId> = pending.iter().map(|&(_, call_id)| call_id).collect();
         let mut producer = Producer::new(rand::Rng::random(&mut self.random));
         for call_id in call_ids {
             match self.calls.get_mut(&call_id).filter(|call| !call.has_unknown_outcome()) {
