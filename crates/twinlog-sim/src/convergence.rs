@@ -114,7 +114,10 @@ impl Simulation {
             self.list_replicas(group).any(|(_, replica)| replica.get_status().group_state != GroupState::Unavailable);
         let has_stopped_replica =
             self.list_replicas(group).any(|(_, replica)| replica.get_status().role == Role::Stopped);
-        if self.operator.recovering_groups.contains(&group) && (has_stopped_replica || !has_leader) {
+        let generation = self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max();
+        let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation;
+        if self.operator.recovering_groups.contains(&group) && (has_stopped_replica || is_register_ahead || !has_leader)
+        {
             return true;
         }
         if has_leader && self.has_valid_register(group) {

@@ -25,13 +25,14 @@ pub struct DiskImage(pub BTreeMap<String, Vec<u8>>);
 
 type SharedInode = Arc<Mutex<Inode>>;
 type Directory = BTreeMap<String, SharedInode>;
+/// The names that one operation has changed, each with its old and its new file.
+type DirectoryChange = Vec<(String, Option<SharedInode>, Option<SharedInode>)>;
 
 #[derive(Default)]
 struct Disk {
     directory: Directory,
-    /// For each change since the last flush of the directory, the entries that it replaced. A power loss can undo any
-    /// suffix of the changes.
-    unflushed_changes: Vec<Vec<(String, Option<SharedInode>)>>,
+    /// The changes since the last flush of the directory. A power loss can undo any of them.
+    unflushed_changes: Vec<DirectoryChange>,
     restart_marker: Vec<u8>,
     capacity_bytes: Option<u64>,
     fails_next_flush: bool,
@@ -81,11 +82,22 @@ impl Disk {
         Ok(())
     }
 
-    fn change_directory(&mut self, names: &[&str]) -> io::Result<&mut Directory> {
+    /// Atomically sets or removes `entries`.
+    fn change_directory(&mut self, entries: &[(&str, Option<SharedInode>)]) -> io::Result<()> {
         self.start_operation()?;
-        self.unflushed_changes
-            .push(names.iter().map(|name| (name.to_string(), self.directory.get(*name).cloned())).collect());
-        Ok(&mut self.directory)
+        let mut change = DirectoryChange::new();
+        for (name, inode) in entries {
+            change.push((name.to_string(), self.set_entry(name, inode), inode.clone()));
+        }
+        self.unflushed_changes.push(change);
+        Ok(())
+    }
+
+    fn set_entry(&mut self, name: &str, inode: &Option<SharedInode>) -> Option<SharedInode> {
+        match inode {
+            Some(inode) => self.directory.insert(name.to_owned(), inode.clone()),
+            None => self.directory.remove(name),
+        }
     }
 
     fn get_inode(&self, name: &str) -> io::Result<SharedInode> {
@@ -111,12 +123,16 @@ impl SimulatedFileSystem {
         let mut random = SmallRng::seed_from_u64(seed);
         let disk = &mut *lock(&self.disk);
         let changes = std::mem::take(&mut disk.unflushed_changes);
-        let kept_count = random.random_range(0..=changes.len());
-        for (name, inode) in changes.into_iter().skip(kept_count).rev().flatten() {
-            match inode {
-                Some(inode) => disk.directory.insert(name, inode),
-                None => disk.directory.remove(&name),
-            };
+        for (name, old_inode, _) in changes.iter().flatten().rev() {
+            disk.set_entry(name, old_inode);
+        }
+        // Some file systems persist the changes in order, but POSIX allows any subset.
+        let (ordered_count, later_probability) =
+            (random.random_range(0..=changes.len()), [0.0, 0.5][random.random_range(0..2)]);
+        for (index, change) in changes.iter().enumerate() {
+            if index < ordered_count || random.random_bool(later_probability) {
+                change.iter().for_each(|(name, _, new_inode)| drop(disk.set_entry(name, new_inode)));
+            }
         }
         for inode in disk.directory.values() {
             let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4)];
@@ -177,7 +193,7 @@ impl FileSystem for SimulatedFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let disk = &mut *lock(&self.disk);
         if mode == OpenMode::Create {
-            disk.change_directory(&[name])?.insert(name.to_owned(), SharedInode::default());
+            disk.change_directory(&[(name, Some(SharedInode::default()))])?;
         }
         Ok(Box::new(SimulatedFile { disk: self.disk.clone(), inode: disk.get_inode(name)? }))
     }
@@ -190,17 +206,13 @@ impl FileSystem for SimulatedFileSystem {
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         let inode = disk.get_inode(old_name)?;
-        let directory = disk.change_directory(&[old_name, new_name])?;
-        directory.remove(old_name);
-        directory.insert(new_name.to_owned(), inode);
-        Ok(())
+        disk.change_directory(&[(old_name, None), (new_name, Some(inode))])
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.get_inode(name)?;
-        disk.change_directory(&[name])?.remove(name);
-        Ok(())
+        disk.change_directory(&[(name, None)])
     }
 
     fn sync_directory(&self) -> io::Result<()> {
