@@ -1,0 +1,184 @@
+//! Transfers and repairs between two nodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use twinlog_consensus::NodeId;
+use twinlog_storage::{Event, SimulatedFileSystem, StorageConfig, StorageError, TransferOutcome};
+
+use crate::model::ModelLog;
+use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+
+struct NodePair {
+    disks: [SimulatedFileSystem; 2],
+    nodes: [TestNode; 2],
+    log: ModelLog,
+    outcomes: Vec<TransferOutcome>,
+    delivered_messages: Vec<Bytes>,
+}
+
+impl NodePair {
+    /// Node 0 has `record_count` records in segments, and node 1 an empty replica.
+    fn new(record_count: u64, config: StorageConfig) -> Self {
+        let disks: [SimulatedFileSystem; 2] = Default::default();
+        let mut nodes = [0, 1].map(|node| TestNode::open_with_config(&disks[node], config.clone(), node as u32));
+        let mut log = nodes[0].create_group(GROUP);
+        nodes[0].put_keys(GROUP, &mut log, 0..record_count);
+        nodes[0].run_checkpoint();
+        nodes[1].storage.create_replica(GROUP, Bytes::from_static(b"learner")).unwrap();
+        Self { disks, nodes, log, outcomes: Vec::new(), delivered_messages: Vec::new() }
+    }
+
+    /// Exchanges messages for `round_count` rounds of 10 ms, and acts on events as the shard does.
+    fn run_rounds(&mut self, round_count: usize) {
+        for node in [0, 1].repeat(round_count) {
+            self.nodes[node].run_for(Duration::from_millis(10));
+            for event in std::mem::take(&mut self.nodes[node].events) {
+                match event {
+                    Event::SendTransferMessage { message, .. } => {
+                        self.delivered_messages.push(message.clone());
+                        self.nodes[1 - node].storage.handle_transfer_message(NodeId(node as u32), message).unwrap();
+                    }
+                    Event::SnapshotStaged { .. } => assert!(self.nodes[node].storage.install_snapshot(GROUP).is_ok()),
+                    Event::RepairNeeded { .. } => self.nodes[node].storage.start_repair(GROUP, NodeId(1 - node as u32)),
+                    Event::TransferEnded { outcome, .. } => self.outcomes.push(outcome),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn start_transfer(&mut self) {
+        self.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
+    }
+
+    /// Runs a whole transfer, checks the result, and returns the bytes that it took.
+    fn transfer_snapshot(&mut self) -> u64 {
+        let previous_bytes = self.nodes[1].get_metric("transfer_received_bytes");
+        self.start_transfer();
+        self.run_rounds(200);
+        assert_eq!(self.outcomes.pop(), Some(TransferOutcome::Completed(self.log.get_last_index())));
+        self.nodes[1].verify_group(GROUP, &self.log);
+        self.nodes[1].get_metric("transfer_received_bytes") - previous_bytes
+    }
+
+    fn restart_receiver(&mut self) {
+        self.disks[1].lose_power(0);
+        self.nodes[1] = TestNode::open_with_config(&self.disks[1], StorageConfig::new_for_simulation(), 1);
+    }
+}
+
+#[test]
+fn transfer_sends_only_what_the_receiver_lacks() {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    let full_bytes = pair.transfer_snapshot();
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..30);
+    pair.nodes[0].run_checkpoint();
+    assert!(pair.transfer_snapshot() < full_bytes / 8);
+    pair.restart_receiver();
+    assert_eq!(pair.nodes[1].recovery.replicas[0].hard_state, "learner");
+    assert_eq!(pair.nodes[1].get_last_index(GROUP), pair.log.get_last_index());
+}
+
+#[test]
+fn interrupted_transfer_counts_for_nothing_and_resumes_after_a_power_loss() {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 280);
+    pair.start_transfer();
+    pair.run_rounds(30);
+    pair.nodes[1].run_for(Duration::from_secs(1));
+    assert_eq!(pair.nodes[1].storage.install_snapshot(GROUP), Err(StorageError::NoStagedSnapshot(GROUP)));
+    pair.restart_receiver();
+    assert_eq!(pair.nodes[1].get_last_index(GROUP).0, 0);
+    assert!(pair.transfer_snapshot() < pair.nodes[0].get_metric("segment_bytes") / 2);
+}
+
+#[test]
+fn transfer_after_a_trim_does_not_revive_a_deleted_key() {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    pair.transfer_snapshot();
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(1), None)], None));
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 101);
+    assert_eq!(pair.nodes[0].storage.get_log(GROUP).unwrap().get_first_index(), pair.log.get_last_index().get_next());
+    pair.transfer_snapshot();
+}
+
+#[test]
+fn compaction_waits_for_a_transfer_and_the_entries_after_it() {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    let snapshot_index = pair.log.get_last_index();
+    pair.start_transfer();
+    pair.run_rounds(5);
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..100);
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 400);
+    pair.run_rounds(200);
+    assert_eq!(pair.outcomes, [TransferOutcome::Completed(snapshot_index)]);
+    assert!(pair.nodes[0].storage.get_log(GROUP).unwrap().get_first_index() <= snapshot_index);
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    assert!(pair.nodes[0].storage.get_log(GROUP).unwrap().get_first_index() > snapshot_index);
+}
+
+#[test]
+fn transfer_keeps_to_its_rate() {
+    let config = StorageConfig { transfer_bytes_per_second: 10_000, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(300, config);
+    pair.start_transfer();
+    pair.run_rounds(100);
+    assert!((7000..12_000).contains(&pair.nodes[1].get_metric("transfer_received_bytes")));
+}
+
+#[test]
+fn transfer_fails_without_a_replica_or_an_answer() {
+    let mut pair = NodePair::new(10, StorageConfig::new_for_simulation());
+    pair.nodes[1].storage.remove_replica(GROUP).unwrap();
+    pair.start_transfer();
+    pair.run_rounds(2);
+    pair.start_transfer();
+    pair.nodes[0].run_for(Duration::from_secs(61));
+    pair.nodes[0].events.retain(|event| matches!(event, Event::TransferEnded { .. }));
+    pair.run_rounds(1);
+    assert_eq!(pair.outcomes, [TransferOutcome::Failed; 2]);
+}
+
+#[test]
+fn scrub_finds_damage_that_the_peer_repairs() {
+    // The damaged record is in the history, or is a key's latest record that has outlived a trim.
+    for trim_offset in [0, 200] {
+        let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+        pair.nodes[0].trim_group(GROUP, &mut pair.log, trim_offset);
+        pair.nodes[0].run_checkpoint();
+        pair.transfer_snapshot();
+        pair.run_rounds(100);
+        let (name, position) = find_bytes(&pair.disks[1], "data", &format_value(GROUP, 150));
+        pair.disks[1].flip_bit(&name, position);
+        pair.run_rounds(500);
+        assert_eq!(
+            ["detected_damage", "repairs", "damaged_groups"].map(|name| pair.nodes[1].get_metric(name)),
+            [1, 1, 0]
+        );
+        pair.restart_receiver();
+        pair.nodes[1].verify_group(GROUP, &pair.log);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn malformed_transfer_message_harms_no_stored_data(selector: prop::sample::Index, changes: [(prop::sample::Index, u8); 2]) {
+        let mut pair = NodePair::new(20, StorageConfig::new_for_simulation());
+        pair.transfer_snapshot();
+        let mut message = selector.get(&pair.delivered_messages).to_vec();
+        for (position, byte) in changes {
+            let header_length = message.len().min(120);
+            message[position.index(header_length)] = byte;
+        }
+        for node in &mut pair.nodes {
+            let _ = node.storage.handle_transfer_message(NodeId(0), message.clone().into());
+            node.run_for(Duration::from_secs(5));
+            node.verify_group(GROUP, &pair.log);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The data directory on a real file system: its lock, its identity, its format version and the offline reader.
+
+use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_storage::{
+    CommandEncoder, DiskStatus, FORMAT_VERSION, OfflineReader, OpenError, ProducerId, ProducerTag, RealFileSystem,
+    SimulatedFileSystem, StorageConfig, compute_checksum,
+};
+
+use crate::model::ModelLog;
+use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
+
+const ARCHIVED_GROUP: GroupId = GroupId(2);
+
+fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
+    let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
+    TestNode::try_open(Arc::new(file_system), StorageConfig::new_for_simulation(), node_id, rand::random())
+}
+
+fn get_open_error(directory: &Path, node_id: u32) -> String {
+    open_real_node(directory, node_id).err().expect("opening fails").to_string()
+}
+
+/// Writes every kind of entry and file. Returns the logs of groups 0 to 2.
+fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
+    node.recovery.node_file.save_metadata(7, Bytes::from_static(b"metadata")).unwrap();
+    let [mut log, mut other_log, mut archived_log] =
+        [GROUP, OTHER_GROUP, ARCHIVED_GROUP].map(|group_id| node.create_group(group_id));
+    let (mut encoder, producer_id) = (CommandEncoder::default(), ProducerId::from_name("producer"));
+    let tag = ProducerTag { producer_id, sequence: 1, confirmed_sequence: 0, outcome: b"outcome" };
+    node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
+    node.put_keys(GROUP, &mut log, (0..40).map(|number| number % 7));
+    node.commit_entry(GROUP, log.push_records(&[(format_key(1), None), (format_key(9), Some(vec![9]))], Some(tag)));
+    node.commit_entry(GROUP, log.push_command(encoder.encode_producer_expiry(&[producer_id])));
+    node.put_keys(GROUP, &mut log, 10..20);
+    node.trim_group(GROUP, &mut log, 45);
+    node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
+    node.storage.archive_replica(ARCHIVED_GROUP).unwrap();
+    node.commit_entry(OTHER_GROUP, other_log.push_command(encoder.encode_refusal(5, tag)));
+    node.put_keys(OTHER_GROUP, &mut other_log, 0..3);
+    [log, other_log, archived_log]
+}
+
+fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
+    let reader = OfflineReader::open(Arc::new(RealFileSystem::open_offline(&directory.join("data")).unwrap())).unwrap();
+    assert_eq!(reader.list_group_ids(), [GROUP, OTHER_GROUP]);
+    let (first_index, mut entries) = (reader.get_log(GROUP).unwrap().get_first_index(), Vec::new());
+    let mut collect_entry = |entry: &_| {
+        entries.push(Clone::clone(entry));
+        ControlFlow::Continue(())
+    };
+    reader.visit_entries(GROUP, first_index, &mut collect_entry).unwrap();
+    reader.visit_archived_entries(ARCHIVED_GROUP, LogIndex(1), &mut collect_entry).unwrap();
+    assert!(first_index > LogIndex(40));
+    assert_eq!(entries, [&logs[0].entries[first_index.0 as usize - 1..], &logs[2].entries].concat());
+    drop(reader);
+
+    let mut node = open_real_node(directory, 0).unwrap();
+    assert_eq!(node.recovery.node_file.get_cluster_id(), Some(7));
+    assert_eq!(node.recovery.node_file.get_metadata().unwrap(), "metadata");
+    assert_ne!(node.recovery.disk_status, DiskStatus::Old);
+    for (group_id, log) in [GROUP, OTHER_GROUP].into_iter().zip(logs) {
+        node.storage.commit(group_id, log.get_last_index()).unwrap();
+        node.verify_group(group_id, log);
+    }
+}
+
+#[test]
+fn data_survives_a_restart_on_the_real_file_system() {
+    let directory = tempfile::tempdir().unwrap();
+    let logs = write_sample_data(&mut open_real_node(directory.path(), 0).unwrap());
+    verify_sample_data(directory.path(), &logs);
+}
+
+#[test]
+fn fixture_of_format_version_1_opens() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("data")).unwrap();
+    for file in
+        fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap().map(Result::unwrap)
+    {
+        fs::copy(file.path(), directory.path().join("data").join(file.file_name())).unwrap();
+    }
+    verify_sample_data(directory.path(), &write_sample_data(&mut TestNode::open(&SimulatedFileSystem::default())));
+}
+
+/// Run this once for each new format version. An existing fixture is never replaced.
+#[test]
+#[ignore = "writes to the source tree"]
+fn write_fixture_of_current_format_version() {
+    let disk = SimulatedFileSystem::default();
+    write_sample_data(&mut TestNode::open(&disk));
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{FORMAT_VERSION}"));
+    fs::create_dir(&directory).expect("the fixture does not exist yet");
+    disk.save_image().0.iter().for_each(|(name, contents)| fs::write(directory.join(name), contents).unwrap());
+}
+
+#[test]
+fn directory_belongs_to_one_process_node_and_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = open_real_node(directory.path(), 3).unwrap();
+    assert!(get_open_error(directory.path(), 3).contains("is locked by another process"));
+    node.recovery.node_file.save_metadata(1, Bytes::new()).unwrap();
+    let result = node.recovery.node_file.save_metadata(2, Bytes::new());
+    assert!(matches!(result, Err(OpenError::WrongCluster { stored_cluster_id: 1, cluster_id: 2 })));
+    drop(node);
+    assert_eq!(get_open_error(directory.path(), 4), "the data directory belongs to node 3, not to node 4");
+}
+
+#[test]
+fn directory_with_unknown_or_missing_files_is_refused() {
+    for (removed_file, expected_error) in
+        [("node", "no file named node"), ("manifest", "manifest is damaged (it is missing)")]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        open_real_node(directory.path(), 0).unwrap();
+        fs::remove_file(directory.path().join("data").join(removed_file)).unwrap();
+        assert!(get_open_error(directory.path(), 0).contains(expected_error));
+    }
+}
+
+#[test]
+fn newer_format_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut copy = [b"twinlog\0".as_slice(), &2u32.to_le_bytes(), &0u64.to_le_bytes()].concat();
+    copy.extend(compute_checksum(&copy).to_le_bytes());
+    fs::create_dir(directory.path().join("data")).unwrap();
+    fs::write(directory.path().join("data/node"), copy.repeat(2)).unwrap();
+    assert_eq!(
+        get_open_error(directory.path(), 0),
+        "file node has format version 2, but this program supports version 1"
+    );
+}
+
+#[test]
+fn manifest_survives_damage_to_one_of_its_copies() {
+    let disk = SimulatedFileSystem::default();
+    let [log, ..] = write_sample_data(&mut TestNode::open(&disk));
+    disk.flip_bit("manifest", 30);
+    TestNode::open(&disk).verify_group(GROUP, &log);
+    disk.flip_bit("manifest", disk.save_image().0["manifest"].len() / 2 + 30);
+    let result = TestNode::try_open(Arc::new(disk), StorageConfig::default(), 0, 0);
+    assert!(matches!(result, Err(OpenError::Damaged { file_name, .. }) if file_name == "manifest"));
+}
+
+#[test]
+fn power_loss_at_each_step_of_formatting_leaves_a_usable_directory() {
+    for (operation_count, seed) in (0..25).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
+        let disk = SimulatedFileSystem::default();
+        disk.limit_operations(Some(operation_count));
+        let is_formatted =
+            TestNode::try_open(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), 0, 0).is_ok();
+        assert!(is_formatted || operation_count < 24, "the loop must reach the last step");
+        disk.limit_operations(None);
+        disk.lose_power(seed);
+        let log = TestNode::open(&disk).create_group(GROUP);
+        assert_eq!(TestNode::open(&disk).get_last_index(GROUP), log.get_last_index());
+    }
+}
+
+#[test]
+fn invalid_setting_is_named() {
+    let config = StorageConfig { block_bytes: 0, ..StorageConfig::default() };
+    let error = TestNode::try_open(Arc::new(SimulatedFileSystem::default()), config, 0, 0).err().unwrap();
+    assert_eq!(error.to_string(), "storage setting block_bytes is 0, but must be between 64 and 1048576");
+}

@@ -1,0 +1,10 @@
+//! Tests of storage through its public API.
+
+mod catch_up;
+mod directory;
+mod disk_faults;
+mod model;
+mod node;
+mod random_faults;
+mod reads;
+mod trim;

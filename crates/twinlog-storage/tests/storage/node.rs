@@ -1,0 +1,215 @@
+//! Drives one `Storage` on virtual time.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
+use twinlog_storage::{
+    Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery,
+    SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+};
+
+use crate::model::ModelLog;
+
+pub const GROUP: GroupId = GroupId(0);
+pub const OTHER_GROUP: GroupId = GroupId(1);
+pub const ALL_VALUES: KeyDetail = KeyDetail::Value { max_bytes: usize::MAX };
+
+pub struct TestNode {
+    pub storage: Storage,
+    pub recovery: Recovery,
+    pub now: MonotonicTime,
+    pub jobs: Vec<Job>,
+    /// The events that `run_for` has collected.
+    pub events: VecDeque<Event>,
+}
+
+pub fn format_key(number: u64) -> Vec<u8> {
+    format!("key-{number}").into_bytes()
+}
+
+impl TestNode {
+    pub fn try_open(
+        file_system: SharedFileSystem,
+        config: StorageConfig,
+        node_id: u32,
+        boot_id: u64,
+    ) -> Result<Self, OpenError> {
+        let options =
+            OpenOptions { node_id: NodeId(node_id), boot_id: BootId(boot_id), random_seed: [node_id as u8; 32] };
+        let (storage, recovery) = Storage::open(file_system, config, options)?;
+        Ok(Self { storage, recovery, now: MonotonicTime(0), jobs: Vec::new(), events: VecDeque::new() })
+    }
+
+    /// Opens node `node_id` with a boot ID that no earlier call has used.
+    pub fn open_with_config(disk: &SimulatedFileSystem, config: StorageConfig, node_id: u32) -> Self {
+        static NEXT_BOOT_ID: AtomicU64 = AtomicU64::new(1);
+        Self::try_open(Arc::new(disk.clone()), config, node_id, NEXT_BOOT_ID.fetch_add(1, Relaxed)).unwrap()
+    }
+
+    pub fn open(disk: &SimulatedFileSystem) -> Self {
+        Self::open_with_config(disk, StorageConfig::new_for_simulation(), 0)
+    }
+
+    /// Runs all jobs at once, and lets `duration` pass.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        for _ in 0..20_000 {
+            self.storage.poll_jobs(self.now, &mut self.jobs);
+            for job in std::mem::take(&mut self.jobs) {
+                self.storage.complete_job(job.run());
+            }
+            self.events.extend(std::iter::from_fn(|| self.storage.poll_event()));
+            match self.storage.get_next_deadline().filter(|deadline| *deadline <= end_time) {
+                Some(deadline) => self.now = self.now.max(deadline),
+                None => return self.now = end_time,
+            }
+        }
+        panic!("storage did not become idle before {end_time:?}");
+    }
+
+    pub fn run_jobs(&mut self) {
+        self.run_for(Duration::ZERO);
+    }
+
+    /// Moves everything to segments, and lets the resulting rewrites finish.
+    pub fn run_checkpoint(&mut self) {
+        self.storage.request_checkpoint();
+        self.run_for(Duration::from_secs(5));
+    }
+
+    pub fn trim_group(&mut self, group_id: GroupId, log: &mut ModelLog, before_offset: u64) {
+        self.commit_entry(
+            group_id,
+            log.push_command(twinlog_storage::CommandEncoder::default().encode_trim(before_offset)),
+        );
+        self.run_for(Duration::from_secs(5));
+    }
+
+    pub fn list_disk_statuses(&self) -> Vec<twinlog_storage::DiskStatus> {
+        self.recovery.replicas.iter().map(|replica| replica.disk_status).collect()
+    }
+
+    pub fn get_metric(&self, name: &str) -> u64 {
+        self.storage.get_metrics().iter().find(|metric| metric.name == format!("storage_{name}")).unwrap().value
+    }
+
+    /// Creates a replica whose log starts an epoch.
+    pub fn create_group(&mut self, group_id: GroupId) -> ModelLog {
+        let mut log = ModelLog::default();
+        self.storage.create_replica(group_id, Bytes::from_static(b"initial")).unwrap();
+        self.commit_entry(group_id, log.push_epoch_start(1));
+        log
+    }
+
+    pub fn commit_entry(&mut self, group_id: GroupId, entry: Entry) {
+        let index = entry.index;
+        self.storage.append_entries(group_id, &[entry]).unwrap();
+        self.storage.commit(group_id, index).unwrap();
+        self.run_for(Duration::from_millis(10));
+    }
+
+    /// Commits one 100-byte record for each of `key_numbers`, each in its own flush.
+    pub fn put_keys(&mut self, group_id: GroupId, log: &mut ModelLog, key_numbers: impl IntoIterator<Item = u64>) {
+        for number in key_numbers {
+            let value = format_value(group_id, log.get_next_offset());
+            self.commit_entry(group_id, log.push_records(&[(format_key(number), Some(value))], None));
+        }
+    }
+
+    fn wait_for_read<T>(
+        &mut self,
+        lookup: Lookup<T>,
+        extract: impl Fn(&Event) -> Option<Result<T, StorageError>>,
+    ) -> Result<T, StorageError> {
+        if let Lookup::Ready(result) = lookup {
+            return Ok(result);
+        }
+        for duration in [Duration::ZERO, Duration::from_secs(3)] {
+            self.run_for(duration);
+            if let Some(position) = self.events.iter().position(|event| extract(event).is_some()) {
+                return extract(&self.events.remove(position).unwrap()).unwrap();
+            }
+        }
+        panic!("a read produced no event");
+    }
+
+    pub fn read_keys(
+        &mut self,
+        group_id: GroupId,
+        keys: &[Vec<u8>],
+        detail: KeyDetail,
+    ) -> Result<Vec<Option<LatestRecord>>, StorageError> {
+        let lookup = self.storage.read_keys(group_id, keys, detail)?;
+        self.wait_for_read(
+            lookup,
+            |event| if let Event::KeysRead { result, .. } = event { Some(result.clone()) } else { None },
+        )
+    }
+
+    pub fn read_records(
+        &mut self,
+        group_id: GroupId,
+        from_offset: u64,
+        limits: ReadLimits,
+    ) -> Result<Vec<Record>, StorageError> {
+        let lookup = self.storage.read_records(group_id, from_offset, limits)?;
+        self.wait_for_read(lookup, |event| {
+            if let Event::RecordsRead { result, .. } = event { Some(result.clone()) } else { None }
+        })
+    }
+
+    /// Checks everything that the replica serves against the same prefix of `model`.
+    pub fn verify_group(&mut self, group_id: GroupId, model: &ModelLog) {
+        let log = self.storage.get_log(group_id).unwrap();
+        let expected = model.compute_state(log.get_applied_index());
+        assert_eq!(log.get_state(), &expected.state);
+        let unapplied_range = log.get_applied_index().0 as usize..log.get_last_index().0 as usize;
+        assert!(log.get_unapplied_entries().eq(&model.entries[unapplied_range]));
+
+        let start_offset = expected.state.get_start_offset();
+        let records =
+            self.read_records(group_id, start_offset, ReadLimits { max_records: usize::MAX, max_bytes: usize::MAX });
+        assert_eq!(records.unwrap(), expected.records[start_offset as usize..]);
+
+        let mut keys: Vec<_> =
+            expected.records.iter().map(|record| record.key.to_vec()).chain([b"absent".to_vec()]).collect();
+        keys.sort();
+        keys.dedup();
+        let expected_results: Vec<_> = keys.iter().map(|key| expected.latest_records.get(&key[..]).cloned()).collect();
+        assert_eq!(self.read_keys(group_id, &keys, ALL_VALUES).unwrap(), expected_results);
+
+        for producer_id in expected.expired_producers {
+            let lookup = self.storage.read_producer_expiry(group_id, producer_id).unwrap();
+            let extract = |event: &Event| {
+                if let Event::ProducerExpiryRead { result, .. } = event { Some(result.clone()) } else { None }
+            };
+            assert_eq!(self.wait_for_read(lookup, extract), Ok(true));
+        }
+    }
+
+    pub fn get_last_index(&self, group_id: GroupId) -> LogIndex {
+        self.storage.get_log(group_id).unwrap().get_last_index()
+    }
+}
+
+/// Returns the file and the position of the last occurrence of `pattern` in the files with `extension`.
+pub fn find_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8]) -> (String, usize) {
+    let mut files = disk.save_image().0.into_iter().rev().filter(|(name, _)| name.ends_with(extension));
+    let found = files.find_map(|(name, contents)| {
+        Some((name, contents.windows(pattern.len()).rposition(|window| window == pattern)?))
+    });
+    found.expect("the pattern is on disk")
+}
+
+/// Returns the value that [`TestNode::put_keys`] writes at `offset`.
+pub fn format_value(group_id: GroupId, offset: u64) -> Vec<u8> {
+    format!("value-{group_id}-{offset:092}").into_bytes()
+}

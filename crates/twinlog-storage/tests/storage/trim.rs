@@ -1,0 +1,120 @@
+//! Trims, retention, and the bounds on disk space and memory.
+
+use std::time::Duration;
+
+use twinlog_consensus::GroupId;
+use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError};
+
+use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key};
+
+fn sum_file_sizes(disk: &SimulatedFileSystem, extension: &str) -> u64 {
+    disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with(extension)).map(|(_, size)| size).sum()
+}
+
+#[test]
+fn trim_frees_disk_space_and_keeps_latest_records() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, (100..110).chain((0..2000).map(|number| number % 10)));
+    let untrimmed_bytes = sum_file_sizes(&disk, "data");
+    node.trim_group(GROUP, &mut log, 2005);
+    assert!(sum_file_sizes(&disk, "data") < untrimmed_bytes / 10);
+    let result = node.read_records(GROUP, 2004, ReadLimits { max_records: 1, max_bytes: 1 });
+    assert_eq!(
+        result,
+        Err(StorageError::OffsetOutOfRange { group_id: GROUP, offset: 2004, start_offset: 2005, end_offset: 2010 })
+    );
+    node.verify_group(GROUP, &log);
+    disk.lose_power(0);
+    TestNode::open(&disk).verify_group(GROUP, &log);
+}
+
+#[test]
+fn deleted_keys_and_their_tombstones_leave_the_disk() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..200);
+    node.trim_group(GROUP, &mut log, 200);
+    (0..200).for_each(|number| node.commit_entry(GROUP, log.push_records(&[(format_key(number), None)], None)));
+    node.trim_group(GROUP, &mut log, 400);
+    assert_eq!(node.get_metric("segment_bytes"), 0);
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn trim_inside_an_append_ends() {
+    let mut node = TestNode::open(&SimulatedFileSystem::default());
+    let mut log = node.create_group(GROUP);
+    node.commit_entry(GROUP, log.push_records(&[1, 2, 3, 4].map(|number| (format_key(number), Some(vec![1]))), None));
+    node.trim_group(GROUP, &mut log, 3);
+    assert_eq!(node.get_metric("rewrites"), 1);
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn removing_groups_frees_the_files_that_they_shared() {
+    let disk = SimulatedFileSystem::default();
+    let config =
+        StorageConfig { checkpoint_bytes: 1 << 20, segment_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut logs: Vec<_> = (0..20).map(|group| node.create_group(GroupId(group))).collect();
+    logs.iter_mut().zip(0..).for_each(|(log, group)| node.put_keys(GroupId(group), log, 0..50));
+    node.run_checkpoint();
+    assert_eq!(disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with("data")).count(), 2);
+    let shared_bytes = sum_file_sizes(&disk, "data");
+    (1..20).for_each(|group| assert!(node.storage.remove_replica(GroupId(group)).is_ok()));
+    node.run_for(Duration::from_secs(2));
+    assert!(sum_file_sizes(&disk, "data") < shared_bytes / 8);
+    node.verify_group(GROUP, &logs[0]);
+}
+
+#[test]
+fn wal_memory_and_metadata_stay_bounded() {
+    let disk = SimulatedFileSystem::default();
+    let config =
+        StorageConfig { memory_budget_bytes: 1 << 20, segment_bytes: 64 << 10, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut log = node.create_group(GROUP);
+    // An idle group with an uncommitted entry must not hold the WAL back.
+    let mut idle_log = node.create_group(OTHER_GROUP);
+    node.storage.append_entries(OTHER_GROUP, &[idle_log.push_epoch_start(2)]).unwrap();
+    node.put_keys(GROUP, &mut log, 0..4000);
+    (0..4000)
+        .for_each(|number| assert!(node.read_keys(GROUP, &[format_key(number)], ALL_VALUES).unwrap()[0].is_some()));
+    assert!(sum_file_sizes(&disk, "wal") <= 64 << 10);
+    assert!(node.get_metric("memtable_bytes") <= 16 << 10);
+    assert!((1..=128 << 10).contains(&node.get_metric("key_cache_bytes")));
+    assert!(node.get_metric("segments") <= 40);
+    assert_eq!(TestNode::open(&disk).get_last_index(OTHER_GROUP), idle_log.get_last_index());
+}
+
+#[test]
+fn memory_pressure_ends_when_entries_commit() {
+    let config = StorageConfig { memory_budget_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), config, 0);
+    let mut log = node.create_group(GROUP);
+    node.storage
+        .append_entries(GROUP, &[log.push_records(&[(format_key(1), Some(vec![0; 400 << 10]))], None)])
+        .unwrap();
+    node.run_for(Duration::from_secs(1));
+    assert!(node.storage.get_pressure().is_memory_full);
+    node.storage.commit(GROUP, log.get_last_index()).unwrap();
+    node.run_jobs();
+    assert!(!node.storage.get_pressure().is_memory_full);
+}
+
+#[test]
+fn retention_never_drops_more_than_its_limits_allow() {
+    let mut node = TestNode::open(&SimulatedFileSystem::default());
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..1000);
+    let view = node.storage.get_log(GROUP).unwrap();
+    assert_eq!(view.get_retention_offset(RetentionLimits::default()), None);
+    // A record's timestamp is its offset, it takes about 130 bytes, and a segment holds at most 64 records.
+    let by_age = view.get_retention_offset(RetentionLimits { min_timestamp_ms: Some(500), max_bytes: None });
+    assert!((436..=500).contains(&by_age.unwrap()), "{by_age:?}");
+    let by_size = view.get_retention_offset(RetentionLimits { min_timestamp_ms: None, max_bytes: Some(300 * 130) });
+    assert!((620..=730).contains(&by_size.unwrap()), "{by_size:?}");
+}
