@@ -20,7 +20,7 @@ pub struct StorageConfig {
     pub segment_merge_count: usize,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
     pub min_free_disk_bytes: u64,
-    /// Paces checkpoints, merges and the compaction of trimmed records. It rises with the rate of appends.
+    /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
     pub compaction_bytes_per_second: u64,
     /// Limits the bulk catch-up that a node sends, and separately that which it receives.
     pub transfer_bytes_per_second: u64,
@@ -43,7 +43,7 @@ impl Default for StorageConfig {
             block_bytes: 8 << 10,
             segment_merge_count: 32,
             min_free_disk_bytes: 256 << 20,
-            compaction_bytes_per_second: 64 << 20,
+            compaction_bytes_per_second: 32 << 20,
             transfer_bytes_per_second: 400 << 20,
             transfer_chunk_bytes: 2 << 20,
             scrub_bytes_per_second: 8 << 20,

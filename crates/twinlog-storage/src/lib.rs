@@ -35,6 +35,7 @@ pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::Storage;
 pub use types::*;
+pub use wal::fuzzing::replay_wal_bytes;
 
 /// The version of the data directory, the restart marker and the transfer messages.
 pub const FORMAT_VERSION: u32 = 1;

@@ -81,7 +81,14 @@ pub(crate) fn recover_directory(
     let last_referenced_id =
         replicas.create_manifest(wal_start, last_sequence).get_extents().map(|extent| extent.file_id).max();
     let next_file_id = last_file_id.max(last_referenced_id).map_or(1, |file_id| file_id.saturating_add(1)).into();
-    let disk = Arc::new(Disk { file_system, config, key_hasher, next_file_id, written_bytes: 0.into() });
+    let disk = Arc::new(Disk {
+        file_system,
+        config,
+        key_hasher,
+        next_file_id,
+        written_bytes: 0.into(),
+        demand_bytes_per_second: 0.into(),
+    });
     Ok(RecoveredDirectory {
         disk,
         replicas,

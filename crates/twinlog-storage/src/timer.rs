@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
-use crate::disk::compute_duration;
+use crate::disk::pacer::compute_duration;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) enum Timer {
@@ -45,10 +45,11 @@ impl Timer {
         self.is_stopped()
     }
 
+    /// Returns when the timer must be polled next.
     pub fn get_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         match *self {
             Self::Stopped => None,
-            Self::Starting(duration) => Some(now + duration),
+            Self::Starting(_) => Some(now),
             Self::Running(deadline) => Some(deadline),
         }
     }

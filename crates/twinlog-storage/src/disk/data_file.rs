@@ -5,7 +5,8 @@ use std::{io, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Disk, Pacer, ReadError, is_device_error};
+use super::pacer::{Pace, Pacer};
+use super::{Disk, ReadError, is_device_error};
 use crate::file_system::AlignedBuffer;
 use crate::{DecodeError, File, OpenMode};
 
@@ -74,8 +75,8 @@ pub(crate) struct DataWriter<'a> {
 }
 
 impl<'a> DataWriter<'a> {
-    pub fn new(disk: &'a Disk, bytes_per_second: u64) -> Self {
-        let (pacer, buffer) = (Pacer::new(bytes_per_second), AlignedBuffer::default());
+    pub fn new(disk: &'a Disk, pace: Pace) -> Self {
+        let (pacer, buffer) = (Pacer::new(pace), AlignedBuffer::default());
         Self { disk, pacer, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
     }
 

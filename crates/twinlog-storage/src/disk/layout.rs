@@ -8,6 +8,7 @@ use twinlog_consensus::{Entry, LogIndex};
 
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyRun, write_run};
+use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError};
 use crate::collector::{EntryCollector, RecordCollector};
@@ -130,8 +131,8 @@ pub(crate) struct LayoutWriter<'a> {
 }
 
 impl<'a> LayoutWriter<'a> {
-    pub fn new(disk: &'a Disk, bytes_per_second: u64) -> Self {
-        Self { segments: DataWriter::new(disk, bytes_per_second), runs: DataWriter::new(disk, bytes_per_second) }
+    pub fn new(disk: &'a Disk, pace: Pace) -> Self {
+        Self { segments: DataWriter::new(disk, pace), runs: DataWriter::new(disk, pace) }
     }
 
     /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.

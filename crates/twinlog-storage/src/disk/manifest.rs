@@ -89,6 +89,8 @@ pub(crate) struct Manifest {
 /// The use of the data files after a manifest was published.
 #[derive(Default)]
 pub(crate) struct FileUsage {
+    /// The IDs and sizes of the files that can be deleted.
+    pub unused_files: BTreeMap<u64, u64>,
     /// The files that are mostly unused, and whose remaining extents should be moved.
     pub sparse_file_ids: BTreeSet<u64>,
     /// The groups that have such extents.
@@ -109,8 +111,8 @@ impl Manifest {
         self.replicas.iter().flat_map(StoredReplica::get_extents).chain(archived)
     }
 
-    /// Writes the manifest, and then deletes the data files that it does not refer to. In the other
-    /// order, a crash would leave the previous manifest without its files.
+    /// Writes the manifest, and then finds the data files that it does not refer to. If they were
+    /// deleted earlier, a crash would leave the previous manifest without its files.
     ///
     /// Files from `first_protected_file_id` on may belong to running jobs, and are left alone.
     pub fn publish(&self, disk: &Disk, first_protected_file_id: u64) -> io::Result<FileUsage> {
@@ -124,7 +126,7 @@ impl Manifest {
             let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION) else { continue };
             match live_bytes.get(&file_id) {
                 _ if file_id >= first_protected_file_id => {}
-                None => disk.file_system.remove_file(&name)?,
+                None => drop(usage.unused_files.insert(file_id, size)),
                 // The last page is padded, which moving the extents would not change.
                 Some(live) if 2 * live + (PAGE_BYTES as u64) < size => drop(usage.sparse_file_ids.insert(file_id)),
                 Some(_) => {}

@@ -6,13 +6,13 @@ pub(crate) mod key_run;
 pub(crate) mod layout;
 pub(crate) mod manifest;
 pub(crate) mod node_file;
+pub(crate) mod pacer;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
 
 use std::{
     io,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
 };
 
 use crate::{SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
@@ -27,6 +27,8 @@ pub(crate) struct Disk {
     pub next_file_id: AtomicU64,
     /// The bytes that background jobs have written.
     pub written_bytes: AtomicU64,
+    /// The rate at which background jobs must move data to keep up with the appends. Running jobs follow its changes.
+    pub demand_bytes_per_second: AtomicU64,
 }
 
 impl Disk {
@@ -58,30 +60,6 @@ pub(crate) enum JobError {
 /// Returns whether the device has reported a failure, after which written data may be lost.
 pub(crate) fn is_device_error(error: &io::Error) -> bool {
     !is_disk_full_error(error) && error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
-}
-
-/// Spreads a job's I/O evenly over time, so that a WAL flush never waits behind much of it.
-pub(crate) struct Pacer {
-    bytes_per_second: u64,
-    next_time: Instant,
-}
-
-impl Pacer {
-    pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, next_time: Instant::now() }
-    }
-
-    /// Waits until the previous I/O has used its time, and reserves the time for `byte_count` more.
-    pub fn reserve_bytes(&mut self, disk: &Disk, byte_count: u64) {
-        let start_time = self.next_time.max(Instant::now());
-        disk.file_system.sleep_until(start_time);
-        self.next_time = start_time + compute_duration(byte_count, self.bytes_per_second);
-    }
-}
-
-/// Returns the time that `byte_count` bytes take at `bytes_per_second`.
-pub(crate) fn compute_duration(byte_count: u64, bytes_per_second: u64) -> Duration {
-    Duration::from_nanos(byte_count.saturating_mul(1_000_000_000) / bytes_per_second.max(1))
 }
 
 /// Returns the number in a file name of the form `0000000000000001.EXTENSION`.

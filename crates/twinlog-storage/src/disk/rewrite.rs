@@ -1,12 +1,13 @@
 //! Background rewrites of one group's data: merges, the compaction of trimmed records, and index rebuilds.
 
-use std::{ops::ControlFlow, ops::Range};
+use std::ops::Range;
 
 use twinlog_consensus::{Entry, EntryPayload, LogIndex};
 
 use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
 use super::layout::{Layout, LayoutWriter};
-use super::segment::{Scan, Segment, SegmentBuilder};
+use super::pacer::Pacer;
+use super::segment::{Segment, SegmentBuilder, scan_paced};
 use super::{Disk, JobError, ReadError};
 use crate::command::{Command, CommandEncoder, get_command};
 
@@ -51,7 +52,12 @@ impl Task {
         }
     }
 
-    pub fn run(self, layout: &Layout, writer: &mut LayoutWriter<'_>) -> Result<TaskOutput, JobError> {
+    pub fn run(
+        self,
+        layout: &Layout,
+        writer: &mut LayoutWriter<'_>,
+        read_pacer: &mut Pacer,
+    ) -> Result<TaskOutput, JobError> {
         let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
         match self {
             Self::MergeRuns(positions) => {
@@ -68,17 +74,25 @@ impl Task {
             }
             Self::MergeSegments(positions) => {
                 let mut builder = SegmentBuilder::new(&mut writer.segments, input_bytes);
-                visit_all_entries(disk, &layout.segments[positions.clone()], |entry| Ok(builder.push_entry(&entry)?))?;
+                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
+                    Ok(builder.push_entry(&entry)?)
+                })?;
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compacted_index: None })
             }
             Self::Compact { positions, trim_offset, tombstones } => {
-                let (segments, compacted_index) =
-                    compact_segments(layout, &layout.segments[positions.clone()], trim_offset, tombstones, writer)?;
+                let (segments, compacted_index) = compact_segments(
+                    layout,
+                    &layout.segments[positions.clone()],
+                    trim_offset,
+                    tombstones,
+                    writer,
+                    read_pacer,
+                )?;
                 Ok(TaskOutput::Segments { positions, segments, compacted_index: Some(compacted_index) })
             }
             Self::IndexSegments(positions) => {
                 let mut rows = Vec::new();
-                visit_all_entries(disk, &layout.segments[positions.clone()], |entry| {
+                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
                     if entry.index > layout.indexed_index {
                         disk.key_hasher.visit_rows(&entry, |row| rows.push(row));
                     }
@@ -124,14 +138,6 @@ impl TaskOutput {
     }
 }
 
-fn visit_all_entries(
-    disk: &Disk,
-    segments: &[Segment],
-    mut visit: impl FnMut(Entry) -> Result<(), JobError>,
-) -> Result<(), JobError> {
-    Scan::new_from_index(LogIndex(0)).visit_entries(disk, segments, |entry| visit(entry).map(ControlFlow::Continue))
-}
-
 /// Rewrites `inputs` as the retained records of their trimmed entries, followed by the other entries.
 /// Also returns the last trimmed index.
 fn compact_segments(
@@ -140,10 +146,11 @@ fn compact_segments(
     trim_offset: u64,
     tombstones: Tombstones,
     writer: &mut LayoutWriter<'_>,
+    read_pacer: &mut Pacer,
 ) -> Result<(Vec<Segment>, LogIndex), JobError> {
     let disk = writer.segments.disk;
     let mut entries = Vec::new();
-    visit_all_entries(disk, inputs, |entry| {
+    scan_paced::<JobError>(disk, read_pacer, inputs, |entry| {
         entries.push(entry);
         Ok(())
     })?;

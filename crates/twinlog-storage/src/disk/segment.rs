@@ -6,10 +6,11 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, LogIndex};
 
-use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::data_file::{DataWriter, Extent, ExtentReader, WRITE_BYTES};
+use super::pacer::Pacer;
 use super::{Disk, ReadError};
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, put_entry};
-use crate::command::{Command, get_command};
+use crate::command::{Command, get_command, get_payload_bytes};
 
 const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.
@@ -206,6 +207,32 @@ impl Scan {
         }
         Ok(ControlFlow::Continue(()))
     }
+}
+
+/// Visits every entry of `segments` in small, paced reads, and leaves nothing of them in the page cache.
+pub(crate) fn scan_paced<E: From<ReadError>>(
+    disk: &Disk,
+    pacer: &mut Pacer,
+    segments: &[Segment],
+    mut visit: impl FnMut(Entry) -> Result<(), E>,
+) -> Result<(), E> {
+    let scan = Scan { expected_bytes: WRITE_BYTES as u64, ..Scan::new_from_index(LogIndex(0)) };
+    for segment in segments {
+        let reader = ExtentReader::open(disk, segment.extent)?;
+        // A cached copy would hide damage on the device.
+        reader.evict_cache();
+        let mut unpaced_bytes = 0;
+        let _ = scan.visit_segment::<E>(&reader, &read_index(&reader, segment)?, &mut |entry| {
+            unpaced_bytes += get_payload_bytes(&entry) as u64;
+            if unpaced_bytes >= WRITE_BYTES as u64 {
+                pacer.reserve_bytes(disk, std::mem::take(&mut unpaced_bytes));
+            }
+            visit(entry).map(ControlFlow::Continue)
+        })?;
+        pacer.reserve_bytes(disk, unpaced_bytes);
+        reader.evict_cache();
+    }
+    Ok(())
 }
 
 fn read_index(reader: &ExtentReader, segment: &Segment) -> Result<Vec<Block>, ReadError> {

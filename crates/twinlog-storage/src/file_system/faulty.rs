@@ -143,6 +143,10 @@ impl File for FaultyFile {
         self.inner.sync_data()
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.inner.truncate(size)
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         self.inner.get_size()
     }

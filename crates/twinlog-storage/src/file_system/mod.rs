@@ -54,6 +54,8 @@ pub trait File: Send {
     /// Makes the contents and the size durable. After a failure, unflushed writes may be lost for good.
     fn sync_data(&self) -> io::Result<()>;
     fn get_size(&self) -> io::Result<u64>;
+    /// Shortens a file that is about to be removed.
+    fn truncate(&self, size: u64) -> io::Result<()>;
     /// Drops a range from the page cache, so that the next read comes from the device.
     fn evict_cache(&self, _position: u64, _length: u64) {}
 }

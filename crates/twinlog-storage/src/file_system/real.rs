@@ -142,6 +142,10 @@ impl File for fs::File {
         fs::File::sync_data(self)
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

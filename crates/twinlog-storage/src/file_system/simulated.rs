@@ -282,6 +282,15 @@ impl File for SimulatedFile {
         if fails { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        lock(&self.disk).start_operation()?;
+        let inode = &mut *lock(&self.inode);
+        inode.contents.truncate(size as usize);
+        inode.flushed_length = inode.flushed_length.min(inode.contents.len());
+        inode.flushed_sectors.clear();
+        Ok(())
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         Ok(lock(&self.inode).contents.len() as u64)
     }

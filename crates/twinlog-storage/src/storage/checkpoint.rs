@@ -3,19 +3,20 @@
 //! Groups are captured and released a few at a time, so that no poll takes long. Each capture has its
 //! own sequence, and recovery skips the group's WAL records up to it.
 
-use std::{io, time::Duration};
+use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::{RETRY_DELAY, Storage};
 use crate::Lane;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::{Disk, manifest::WalStart};
+use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
 
 const GROUPS_PER_POLL: usize = 32;
+const RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time from a trim to the checkpoint that lets compaction act on it. Trims within it share one checkpoint.
 const TRIM_DELAY: Duration = Duration::from_secs(2);
 /// The longest time that applied entries stay in memory, where retention by age does not see them.
@@ -38,11 +39,12 @@ pub(super) struct CheckpointState {
     phase: Phase,
     /// Where recovery can start once the current checkpoint is in the manifest.
     wal_start: WalStart,
-    /// The WAL bytes since the last checkpoint started.
+    /// The bytes of all WAL records of this process, and of those that it recovered.
     pub logged_bytes: u64,
-    start_time: MonotonicTime,
-    /// The rate of writes between the last two checkpoints.
-    logged_bytes_per_second: u64,
+    /// The value of `logged_bytes` when the last checkpoint started.
+    start_bytes: u64,
+    /// The time and `logged_bytes` when the rate of writes was last measured.
+    rate_sample: (MonotonicTime, u64),
     /// Varies the threshold, so that nodes on one disk do not checkpoint in step.
     jitter: u64,
     pub delay_timer: Timer,
@@ -55,8 +57,10 @@ pub(super) struct CheckpointState {
 impl CheckpointState {
     pub fn new(directory: &RecoveredDirectory, boot_id: BootId) -> Self {
         let needed_files = directory.wal_files.iter().filter(|file| file.number >= directory.wal_start.file_number);
+        let logged_bytes = needed_files.map(|file| file.size).sum::<u64>() / 2;
         Self {
-            logged_bytes: needed_files.map(|file| file.size).sum::<u64>() / 2,
+            logged_bytes,
+            rate_sample: (MonotonicTime(0), logged_bytes),
             jitter: boot_id.0,
             // The checkpoint takes the damaged part of the WAL out of use.
             delay_timer: if directory.has_damage { Timer::Starting(Duration::ZERO) } else { Timer::Stopped },
@@ -74,9 +78,17 @@ impl Storage {
         }
     }
 
-    /// Returns the pace of a background job, which must keep up with the writes.
-    pub(super) fn get_background_rate(&self) -> u64 {
-        self.disk.config.compaction_bytes_per_second.max(self.checkpoint.logged_bytes_per_second.saturating_mul(3))
+    /// Sets the pace of background jobs: half as fast again as the appends, and faster while memory fills up.
+    fn update_demand(&mut self, checkpoint_bytes: u64) {
+        let (sample_time, sample_bytes) = self.checkpoint.rate_sample;
+        let elapsed = self.now.duration_since(sample_time);
+        if elapsed < RATE_INTERVAL {
+            return;
+        }
+        self.checkpoint.rate_sample = (self.now, self.checkpoint.logged_bytes);
+        let append_rate = (self.checkpoint.logged_bytes - sample_bytes) * 1000 / elapsed.as_millis() as u64;
+        let excess_bytes = self.replicas.memtable_bytes.saturating_sub(2 * checkpoint_bytes);
+        self.disk.demand_bytes_per_second.store(append_rate * 3 / 2 + 2 * excess_bytes, Relaxed);
     }
 
     pub(super) fn poll_checkpoint(&mut self) {
@@ -88,16 +100,16 @@ impl Storage {
         }
         let config = &self.disk.config;
         let max_bytes = config.checkpoint_bytes.min(config.memory_budget_bytes / 8);
+        self.update_demand(max_bytes);
         if self.checkpoint.delay_timer.poll_expiry(self.now) {
             // Keeps the checkpoint due if another one is still running.
             self.replicas.applied_bytes += max_bytes;
         }
         let is_ready = self.checkpoint.retry_timer.poll_ready(self.now);
         let threshold_bytes = max_bytes - max_bytes / 1024 * (self.checkpoint.jitter % 256);
+        let new_bytes = self.replicas.applied_bytes.max(self.checkpoint.logged_bytes - self.checkpoint.start_bytes);
         self.checkpoint.phase = match std::mem::take(&mut self.checkpoint.phase) {
-            Phase::Idle if self.checkpoint.logged_bytes.max(self.replicas.applied_bytes) >= threshold_bytes => {
-                self.start_checkpoint()
-            }
+            Phase::Idle if new_bytes >= threshold_bytes => self.start_checkpoint(),
             Phase::Capturing { group_ids, captures } if is_ready => self.capture_groups(group_ids, captures),
             Phase::Releasing(results) => self.release_groups(results),
             phase => phase,
@@ -108,9 +120,7 @@ impl Storage {
         let wal_start =
             WalStart { file_number: self.wal.get_current_file_number(), sequence: self.get_last_sequence() };
         let state = &mut self.checkpoint;
-        let elapsed_ms = self.now.duration_since(state.start_time).as_millis().max(100) as u64;
-        state.logged_bytes_per_second = std::mem::take(&mut state.logged_bytes) * 1000 / elapsed_ms;
-        (state.wal_start, state.start_time) = (wal_start, self.now);
+        (state.wal_start, state.start_bytes) = (wal_start, state.logged_bytes);
         (state.delay_timer, state.is_requested) = (Timer::Stopped, false);
         state.jitter = xxhash_rust::xxh3::xxh3_64(&state.jitter.to_le_bytes());
         self.replicas.applied_bytes = 0;
@@ -131,9 +141,9 @@ impl Storage {
             return Phase::Capturing { group_ids, captures };
         }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
-        let bytes_per_second = self.get_background_rate();
+
         let write = move |disk: &Disk| {
-            let result = write_captures(disk, &mut captures, bytes_per_second);
+            let result = write_captures(disk, &mut captures);
             (captures, result)
         };
         self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
@@ -166,10 +176,10 @@ impl Storage {
     }
 }
 
-fn write_captures(disk: &Disk, captures: &mut [Capture], bytes_per_second: u64) -> io::Result<Vec<LayoutExtension>> {
+fn write_captures(disk: &Disk, captures: &mut [Capture]) -> io::Result<Vec<LayoutExtension>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
-    let mut writer = LayoutWriter::new(disk, bytes_per_second);
+    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint);
     let write_capture = |capture: &Capture| {
         let entries = capture.slots.iter().map(|slot| &slot.entry);
         writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index())

@@ -12,6 +12,7 @@ use twinlog_consensus::{GroupId, LogIndex};
 use super::{RETRY_DELAY, Storage};
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::{Layout, LayoutWriter};
+use crate::disk::pacer::{Pace, Pacer};
 use crate::disk::rewrite::{Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
@@ -137,9 +138,9 @@ impl Storage {
         let mut batch = std::mem::take(&mut self.compaction.batch);
         self.compaction.batch_bytes = 0;
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
-        let bytes_per_second = self.get_background_rate();
+
         let run = move |disk: &Disk| {
-            let result = run_batch(disk, &mut batch, bytes_per_second);
+            let result = run_batch(disk, &mut batch);
             (batch, result)
         };
         self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
@@ -199,15 +200,13 @@ impl Storage {
     }
 }
 
-fn run_batch(
-    disk: &Disk,
-    batch: &mut [PlannedTask],
-    bytes_per_second: u64,
-) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
+fn run_batch(disk: &Disk, batch: &mut [PlannedTask]) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
     // The small outputs come first, so that they share one file.
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
-    let mut writer = LayoutWriter::new(disk, bytes_per_second);
-    let run_task = |planned: &PlannedTask| match planned.task.clone().run(&planned.layout, &mut writer) {
+    let mut writer = LayoutWriter::new(disk, Pace::Compaction);
+    let mut read_pacer = Pacer::new(Pace::Compaction);
+    let run_task = |planned: &PlannedTask| match planned.task.clone().run(&planned.layout, &mut writer, &mut read_pacer)
+    {
         Ok(output) => Ok(Ok(output)),
         Err(JobError::Read(error)) => Ok(Err(error)),
         Err(JobError::Write(error)) => Err(error),

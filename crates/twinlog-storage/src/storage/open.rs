@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
-use crate::disk::node_file::Identity;
+use crate::disk::{node_file::Identity, pacer::Pace};
 use crate::recovery::{RecoveredDirectory, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
@@ -109,7 +109,7 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
     };
     let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
         Some(info) => WalFile::open(&*disk.file_system, *info)?,
-        None => WalFile::create(disk, file_number, disk.config.min_wal_file_bytes, u64::MAX)?,
+        None => WalFile::create(disk, file_number, disk.config.min_wal_file_bytes, Pace::Fixed(u64::MAX))?,
     };
     Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
 }

@@ -1,10 +1,12 @@
 //! Publishes changed layouts in the manifest, which frees the files that they replaced, and watches the free space.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, io, time::Duration};
 
 use super::Storage;
 use crate::Lane;
 use crate::disk::manifest::{Manifest, WalStart};
+use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::{Disk, data_file};
 use crate::timer::Timer;
 
 /// Changes within this time share one manifest.
@@ -22,6 +24,9 @@ pub(super) struct Publisher {
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
     pub interval_timer: Timer,
+    /// The IDs and sizes of the files that wait for their deletion.
+    unused_files: BTreeMap<u64, u64>,
+    is_deleting: bool,
 
     pub is_disk_full: bool,
     pub available_bytes: u64,
@@ -69,6 +74,9 @@ impl Storage {
         {
             self.start_manifest_write(manifest, first_protected_file_id);
         }
+        if !self.publisher.is_deleting && !self.publisher.unused_files.is_empty() {
+            self.start_deletion();
+        }
         if self.publisher.space_check_timer.poll_expiry(self.now)
             && !std::mem::replace(&mut self.publisher.is_checking_space, true)
         {
@@ -95,13 +103,37 @@ impl Storage {
             publisher.schedule_space_check();
             match result {
                 Ok(usage) => {
-                    publisher.durable_wal_start = wal_start;
+                    (publisher.durable_wal_start, publisher.unused_files) = (wal_start, usage.unused_files);
                     storage.compaction.set_sparse_files(usage.sparse_file_ids, usage.sparse_group_ids);
                 }
                 Err(error) => {
                     publisher.is_dirty = true;
                     storage.report_write_error("a write of the manifest", &error);
                 }
+            }
+        });
+    }
+
+    fn start_deletion(&mut self) {
+        self.publisher.is_deleting = true;
+        let files = std::mem::take(&mut self.publisher.unused_files);
+        let pace = if self.publisher.is_disk_full { Pace::Fixed(u64::MAX) } else { Pace::Compaction };
+        let delete = move |disk: &Disk| {
+            let mut pacer = Pacer::new(pace);
+            files.into_iter().try_for_each(|(file_id, size)| {
+                match pacer.remove_file(disk, &data_file::format_file_name(file_id), size) {
+                    // A manifest can list a file that the previous job was still deleting.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                    result => result,
+                }
+            })
+        };
+        self.start_job(Lane::Background, "delete files", delete, |storage, result| {
+            storage.publisher.is_deleting = false;
+            storage.publisher.schedule_space_check();
+            if let Err(error) = result {
+                storage.publisher.is_dirty = true;
+                storage.report_write_error("the deletion of a data file", &error);
             }
         });
     }

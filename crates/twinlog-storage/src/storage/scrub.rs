@@ -1,12 +1,13 @@
 //! Finds damaged data: the scrub verifies every segment and key run, and failed reads report here too.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use twinlog_consensus::{BootId, GroupId, LogIndex};
+use twinlog_consensus::{BootId, GroupId};
 
 use super::Storage;
 use crate::disk::data_file::{Extent, ExtentReader};
-use crate::disk::{Disk, Pacer, ReadError, data_file::WRITE_BYTES, layout::Layout, segment::Scan};
+use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::{Disk, ReadError, layout::Layout, segment::scan_paced};
 use crate::timer::Timer;
 use crate::{Event, Lane, StorageConfig};
 
@@ -117,7 +118,7 @@ struct ScrubStep {
 
 /// Verifies about one segment size of the extents of `layout`, from `first_position`.
 fn verify_extents(disk: &Disk, layout: &Layout, first_position: usize) -> ScrubStep {
-    let mut pacer = Pacer::new(disk.config.scrub_bytes_per_second);
+    let mut pacer = Pacer::new(Pace::Fixed(disk.config.scrub_bytes_per_second));
     let mut step = ScrubStep { next_position: None, byte_count: 0, errors: Vec::new() };
     for (position, extent) in layout.get_extents().enumerate().skip(first_position) {
         if step.byte_count >= disk.config.segment_bytes {
@@ -138,23 +139,11 @@ fn verify_extent(
     extent: Extent,
     pacer: &mut Pacer,
 ) -> Result<(), ReadError> {
+    let Some(run_position) = position.checked_sub(layout.segments.len()) else {
+        return scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
+    };
     let reader = ExtentReader::open(disk, extent)?;
     // A cached copy would hide damage on the device.
     reader.evict_cache();
-    if let Some(run_position) = position.checked_sub(layout.segments.len()) {
-        return layout.runs[run_position].verify(&reader, |byte_count| pacer.reserve_bytes(disk, byte_count));
-    }
-    let mut unpaced_bytes = 0;
-    let scan = Scan { expected_bytes: WRITE_BYTES as u64, ..Scan::new_from_index(LogIndex(0)) };
-    let result = scan.visit_entries(disk, &layout.segments[position..=position], |entry| {
-        unpaced_bytes += crate::command::get_payload_bytes(&entry) as u64;
-        if unpaced_bytes >= WRITE_BYTES as u64 {
-            pacer.reserve_bytes(disk, std::mem::take(&mut unpaced_bytes));
-        }
-        Ok(ControlFlow::Continue(()))
-    });
-    pacer.reserve_bytes(disk, unpaced_bytes);
-    // Old segments would push the key index out of the page cache.
-    reader.evict_cache();
-    result
+    layout.runs[run_position].verify(&reader, |byte_count| pacer.reserve_bytes(disk, byte_count))
 }

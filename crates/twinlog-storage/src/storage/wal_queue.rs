@@ -5,11 +5,10 @@ use std::{collections::VecDeque, io, time::Duration};
 use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 
 use super::{RETRY_DELAY, Storage};
-use crate::disk::Disk;
+use crate::disk::{Disk, pacer::Pace};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
 use crate::wal::format::WalRecord;
-use crate::wal::format_file_name;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
 use crate::{Event, Lane, WriteSequence};
 
@@ -39,7 +38,7 @@ pub(super) struct WalQueue {
     last_empty_sequence: WriteSequence,
 
     current_file: WalFileInfo,
-    is_current_file_half_full: bool,
+
     /// The files before the current one, in ascending order.
     full_files: VecDeque<WalFileInfo>,
     /// Files after the current one that an earlier process prepared.
@@ -64,7 +63,7 @@ impl WalQueue {
             idle_timer: Timer::Stopped,
             last_empty_sequence: directory.last_sequence,
             current_file,
-            is_current_file_half_full: writer.get_position() >= current_file.size / 2,
+
             writer: Some(writer),
             full_files: files.clone().filter(|file| file.number < current_file.number).collect(),
             inherited_files: files.filter(|file| file.number > current_file.number).collect(),
@@ -134,7 +133,7 @@ impl Storage {
             self.start_flush(writer);
         }
         if self.wal.prepare_retry_timer.poll_ready(self.now)
-            && self.wal.is_current_file_half_full
+            && self.counters.wal_flushes > 0
             && self.wal.prepared_file.is_none()
             && !self.wal.is_preparing
         {
@@ -158,7 +157,7 @@ impl Storage {
             // Without a prepared file the current one grows, which is slower but does not stall.
             if let Some(file) = wal.prepared_file.take_if(|_| !writer.has_space(batch)) {
                 wal.full_files.push_back(writer.get_file_info());
-                (wal.current_file, wal.is_current_file_half_full) = (file.info, false);
+                wal.current_file = file.info;
                 previous_file = Some(writer.switch_file(file));
             }
         }
@@ -200,36 +199,32 @@ impl Storage {
             Err(FlushError::Fatal(error)) => return self.stop_after_failure("a flush of the WAL", &error),
         }
         wal.current_file = writer.get_file_info();
-        wal.is_current_file_half_full = writer.get_position() >= wal.current_file.size / 2;
+
         wal.writer = Some(writer);
     }
 
     /// Prepares the next file. Files grow with the WAL, so that a node with little load stays small.
     fn start_file_preparation(&mut self) {
-        let (config, bytes_per_second) = (&self.disk.config, self.get_background_rate().saturating_mul(2));
+        let config = &self.disk.config;
         let wal = &mut self.wal;
         let (number, size) = (
             wal.current_file.number + 1,
             (wal.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, config.max_wal_file_bytes),
         );
         let inherited = wal.inherited_files.pop_front();
-        let (mut recycled, mut obsolete) = (None, Vec::new());
-        let is_unused = |file: &mut WalFileInfo| file.number < self.publisher.get_first_needed_wal_file();
-        while inherited.is_none()
-            && recycled.is_none()
-            && let Some(file) = wal.full_files.pop_front_if(is_unused)
-        {
-            if file.size >= size / 2 { recycled = Some(file) } else { obsolete.push(file) }
-        }
+        // Small files are kept too: deleting a file delays flushes.
+        let unused_count =
+            wal.full_files.partition_point(|file| file.number < self.publisher.get_first_needed_wal_file());
+        let position =
+            wal.full_files.range(..unused_count).position(|file| file.size >= size / 2 && inherited.is_none());
+        let recycled = position.and_then(|position| wal.full_files.remove(position));
         wal.is_preparing = true;
         let prepare = move |disk: &Disk| {
             let file_system = &*disk.file_system;
-            // After a failure, the next start finds the remaining files again.
-            obsolete.iter().try_for_each(|file| file_system.remove_file(&format_file_name(file.number)))?;
             match (inherited, recycled) {
                 (Some(file), _) => WalFile::open(file_system, file),
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
-                (None, None) => WalFile::create(disk, number, size, bytes_per_second),
+                (None, None) => WalFile::create(disk, number, size, Pace::Checkpoint),
             }
         };
         self.start_job(Lane::Background, "prepare WAL file", prepare, move |storage, result: io::Result<WalFile>| {

@@ -1,6 +1,7 @@
 //! The write-ahead log that all groups of a node share.
 
 pub(crate) mod format;
+pub(crate) mod fuzzing;
 pub(crate) mod reader;
 pub(crate) mod restart_marker;
 pub(crate) mod writer;

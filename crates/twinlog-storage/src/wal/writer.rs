@@ -8,7 +8,8 @@ use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, seal_recor
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
 use crate::codec::compute_checksum;
-use crate::disk::{Disk, Pacer, data_file::WRITE_BYTES, node_file::Identity};
+use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
 use crate::file_system::{AlignedBuffer, is_disk_full_error};
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
 
@@ -31,11 +32,11 @@ impl WalFile {
     }
 
     /// Creates a file of zeros.
-    pub fn create(disk: &Disk, number: u64, size: u64, bytes_per_second: u64) -> io::Result<Self> {
+    pub fn create(disk: &Disk, number: u64, size: u64, pace: Pace) -> io::Result<Self> {
         let (name, size) = (format_file_name(number), size.next_multiple_of(PAGE_BYTES as u64));
         let fill_file = || {
             let file = disk.file_system.open_file(&name, OpenMode::Create)?;
-            let (mut buffer, mut pacer) = (AlignedBuffer::default(), Pacer::new(bytes_per_second));
+            let (mut buffer, mut pacer) = (AlignedBuffer::default(), Pacer::new(pace));
             let zeros = vec![0; WRITE_BYTES.min(size as usize)];
             while buffer.get_end_position() < size {
                 buffer.append_bytes(&zeros[..zeros.len().min((size - buffer.get_end_position()) as usize)]);

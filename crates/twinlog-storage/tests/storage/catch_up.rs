@@ -121,6 +121,29 @@ fn compaction_waits_for_a_transfer_and_the_entries_after_it() {
 }
 
 #[test]
+fn replaced_snapshot_is_not_announced() {
+    let mut pair = NodePair::new(1, StorageConfig::new_for_simulation());
+    pair.start_transfer();
+    pair.run_rounds(1);
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, [1]);
+    pair.nodes[0].run_checkpoint();
+    pair.start_transfer();
+    pair.nodes[0].run_jobs();
+    let [sender, receiver] = &mut pair.nodes;
+    // The only chunk of the first snapshot is staged, and the second offer arrives before the event is taken.
+    for event in sender.events.drain(..) {
+        let Event::SendTransferMessage { message, .. } = event else { continue };
+        receiver.storage.poll_jobs(receiver.now, &mut receiver.jobs);
+        receiver.jobs.drain(..).for_each(|job| receiver.storage.complete_job(job.run()));
+        receiver.storage.handle_transfer_message(NodeId(0), message).unwrap();
+    }
+    assert!(
+        std::iter::from_fn(|| receiver.storage.poll_event())
+            .all(|event| !matches!(event, Event::SnapshotStaged { .. }))
+    );
+}
+
+#[test]
 fn transfer_keeps_to_its_rate() {
     let config = StorageConfig { transfer_bytes_per_second: 10_000, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(300, config);

@@ -14,9 +14,9 @@ use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
 use super::sender::get_generation;
 use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::{Disk, manifest::StagedData};
+use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
-use crate::{Command, DecodeError, Lane, Storage, WriteSequence};
+use crate::{Command, DecodeError, Event, Lane, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -209,6 +209,9 @@ impl Storage {
 
     /// Ends the group's download and tells its sender. The staged data stays, for a later transfer to continue.
     pub(super) fn abandon_download(&mut self, group_id: GroupId) {
+        // The owner must not decide on a snapshot that is no longer the staged one.
+        self.events
+            .retain(|event| !matches!(event, Event::SnapshotStaged { group_id: staged, .. } if *staged == group_id));
         if let Some(Download { peer, goal: Goal::Snapshot { offer, .. }, .. }) =
             self.transfers.receiver.remove_download(group_id)
         {
@@ -409,7 +412,7 @@ fn stage_chunks<'a>(
     disk: &Disk,
     downloads: impl Iterator<Item = &'a [Chunk]>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, disk.config.transfer_bytes_per_second);
+    let mut writer = LayoutWriter::new(disk, Pace::Fixed(disk.config.transfer_bytes_per_second));
     let mut stage_download = |chunks: &[Chunk]| {
         let mut parts = Vec::new();
         for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {
