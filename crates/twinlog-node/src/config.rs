@@ -209,7 +209,12 @@ impl NodeConfig {
     fn check_ranges(&self) -> Result<(), String> {
         let limits = &self.limits;
         let address_mb = u128::from(limits.max_buffer_per_address_mb);
+        let get_setting = |setting: Option<u32>| setting.map_or(u128::MAX, u128::from);
         let minimums = [
+            ("storage.memory_budget_mb", get_setting(self.storage.memory_budget_mb), 1),
+            ("storage.checkpoint_mb", get_setting(self.storage.checkpoint_mb), 1),
+            ("storage.compaction_mb_per_s", get_setting(self.storage.compaction_mb_per_s), 1),
+            ("storage.transfer_mb_per_s", get_setting(self.storage.transfer_mb_per_s), 1),
             ("metadata_poll_interval in ms", self.metadata_poll_interval.as_millis(), 10),
             ("controller.poll_interval in ms", self.controller.poll_interval.as_millis(), 10),
             ("limits.max_connections", limits.max_connections as u128, 1),

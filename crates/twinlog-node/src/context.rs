@@ -18,7 +18,7 @@ use crate::{
     forwarding::Forwarder,
     intake::{Intake, estimate_work_units},
     metadata::MetadataCache,
-    metrics::{CallMetrics, add_process_metrics},
+    metrics::{NodeMetrics, add_process_metrics},
 };
 
 pub(crate) struct NodeContext {
@@ -29,7 +29,7 @@ pub(crate) struct NodeContext {
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
     pub intake: Intake,
-    pub metrics: CallMetrics,
+    pub metrics: NodeMetrics,
     /// Cancelled when a graceful stop begins.
     pub stopping: CancellationToken,
     /// Cancelled when the shard has handed over its groups. Streams then finish their calls and end.

@@ -105,6 +105,8 @@ impl EventLoop {
             self.shard.poll_outputs(now, &mut outputs);
             outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
+            self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
+
             let deadline = self.shard.get_next_deadline();
             // The timer would round a deadline that has passed up to the next millisecond.
             is_due = deadline <= now.monotonic;

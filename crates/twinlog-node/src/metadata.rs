@@ -49,11 +49,11 @@ impl MetadataCache {
             && (&descriptor.rack, &descriptor.client_address, &descriptor.peer_address)
                 != (&info.rack, &info.client_address, &info.peer_address)
         {
-            tracing::warn!(
+            tracing::error!(
                 descriptor.rack,
                 descriptor.client_address,
                 descriptor.peer_address,
-                "the cluster metadata describes this node differently than its configuration"
+                "the cluster metadata describes this node differently than its configuration, and others use the metadata"
             );
         }
         Ok(Self {
@@ -76,7 +76,7 @@ impl MetadataCache {
         self.current.subscribe()
     }
 
-    /// Returns whether the latest poll of the store failed.
+    /// Returns whether the latest poll failed, or found that the store does not hold this cluster.
     pub fn is_store_unreachable(&self) -> bool {
         self.is_store_unreachable.load(Relaxed)
     }
@@ -132,8 +132,9 @@ impl MetadataCache {
         loop {
             let error = self.refresh_from_store(&witness).await.err();
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
-                tracing::warn!(error, "cannot update the cluster metadata from the store");
+                tracing::error!(error, "cannot use the witness store; groups cannot fail over while this lasts");
             }
+            self.is_store_unreachable.store(error.is_some(), Relaxed);
             last_error = error;
             let interval = match self.get_current() {
                 Some(_) => poll_interval,
@@ -147,7 +148,6 @@ impl MetadataCache {
 
     async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
         let summary = witness.get_metadata_summary().await;
-        self.is_store_unreachable.store(summary.is_err(), Relaxed);
         match (self.get_current(), summary.map_err(|error| error.to_string())?) {
             (None, None) => return Ok(()),
             (Some(_), None) => return Err("the store holds no cluster metadata".into()),

@@ -47,29 +47,35 @@ const CALL_KIND_NAMES: [&str; 4] = ["append", "get", "read", "trim"];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
-/// The latency and the errors of client calls.
-pub(crate) struct CallMetrics {
+/// The latency and the errors of client calls, and the iterations of the event loop.
+pub(crate) struct NodeMetrics {
     latency_family: Family<Labels<1>, Histogram>,
     /// The members of `latency_family` by [`CallKind`], which spares each call a lookup.
     latencies: [Histogram; 4],
     errors: Family<Labels<2>, Counter>,
+    iterations: Histogram,
 }
 
-impl Default for CallMetrics {
+impl Default for NodeMetrics {
     fn default() -> Self {
         let latency_family = Family::<_, Histogram>::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_S));
         let latencies = CALL_KIND_NAMES.map(|name| latency_family.get_or_create_owned(&[("method", name)]));
-        Self { latency_family, latencies, errors: Family::default() }
+        Self { latency_family, latencies, errors: Family::default(), iterations: Histogram::new(LATENCY_BUCKETS_S) }
     }
 }
 
-impl CallMetrics {
+impl NodeMetrics {
     /// Records a call that was admitted.
     pub fn record_call(&self, kind: CallKind, latency: Duration, result: &call_reply::Result) {
         match result {
             call_reply::Result::Error(error) => self.record_error(kind, error),
             _ => self.latencies[kind as usize].observe(latency.as_secs_f64()),
         }
+    }
+
+    /// Records one iteration of the event loop.
+    pub fn record_iteration(&self, duration: Duration) {
+        self.iterations.observe(duration.as_secs_f64());
     }
 
     /// Records a call that failed.
@@ -84,6 +90,11 @@ impl CallMetrics {
         let latency_help = "The time from the arrival of a successful call to its reply";
         registry.register("call_duration_seconds", latency_help, self.latency_family.clone());
         registry.register("call_errors", "The calls that failed", self.errors.clone());
+        registry.register(
+            "shard_iteration_seconds",
+            "The duration of an iteration of the event loop",
+            self.iterations.clone(),
+        );
         for (name, value) in &status.counters {
             registry.register(name.trim_end_matches("_total"), name.replace('_', " "), ConstCounter::new(*value));
         }

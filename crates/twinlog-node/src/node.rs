@@ -29,7 +29,7 @@ use crate::{
     forwarding::Forwarder,
     grpc::serve_clients,
     metadata::MetadataCache,
-    metrics::CallMetrics,
+    metrics::NodeMetrics,
     monitoring::serve_monitoring,
     peer::{PeerIdentity, PeerTransport},
 };
@@ -187,7 +187,7 @@ fn create_context(
         forwarder: Forwarder::new(network.clone(), metadata.clone()),
         metadata,
         budgets: ClientBudgets::new(node_limit_bytes, address_limit_bytes),
-        metrics: CallMetrics::default(),
+        metrics: NodeMetrics::default(),
         intake: Default::default(),
         stopping: Default::default(),
         draining: Default::default(),

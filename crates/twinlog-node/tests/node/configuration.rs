@@ -49,6 +49,7 @@ fn invalid_config_is_refused_with_its_cause() {
         ("[shard]\nfence_timeout = 200", "", "expected a duration"),
         (MINIMAL_FILE, "--set shard.fence_timeut=1s", "unknown field `fence_timeut`"),
         (MINIMAL_FILE, "--set shard.fence_timeout=1ms", "shard.fence_timeout is 1ms, expected at least 100ms"),
+        (MINIMAL_FILE, "--memory-budget-mb 0", "storage.memory_budget_mb is 0"),
         (MINIMAL_FILE, "--set rack", "expected KEY=VALUE"),
         (MINIMAL_FILE, "--set rack.name=a", "rack is not a table"),
         (MINIMAL_FILE, "--set limits.max_buffer_mb=1", "limits.max_buffer_mb is 1"),
@@ -66,7 +67,14 @@ async fn unusable_resource_is_refused_with_its_cause() {
     let cluster = TestCluster::start_uninitialized(1, false).await;
     let directory = TempDir::new().unwrap();
     let create_valid_config = || create_config(directory.path(), 1, cluster.witness.get_addresses());
+    let unrelated_file = directory.path().join("unrelated.txt");
+    fs::write(&unrelated_file, "text").unwrap();
     let cases = [
+        (NodeConfig { marker_file: Some(unrelated_file), ..create_valid_config() }, "it has 4 bytes"),
+        (
+            NodeConfig { marker_file: Some(cluster.directory.path().join("marker-0")), ..create_valid_config() },
+            "another running node",
+        ),
         (NodeConfig { peer_listen_address: Some("0.0.0.0:0".into()), ..create_valid_config() }, "without TLS"),
         (NodeConfig { marker_file: Some(directory.path().join("node-1/marker")), ..create_valid_config() }, "outside"),
         (NodeConfig { peer_address: cluster.nodes[0].info.peer_address.clone(), ..create_valid_config() }, "in use"),

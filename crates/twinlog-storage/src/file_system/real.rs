@@ -8,6 +8,7 @@ use std::{
 
 use super::{File, FileSystem, OpenMode};
 use crate::OpenError;
+use crate::wal::restart_marker::MARKER_BYTES;
 
 /// A data directory that this process holds an exclusive lock on.
 #[derive(Debug)]
@@ -26,13 +27,21 @@ impl RealFileSystem {
         let mut file_system = Self::open_offline(data_directory)?;
         let open_marker = || {
             fs::create_dir_all(restart_marker_path.parent().unwrap_or(Path::new("")))?;
-            fs::File::options()
+            let marker = fs::File::options()
                 .read(true)
                 .write(true)
                 .create(true)
                 .truncate(false)
                 .mode(0o600)
-                .open(restart_marker_path)
+                .open(restart_marker_path)?;
+            marker.try_lock().map_err(|error| match error {
+                fs::TryLockError::WouldBlock => io::Error::other("it is the restart marker of another running node"),
+                fs::TryLockError::Error(error) => error,
+            })?;
+            match marker.metadata()?.len() as usize {
+                0 | MARKER_BYTES => Ok(marker),
+                size => Err(io::Error::other(format!("it has {size} bytes, but a restart marker has {MARKER_BYTES}"))),
+            }
         };
         file_system.restart_marker = Some(open_marker().map_err(describe_path_error(restart_marker_path))?);
         Ok(file_system)

@@ -7,6 +7,9 @@ use super::format::strip_checksum;
 use crate::codec::{Decoder, compute_checksum};
 use crate::{DiskStatus, FORMAT_VERSION, WriteSequence};
 
+/// The size of an encoded marker.
+pub(crate) const MARKER_BYTES: usize = 40;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RestartMarker {
     pub storage_id: StorageId,
@@ -19,7 +22,7 @@ pub(crate) struct RestartMarker {
 
 impl RestartMarker {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(40);
+        let mut bytes = Vec::with_capacity(MARKER_BYTES);
         bytes.put_u32_le(FORMAT_VERSION);
         for word in [self.storage_id.0, self.writer_boot_id.0, self.boot_id.0, self.sequence.0] {
             bytes.put_u64_le(word);
@@ -30,7 +33,7 @@ impl RestartMarker {
 
     /// Returns `None` for a marker that is empty, damaged or of another version, which proves nothing.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut decoder = Decoder::new(strip_checksum(bytes.get(..40)?)?);
+        let mut decoder = Decoder::new(strip_checksum(bytes.get(..MARKER_BYTES)?)?);
         decoder.read_u32().ok().filter(|version| *version == FORMAT_VERSION)?;
         Some(Self {
             storage_id: StorageId(decoder.read_u64().ok()?),
