@@ -18,3 +18,4 @@ committed entry. The regression tests are in `crates/twinlog-model/tests/scripte
 | Four stalls that need reordered messages: a held reply was replaced by that of an older request, a late `Unavailable` ended replication, and `Verified` or an acknowledgement overtook a `SynchronizeReply`. | Each of these messages is now repeated when the other side shows that it was missed. TCP does not reorder, but the check is stronger if it needs no exception. | `reordered_synchronization_requests_are_answered` and the three tests after it |
 | Code review: a leader's messages ended a campaign that the register had refused. A follower that still suspected that leader then read the register, and restarted its own catch-up, at every tick. | The campaign stays, and reads again only in a new epoch. | `follower_that_suspects_a_live_solo_leader_reads_the_register_once_per_epoch` |
 | Code review: with the witness down, a planned move began again right after each timeout, so the group never committed. | A move needs R7's write first. | `planned_move_returns_to_the_old_peer_until_the_witness_is_back` |
+| Simulation (seeds 12770 and 23850): a leader lost power with its fence in flight, was refused as unverified, and never saw the fence land. The model had missed it, because its liveness check dropped abandoned writes. | It reads again while its log has a solo epoch above the register's. The liveness check now lands such writes last, and the scenario `late-fence` fails without the fix. A late R7 write needs no polling: whoever it admits was admitted before. | `rebooted_leader_notices_that_its_fence_has_landed_late` |

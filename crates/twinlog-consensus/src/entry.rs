@@ -14,6 +14,7 @@ pub struct Entry {
     pub payload: EntryPayload,
 }
 
+/// The contents of an [`Entry`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EntryPayload {
     /// An encoded command of the state machine, which consensus does not interpret.

@@ -1,4 +1,10 @@
 //! One replica of a group as a pure state machine, without I/O, clock, thread or runtime.
+//!
+//! The protocol is Raft for two replicas and a witness register. `docs/protocol.md` states its rules R1 to R16, and
+//! names the module of each. Start at [`Replica`], whose inputs are its methods, and at [`Output`].
+//!
+//! A replica holds no payloads. A leader's caller asks [`Replica::get_follower_progress`] what to send, fetches those
+//! entries from storage, and passes them to [`Replica::build_append`].
 
 mod entry;
 mod hard_state;

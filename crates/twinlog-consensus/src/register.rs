@@ -77,12 +77,14 @@ pub enum ReplicationSet {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RegisterVersion(pub Bytes);
 
+/// A stored value, with the version that a compare-and-swap on it must name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct VersionedRegister {
     pub register: Register,
     pub version: RegisterVersion,
 }
 
+/// A call on the register of one group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RegisterRequest {
     /// A linearizable read.
@@ -95,13 +97,15 @@ pub enum RegisterRequest {
 }
 
 /// Identifies a register call (R4). The caller returns it unchanged with the reply.
+///
+/// The epoch of a write is in the written value, which the replica keeps until the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RegisterCallTag {
     pub boot_id: BootId,
-    pub epoch: Epoch,
     pub sequence: u64,
 }
 
+/// The outcome of a [`RegisterRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RegisterReply {
     /// The result of a read. It also answers a compare-and-swap that wrote nothing, if the store

@@ -59,6 +59,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("reboot", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)]).with_instant_flush(),
         Scenario::new("old-follower", WITH_FOLLOWER_BACKUP, &[(Append, 1), (OldDisk, 1), (Campaign, 1)])
             .with_instant_flush(),
+        Scenario::new("late-fence", PAIRED, &[(Fence, 1), (Reboot, 1), (Wipe, 1)]).with_liveness(),
         Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]).with_liveness(),

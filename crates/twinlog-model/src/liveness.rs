@@ -35,9 +35,14 @@ impl World {
     /// store, and forces a recovery only if storage was lost and the rules allow no replica to be elected.
     pub(crate) fn check_liveness(&mut self) -> Result<(), String> {
         self.settle(|_, _| true)?;
-        self.abandoned_writes.clear();
+
         self.rebuild_store_if_lost()?;
         let mut leader = self.restore_two_copies()?;
+        // The worst time for a write to land is after every candidate has read the register.
+        while leader.is_none() && !self.abandoned_writes.is_empty() {
+            self.apply_and_settle(Action::ExecuteAbandonedWrite(0))?;
+            leader = self.restore_two_copies()?;
+        }
         if leader.is_none() {
             let is_electable = (0..self.nodes.len()).any(|node| self.is_electable(node));
             if !self.history.has_lost_storage || (is_electable && !self.has_unfinished_recovery()) {

@@ -116,11 +116,12 @@ impl Replica {
         self.process_input(context, |replica, context| {
             replica.forget_follower_progress(remote.node_id);
             if replica.get_peer().is_some_and(|peer| peer.node_id == remote.node_id && peer != remote) {
-                // The peer's disk has been replaced.
+                // The peer's disk has been replaced. A follower outputs no index, since it may be installing a snapshot.
                 if replica.is_leader() {
                     replica.update_indexes(context, replica.commit_index, LogIndex(0));
+                } else {
+                    replica.peer_index = LogIndex(0);
                 }
-                replica.peer_index = LogIndex(0);
             }
             if replica.is_related(remote) {
                 replica.resynchronize(context, remote);

@@ -10,6 +10,8 @@ use crate::{
 /// A rival needs a vote, a flush and a fence before the register shows that it has won.
 const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
 const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
+/// How often a refused candidate reads the register while a fence of its own may still land.
+const LATE_FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The back-off of a contested campaign doubles this many times at most.
 const MAX_CONTEST_DOUBLINGS: u32 = 4;
 
@@ -47,7 +49,7 @@ pub(super) enum WitnessUse {
     /// The peer is expected to decide the election.
     Unneeded,
     Enabled,
-    /// The register rules the replica out, and only news from the peer can change that.
+    /// The register rules the replica out, so it makes no further call until that may have changed.
     Refused,
 }
 
@@ -245,6 +247,9 @@ impl Replica {
             return self.read_register(context, false);
         };
         if !self.may_take_witness_vote(register) {
+            if self.may_be_named_by_late_fence(register) {
+                self.back_off(context, LATE_FENCE_POLL_INTERVAL);
+            }
             if let Some(campaign) = &mut self.campaign {
                 campaign.witness_use = WitnessUse::Refused;
             }
@@ -258,6 +263,13 @@ impl Replica {
             let voted = Register { term: self.hard_state.term, voted_for: Some(self.get_own_vote()), ..*register };
             self.write_register(context, voted, false);
         }
+    }
+
+    /// Returns whether a fence from before the replica's reboot could still land, which would satisfy R10.2.
+    /// No other write can turn a refusal into a vote.
+    fn may_be_named_by_late_fence(&self, register: &Register) -> bool {
+        self.hard_state.verification == Verification::Unverified
+            && self.log.may_have_solo_epoch_after(register.last_epoch)
     }
 
     /// R5's epoch and set test, and R10.2.

@@ -109,8 +109,9 @@ impl Replica {
     pub fn handle_deadline(&mut self, context: &mut Context) {
         if self.deadline.take_if(|deadline| *deadline <= context.now).is_some() {
             self.process_input(context, |replica, context| {
-                // The back-off was a wait for the register to change, unless a leader's valid cache is all it has.
+                // The register may have changed during the back-off. A leader's compare-and-swap will show that.
                 replica.witness.is_observation_current &= replica.is_leader() && replica.witness.error.is_none();
+                replica.reconsider_witness_refusal();
                 replica.retry_contested_campaign(context);
             });
         }
@@ -219,7 +220,7 @@ impl Replica {
             }
         };
         let sequence = self.witness.last_sequence.0.wrapping_add(1);
-        let tag = RegisterCallTag { boot_id: self.config.process_id.boot_id, epoch: self.get_epoch(), sequence };
+        let tag = RegisterCallTag { boot_id: self.config.process_id.boot_id, sequence };
         self.witness.last_sequence = CallSequence(sequence);
         self.witness.call = Some(PendingCall { written, is_background, is_void: false });
         context.outputs.push(Output::CallRegister { tag, request, is_background });

@@ -25,6 +25,7 @@ impl Replica {
     /// must not vouch for the disk until that write is durable for every replica of the node.
     pub fn recover(context: &mut Context, config: ReplicaConfig, state: RecoveredState) -> Self {
         let mut replica = Self::new(config, config.process_id.boot_id.0, state.hard_state, state.log);
+
         replica.commit_index = state.commit_index.clamp(replica.commit_index, replica.log.get_last_index());
         replica.peer_index =
             match replica.log.get_runs().last().filter(|run| run.start.generation == replica.hard_state.generation) {
@@ -36,6 +37,8 @@ impl Replica {
             replica.hard_state.verification = state.disk_verification;
             replica.save_hard_state(context);
         }
+        // Corruption can destroy the record of a term, and keep the entries of that term.
+        replica.adopt_term(context, replica.log.get_last_position().epoch.term);
         replica.run_enabled_actions(context);
         replica
     }

@@ -1,4 +1,4 @@
-//! Defects that the random walks found. `journal/bugs-twinlog-consensus.md` describes each.
+//! Defects that the random walks and the simulation found. `journal/bugs-twinlog-consensus.md` describes each.
 
 use twinlog_consensus::{BlockedReason, PeerHealth, StopReason};
 use twinlog_model::{Action, RestartKind};
@@ -142,4 +142,18 @@ fn old_replica_keeps_acknowledging_a_leader_that_it_has_suspected() {
     group.campaign_alone(B);
     group.release(Hold::Flushes(B));
     group.assert_paired(A);
+}
+
+#[test]
+fn rebooted_leader_notices_that_its_fence_has_landed_late() {
+    let mut group = TestGroup::start_paired();
+    group.hold(Hold::Requests(A));
+    group.cut_and_fence(A, B);
+    group.restart(A, RestartKind::Reboot);
+    group.release(Hold::Requests(A));
+    group.campaign_alone(A);
+    assert_eq!(group.get_blocked_reason(A), Some(BlockedReason::Unverified));
+    group.run(Action::ExecuteAbandonedWrite(0));
+    group.run(Action::ExpireDeadline(A));
+    group.assert_solo(A);
 }
