@@ -1,19 +1,22 @@
 //! Reads the logs from both replicas, for the checker.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::HashMap,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use tonic::transport::Channel;
 use twinlog_client::Client;
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::{
     limits::{MAX_MESSAGE_BYTES, MAX_READ_RECORDS, MAX_REPLY_BYTES},
-    v1::{ClusterMetadata, Error, ErrorCode, GetRequest, ReadReply, ReadRequest, Record, admin_client::AdminClient},
+    v1::{
+        ClusterMetadata, Error, ErrorCode, GetRequest, NodeDescriptor, ReadReply, ReadRequest, Record,
+        admin_client::AdminClient,
+    },
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,6 +28,7 @@ use crate::{
 };
 
 const CURSOR_CONCURRENCY: usize = 256;
+const MIN_CONNECTION_COUNT: usize = 64;
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a replica may fail or lag behind its leader's commit index in the final pass.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -85,14 +89,17 @@ impl Collector {
     pub async fn collect_logs(&self, jobs: Vec<CollectionJob>, worker_count: usize) -> Result<Vec<GroupLog>> {
         let queue = Arc::new(Mutex::new(jobs));
         let mut workers = tokio::task::JoinSet::new();
-        for _ in 0..worker_count {
-            let (collector, queue) = (self.clone(), queue.clone());
+        // One HTTP/2 connection uses one core, so a small cluster gets several to each node.
+        let set_count = MIN_CONNECTION_COUNT.div_ceil(self.metadata.nodes.len().max(1)).min(worker_count);
+        let channel_sets: Vec<_> =
+            (0..set_count).map(|_| self.create_channels().map(Arc::new)).collect::<Result<_>>()?;
+        for channels in channel_sets.iter().cycle().take(worker_count) {
+            let (collector, queue, channels) = (self.clone(), queue.clone(), channels.clone());
             let take_job = move || lock_mutex(&queue).pop();
             workers.spawn(async move {
-                // Each worker has its own connections, because one HTTP/2 connection uses one core.
-                let (mut channels, mut finished_jobs) = (HashMap::new(), Vec::new());
+                let mut finished_jobs = Vec::new();
                 while let Some(mut job) = take_job() {
-                    collector.run_job(&mut job, &mut channels).await?;
+                    collector.run_job(&mut job, &channels).await?;
                     finished_jobs.push(job);
                 }
                 anyhow::Ok(finished_jobs)
@@ -106,14 +113,17 @@ impl Collector {
         Ok(jobs.into_iter().map(|job| job.log).collect())
     }
 
-    async fn run_job(&self, job: &mut CollectionJob, channels: &mut HashMap<u32, Channel>) -> Result<()> {
+    fn create_channels(&self) -> Result<HashMap<u32, Channel>> {
+        let create_channel = |node: &NodeDescriptor| {
+            Ok((node.node_id, self.network.create_channel(&node.client_address, ServerIdentity::Node)?))
+        };
+        self.metadata.nodes.iter().map(create_channel).collect()
+    }
+
+    async fn run_job(&self, job: &mut CollectionJob, channels: &HashMap<u32, Channel>) -> Result<()> {
         let CollectionJob { group, log, end_offset } = job;
-        for copy in &log.copies {
-            if let Entry::Vacant(entry) = channels.entry(copy.node_id) {
-                let node =
-                    self.metadata.find_node(copy.node_id).ok_or_else(|| anyhow!("unknown node {}", copy.node_id))?;
-                entry.insert(self.network.create_channel(&node.client_address, ServerIdentity::Node)?);
-            }
+        for CopySummary { node_id, .. } in &log.copies {
+            ensure!(channels.contains_key(node_id), "group {group} has a replica on the unknown node {node_id}");
         }
         let mut last_progress = Instant::now();
         while !log.copies.is_empty() && end_offset.is_none_or(|end_offset| log.get_end_offset() < end_offset) {

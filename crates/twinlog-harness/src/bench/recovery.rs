@@ -18,6 +18,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Keeps the status calls of a large cluster from becoming a load of their own.
+const POLL_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
 /// How long the groups may make no progress toward two copies after the last fault.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// The same, if the schedule destroyed the storage of every unpaired group.
@@ -101,7 +103,7 @@ pub async fn watch_recovery(target: &Target<'_>, metadata: &ClusterMetadata, dri
         {
             driver.mark_restored(&indexes);
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * metadata.nodes.len() as u32)).await;
     }
 }
 

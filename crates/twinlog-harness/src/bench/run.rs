@@ -187,7 +187,13 @@ fn create_load_plan(
     let direct_periods_us = if options.is_always_direct {
         std::iter::once(0..u64::MAX).collect()
     } else {
-        faults.iter().map(|record| record.span_us.start..record.span_us.end + DIRECT_PERIOD_EXTENSION_US).collect()
+        // The calls in the warm-up open the connections, which would otherwise add to the first failover.
+        let warmup_us = faults.first().map(|_| 0..workload.get_time_us(0.0));
+        faults
+            .iter()
+            .map(|record| record.span_us.start..record.span_us.end + DIRECT_PERIOD_EXTENSION_US)
+            .chain(warmup_us)
+            .collect()
     };
     LoadPlan { cursors, direct_periods_us, first_stream_id, ..LoadPlan::new(workload.clone(), metadata.clone()) }
 }

@@ -56,6 +56,12 @@ impl ArrivalTimes {
         periods.reverse();
         Self { rng: create_rng(!workload.seed, client_index), time_us: 0.0, periods }
     }
+
+    /// Returns the mean number of the remaining arrivals.
+    pub fn get_expected_count(&self) -> f64 {
+        let add_period = |(count, start_us), (end_us, rate): &(f64, f64)| (count + (end_us - start_us) * rate, *end_us);
+        self.periods.iter().rev().fold((0.0, self.time_us), add_period).0
+    }
 }
 
 impl Iterator for ArrivalTimes {
@@ -159,7 +165,9 @@ mod tests {
         let mut workload = load_workload();
         workload.load.rate = 8000.0;
         workload.load.steps = vec![RateStep { at_s: 15.0, rate: 80_000.0 }, RateStep { at_s: 7.0, rate: 0.0 }];
-        let times: Vec<_> = ArrivalTimes::new(&workload, 0, 8).collect();
+        let arrivals = ArrivalTimes::new(&workload, 0, 8);
+        assert_eq!(arrivals.get_expected_count().round(), 60_000.0);
+        let times: Vec<_> = arrivals.collect();
         let count_arrivals = |range_s: std::ops::Range<u64>| {
             times.iter().filter(|time_us| range_s.contains(&(**time_us / 1_000_000))).count()
         };

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::sync::{mpsc, oneshot};
 use twinlog_client::Client;
@@ -42,6 +42,8 @@ use crate::{
 pub const MIN_WAKE_INTERVAL_US: u64 = 100;
 /// A client that is behind its schedule handles replies after this many operations.
 const MAX_BURST_OPERATIONS: usize = 512;
+/// A record ID has 31 bits for the index of its call.
+const MAX_STREAM_CALLS: usize = 1 << 30;
 /// How long after the timeout of its last call a client waits for the result.
 const DRAIN_MARGIN: Duration = Duration::from_secs(30);
 
@@ -132,7 +134,16 @@ async fn run_client(context: &LoadContext, client_index: u32, submitter: impl Su
     let workload = &context.plan.workload;
     let client = RecordingClient::new(context, StreamRole::Load, client_index, submitter);
     let mut generator = OperationGenerator::new(workload, &context.key_space, client_index);
-    let mut arrivals = ArrivalTimes::new(workload, client_index, workload.load.clients).peekable();
+    let arrivals = ArrivalTimes::new(workload, client_index, workload.load.clients);
+    // A growing vector would be copied during the run, and that pause would count as latency.
+    let call_count = (arrivals.get_expected_count() * (1.02 + workload.load.mix.transfer)) as usize;
+    ensure!(
+        call_count < MAX_STREAM_CALLS,
+        "one client would make {call_count} calls, but the limit is {MAX_STREAM_CALLS}"
+    );
+    let reservation = client.lock_recorder().stream.operations.try_reserve_exact(call_count + 1000);
+    reservation.with_context(|| format!("there is no memory for the history of {call_count} calls of one client"))?;
+    let mut arrivals = arrivals.peekable();
     // Holds at most one element for each call in flight.
     let (transfer_sender, mut transfer_receiver) = mpsc::unbounded_channel();
     let timer = PreciseTimer::new()?;

@@ -37,6 +37,8 @@ pub struct ClusterFile {
     /// The nodes by ID, then the witness processes.
     pub processes: Vec<ProcessEntry>,
     pub faults: Vec<ActiveFault>,
+    /// Identifies the settings with which the cluster was created.
+    pub(super) setup_fingerprint: Option<String>,
     /// The ID of the next fault.
     pub(super) next_fault_id: u64,
     /// False until `cluster init` has completed. Before that, the cluster holds no records.
@@ -188,6 +190,7 @@ impl ClusterFile {
             marker_dir,
             processes,
             faults: Vec::new(),
+            setup_fingerprint: options.setup.compute_fingerprint(),
             next_fault_id: 1,
             is_initialized: false,
         })

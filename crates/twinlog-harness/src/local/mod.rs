@@ -82,7 +82,8 @@ pub(crate) fn create_control_network(network: &Network) -> Network {
 
 impl LocalCluster {
     /// Creates a cluster in `directory`, or restarts the one that is there, and waits until it serves.
-    /// A restart ignores `options`, and undoes all faults. On failure, no process is left.
+    /// A restart keeps the cluster's shape and settings, and undoes all faults.
+    /// On failure, no process is left.
     pub async fn start_cluster(directory: &Path, options: &ClusterOptions, ownership: Ownership) -> Result<Self> {
         options.shape.validate_values()?;
         raise_open_file_limit();
@@ -101,6 +102,11 @@ impl LocalCluster {
             ClusterFile::create_layout(&directory, options, &ports.ports)?.write_to(&directory)?;
         }
         let mut cluster = Self::open_directory(directory)?;
+        ensure!(
+            [&None, &cluster.layout.setup_fingerprint].contains(&&options.setup.compute_fingerprint()),
+            "the cluster in {} was created with other settings: omit --set, --tls, --retention-* and --witness-*, or use a new directory",
+            directory.display()
+        );
         (cluster._ports, cluster.owns_processes) = (ports, ownership == Ownership::Owned);
         let was_running = cluster.is_running()?;
         let mut guard = StopGuard((!was_running).then_some(&cluster));

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use twinlog_proto::v1::RetentionPolicy;
 use twinlog_witness::{WitnessArgs, WitnessConfig};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::workload::ClusterShape;
 
@@ -58,6 +59,12 @@ impl ClusterOptions {
 }
 
 impl ClusterSetup {
+    /// Returns a hash of the settings, or `None` if no flag is set.
+    pub(super) fn compute_fingerprint(&self) -> Option<String> {
+        let text = format!("{self:?}");
+        (text != format!("{:?}", Self::default())).then(|| format!("{:016x}", xxh3_64(text.as_bytes())))
+    }
+
     pub(super) fn get_retention_policy(&self) -> RetentionPolicy {
         RetentionPolicy {
             max_age_ms: self.retention_age.map_or(0, |age| age.as_millis() as u64),

@@ -198,10 +198,15 @@ impl FaultSpec {
         let (required_keys, optional_keys) = self.kind.get_keys();
         for (key, is_present) in key_presence {
             let is_required = required_keys.contains(&key);
-            ensure!(is_present || !is_required, "the kind {} needs {key}", self.kind);
+            ensure!(
+                is_present || !is_required,
+                "the kind {} needs the key `{key}` (--{})",
+                self.kind,
+                key.replace('_', "-")
+            );
             ensure!(
                 !is_present || is_required || optional_keys.contains(&key),
-                "the kind {} does not take {key}: it takes {}",
+                "the kind {} does not take the key `{key}`: it takes {}",
                 self.kind,
                 [required_keys, optional_keys].concat().join(", ")
             );

@@ -6,7 +6,7 @@ mod target;
 mod tests;
 
 use std::{
-    fs,
+    fmt, fs,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     time::Duration,
@@ -202,6 +202,13 @@ impl Workload {
     }
 }
 
+impl fmt::Display for ClusterShape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { nodes, groups, witness_delay_ms } = self;
+        write!(formatter, "{nodes} nodes, {groups} groups and a witness delay of {witness_delay_ms} ms")
+    }
+}
+
 impl ClusterShape {
     /// Returns an error that names the first key whose value is out of range.
     pub fn validate_values(&self) -> Result<()> {
@@ -236,7 +243,7 @@ impl Load {
     }
 }
 
-fn check_range<T: PartialOrd + std::fmt::Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+fn check_range<T: PartialOrd + fmt::Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
     ensure!(range.contains(&value), "{key} is {value}, but must be between {} and {}", range.start(), range.end());
     Ok(())
 }

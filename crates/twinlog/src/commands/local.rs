@@ -131,7 +131,7 @@ async fn start_cluster(arguments: UpArguments, output: OutputArguments) -> anyho
     };
     ensure!(
         existing_shape.is_none() || shape == default_shape,
-        "{} holds a cluster with {default_shape:?}, but the flags ask for {shape:?}",
+        "{} holds a cluster with {default_shape}, but the flags ask for {shape}",
         directory.display()
     );
     let options = ClusterOptions::for_current_binary(shape, arguments.setup)?;

@@ -138,7 +138,9 @@ fn local_cluster_keeps_its_records_through_faults_and_a_restart() {
     run_command("local down");
     assert!(state.processes.iter().all(|entry| entry.find_running_process().is_none()) && !state.marker_dir.exists());
     let output = create_command(path, "local up --dir . --nodes 4 --detach").output().unwrap();
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("nodes: 2"));
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("2 nodes"));
+    let output = create_command(path, "local up --dir . --detach --set shard.fence_timeout=1s").output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("other settings"));
     assert_eq!(run_command("local up --detach")["endpoints"], first_state["endpoints"]);
     let records = get_stdout(create_command(path, "read --group 1 --from 0 --dir .").output().unwrap());
     assert!(records.contains("first") && records.contains("second"), "{records}");
