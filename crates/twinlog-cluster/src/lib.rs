@@ -27,4 +27,4 @@ pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recover
 pub use status::{
     ClusterStatus, GroupCounts, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup, summarize_reports,
 };
-pub use store_rebuild::build_rebuilt_metadata;
+pub use store_rebuild::{StoreCondition, build_rebuilt_metadata};

@@ -55,7 +55,11 @@ impl NodeContext {
     /// Returns the cluster metadata. Until the node has it, the shard does not exist and every call fails.
     pub fn get_metadata(&self) -> Result<Arc<ClusterMetadata>, Error> {
         self.metadata.get_current().ok_or_else(|| {
-            let message = format!("node {} belongs to no cluster yet: run `twinlog cluster init`", self.info.node_id);
+            let message = format!(
+                "node {} belongs to no cluster yet: it waits for the metadata in the witness store, or for \
+                 `twinlog cluster init` or `twinlog cluster add-node`",
+                self.info.node_id
+            );
             Error::not_applied(ErrorCode::Unavailable, message)
         })
     }

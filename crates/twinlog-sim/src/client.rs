@@ -205,12 +205,14 @@ impl Simulation {
             {
                 *session = Session { producer_number: session.producer_number + 1, ..Session::default() };
             }
-            (CallResult::Append(reply), _) => {
+            (CallResult::Append(reply), Request::Append(append)) => {
                 session.leader_node_id = Some(node_id);
                 self.statistics.add_count("single_copy_appends", u64::from(reply.copies == 1));
                 self.statistics.add_count("deduplicated_appends", u64::from(reply.deduplicated));
-                let latency = &mut self.statistics.max_append_latency;
-                *latency = (self.now - operation.start_time).max(*latency);
+                if append.min_copies < 2 {
+                    let latency = &mut self.statistics.max_append_latency;
+                    *latency = (self.now - operation.start_time).max(*latency);
+                }
             }
             _ => session.leader_node_id = Some(node_id),
         }

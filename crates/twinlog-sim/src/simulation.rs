@@ -53,7 +53,7 @@ pub struct Simulation {
 pub struct Statistics {
     /// Counts by name: faults by kind, replies by result, and work of the nodes and the store.
     pub counts: BTreeMap<&'static str, u64>,
-    /// The longest time from the first attempt of an append to its acknowledgement.
+    /// The longest time from the first attempt of an append to its acknowledgement, unless it requires two copies.
     pub max_append_latency: Duration,
 }
 

@@ -165,6 +165,7 @@ async fn rebuilt_store_lets_groups_fail_over_again() {
     let client = cluster.connect_client().await;
     append_value(&client, 0, "before").await;
     assert_refused(&cluster, "init --groups 5", "already holds cluster");
+    assert_refused(&cluster, "rebuild-store", "nothing to rebuild");
     run_cluster_command(&cluster, "retention --retention-age 30d").unwrap();
 
     let wipe = cluster.inject("wipe --target witness").await;

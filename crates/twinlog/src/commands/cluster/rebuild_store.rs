@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use twinlog_cluster::{ClusterEditor, summarize_reports};
+use twinlog_cluster::{ClusterEditor, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
 use twinlog_proto::v1::ClusterMetadata;
 
@@ -12,13 +12,17 @@ use super::{StoreArguments, status::format_group_list};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Rebuild a witness store that was emptied or restored from a backup, from the nodes' caches
 ///
 /// A group gets its new register once both of its replicas run and are paired. It loses no write.
+/// After an interruption, run the command again without --restored-from-backup.
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// State that the store was restored from a backup. This discards every register
+    #[arg(long)]
+    restored_from_backup: bool,
     /// Print the groups that cannot get a register now, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -32,6 +36,14 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let editor = arguments.store.create_editor()?;
     let (metadata, reports) = editor.admin.inspect_cluster(&arguments.store.cluster.resolve_endpoints()?).await?;
+    let condition = editor.check_store(&metadata, arguments.restored_from_backup).await?;
+    if let StoreCondition::Current(stored_metadata) = &condition {
+        ensure!(
+            !list_groups_without_register(&editor, stored_metadata).await?.is_empty(),
+            "the witness store holds the current metadata and every register, so there is nothing to rebuild; only if \
+             it was restored from a backup, add --restored-from-backup"
+        );
+    }
     let mut pending_groups: Vec<u32>;
     if arguments.dry_run {
         let status = summarize_reports(&metadata, &reports);
@@ -39,8 +51,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         pending_groups.extend(status.unavailable_groups.iter().map(|group| group.group));
         pending_groups.sort_unstable();
     } else {
-        pending_groups =
-            wait_for_registers(&editor, &editor.rebuild_store(&metadata).await?, arguments.timeout).await?;
+        let metadata = editor.rebuild_store(&metadata, condition).await?;
+        pending_groups = wait_for_registers(&editor, &metadata, arguments.timeout).await?;
     }
     let rebuilt_count = metadata.groups.len() - pending_groups.len();
     if output.json {
@@ -72,14 +84,21 @@ async fn wait_for_registers(
     timeout: Duration,
 ) -> anyhow::Result<Vec<u32>> {
     let start_time = Instant::now();
-    let mut pending_groups: Vec<GroupId> = (0..).map(GroupId).take(metadata.groups.len()).collect();
-    while !pending_groups.is_empty() && start_time.elapsed() < timeout {
+    loop {
+        let pending_groups = list_groups_without_register(editor, metadata).await?;
+        if pending_groups.is_empty() || start_time.elapsed() >= timeout {
+            return Ok(pending_groups);
+        }
         eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
         tokio::time::sleep(POLL_INTERVAL).await;
-        let mut registers = editor.witness.read_registers(&pending_groups).await?.into_iter();
-        pending_groups.retain(|_| {
-            registers.next().flatten().is_none_or(|stored| stored.register.store_id != StoreId(metadata.store_id))
-        });
     }
-    Ok(pending_groups.into_iter().map(|group_id| group_id.0).collect())
+}
+
+async fn list_groups_without_register(editor: &ClusterEditor, metadata: &ClusterMetadata) -> anyhow::Result<Vec<u32>> {
+    let group_ids: Vec<GroupId> = (0..).map(GroupId).take(metadata.groups.len()).collect();
+    let registers = (0..).zip(editor.witness.read_registers(&group_ids).await?);
+    let store_id = StoreId(metadata.store_id);
+    let invalid =
+        registers.filter(|(_, stored)| stored.as_ref().is_none_or(|stored| stored.register.store_id != store_id));
+    Ok(invalid.map(|(group, _)| group).collect())
 }
