@@ -46,6 +46,8 @@ pub(crate) struct KeyTable {
     indexed_index: LogIndex,
     active: KeyMap<Version>,
     frozen: KeyMap<Version>,
+    /// The size of `active` at the last checkpoint.
+    previous_key_count: usize,
     /// A key is cached only while the indexed part of the memtable does not have it.
     recent_cache: CacheGeneration,
     older_cache: CacheGeneration,
@@ -61,6 +63,8 @@ impl KeyTable {
         if self.indexed_index == applied_index {
             return;
         }
+        // Growing the table of a busy group step by step would stall the shard.
+        self.active.reserve(std::mem::take(&mut self.previous_key_count));
         let frozen_index = memtable.get_frozen_index();
         for entry in memtable.get_entries_after(self.indexed_index).take_while(|entry| entry.index <= applied_index) {
             let versions = if entry.index <= frozen_index { &mut self.frozen } else { &mut self.active };
@@ -82,9 +86,8 @@ impl KeyTable {
 
     /// Follows [`Memtable::freeze`].
     pub fn freeze(&mut self) {
-        // Growing the table of a busy group step by step would stall the shard.
-        let next = KeyMap::with_capacity_and_hasher(self.active.len(), FixedState::default());
-        self.frozen = std::mem::replace(&mut self.active, next);
+        self.frozen = std::mem::take(&mut self.active);
+        self.previous_key_count = self.frozen.len();
     }
 
     /// Follows [`Memtable::release_frozen`]. If anything is cached, the frozen entries must be indexed.

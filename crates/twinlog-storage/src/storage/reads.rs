@@ -56,6 +56,8 @@ struct PendingRead {
     ticket: Ticket,
     group_id: GroupId,
     request: Request,
+    /// The replica that the latest job read.
+    incarnation: WriteSequence,
     retry_count: u32,
     failure: Option<StorageError>,
 }
@@ -242,12 +244,20 @@ impl Storage {
         self.reads.pending_count += 1;
         self.reads.last_ticket += 1;
         let ticket = Ticket(self.reads.last_ticket);
-        self.queue_disk_read(PendingRead { ticket, group_id, request, retry_count: 0, failure: None });
+        self.queue_disk_read(PendingRead {
+            ticket,
+            group_id,
+            request,
+            incarnation: WriteSequence(0),
+            retry_count: 0,
+            failure: None,
+        });
         Ok(Lookup::Pending(ticket))
     }
 
-    fn queue_disk_read(&mut self, read: PendingRead) {
+    fn queue_disk_read(&mut self, mut read: PendingRead) {
         self.needs_poll = true;
+        read.incarnation = self.get_log(read.group_id).map_or(read.incarnation, |log| log.incarnation);
         match self.get_log(read.group_id).map(|log| log.stored.layout.clone()) {
             Some(layout) if layout.is_indexed() || !matches!(read.request, Request::Keys(_)) => {
                 self.reads.waiting.push_back((read, layout))
@@ -328,6 +338,7 @@ impl Storage {
     fn evaluate_read(&mut self, read: &mut PendingRead) -> Option<Event> {
         let (ticket, group_id) = (read.ticket, read.group_id);
         let status = read.failure.take().map_or_else(|| self.replicas.get_log(group_id).map(drop), Err);
+        let is_same_replica = self.get_log(group_id).is_some_and(|log| log.incarnation == read.incarnation);
         match &mut read.request {
             Request::Keys(keys) => {
                 let result = status.and_then(|()| self.read_memory_keys(group_id, keys)).transpose()?;
@@ -338,7 +349,7 @@ impl Storage {
                 })
             }
             Request::Records { from_offset, limits, result } => {
-                let result = status.and_then(|()| match result.take() {
+                let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {
                     Some(mut collector) => {
                         self.replicas.get_log(group_id)?.collect_records(&mut collector);
                         Ok(Some(collector.records))
@@ -348,6 +359,7 @@ impl Storage {
                 Some(Event::RecordsRead { ticket, result: result.transpose()? })
             }
             Request::Entries { first_index, max_bytes, result } => {
+                result.take_if(|_| !is_same_replica);
                 let is_read = result.is_some();
                 let mut entries = result.take().unwrap_or_default();
                 let result = status.and_then(|()| {

@@ -94,18 +94,17 @@ impl Storage {
         }
     }
 
-    /// Forgets damaged segments that have been replaced, and asks again for the repair of the others.
-    pub(super) fn review_damage(&mut self) {
-        self.scrub.damaged_extents.retain(|group_id, extents| {
-            let segments = self.replicas.get_log(*group_id).map_or(&[][..], |log| &log.stored.layout.segments);
-            extents.retain(|extent| segments.iter().any(|segment| segment.extent == *extent));
-            if extents.is_empty() {
-                self.compaction.add_candidates([*group_id]);
-            } else {
-                self.events.push_back(Event::RepairNeeded { group_id: *group_id });
-            }
-            !extents.is_empty()
-        });
+    /// Forgets the group's damaged segments that have been replaced, and asks again for the repair of the others.
+    pub(super) fn review_damage(&mut self, group_id: GroupId) {
+        let Some(extents) = self.scrub.damaged_extents.get_mut(&group_id) else { return };
+        let segments = self.replicas.get_log(group_id).map_or(&[][..], |log| &log.stored.layout.segments);
+        extents.retain(|extent| segments.iter().any(|segment| segment.extent == *extent));
+        if extents.is_empty() {
+            self.scrub.damaged_extents.remove(&group_id);
+            self.compaction.add_candidates([group_id]);
+        } else {
+            self.events.push_back(Event::RepairNeeded { group_id });
+        }
     }
 }
 

@@ -40,6 +40,18 @@ fn key_lookup_reflects_writes_during_its_disk_read() {
 }
 
 #[test]
+fn pending_read_returns_nothing_of_a_replaced_replica() {
+    let (mut node, _) = create_node();
+    node.storage.read_records(GROUP, 0, ReadLimits { max_records: 1, max_bytes: 1 }).unwrap();
+    node.storage.archive_replica(GROUP).unwrap();
+    node.storage.create_replica(GROUP, Bytes::new()).unwrap();
+    node.run_jobs();
+    assert!(
+        matches!(node.events.pop_back(), Some(Event::RecordsRead { result: Ok(records), .. }) if records.is_empty())
+    );
+}
+
+#[test]
 fn cached_key_is_ready_until_it_is_overwritten() {
     let (mut node, mut log) = create_node();
     let expected = node.read_keys(GROUP, &[format_key(1), format_key(999)], ALL_VALUES).unwrap();

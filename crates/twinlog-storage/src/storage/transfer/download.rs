@@ -109,7 +109,6 @@ impl Storage {
             &Goal::Repair { first_index, compacted_index } => {
                 self.apply_repair(group_id, first_index, compacted_index);
                 self.discard_snapshot(group_id);
-                self.review_damage();
             }
         }
     }
@@ -146,6 +145,7 @@ impl Storage {
         tracing::info!(%group_id, %first_index, last_index = %received.last_index, "repaired entries from the peer");
         self.counters.repairs += 1;
         self.compaction.cancel_pass(group_id);
+        self.review_damage(group_id);
     }
 
     /// Atomically replaces the whole log and the applied state with the staged snapshot, which must

@@ -87,7 +87,9 @@ impl Storage {
         if self.transfers.tick_timer.poll_expiry(self.now) {
             self.tick_sender();
             self.tick_receiver();
-            self.review_damage();
+            for group_id in self.scrub.damaged_extents.keys().copied().collect::<Vec<_>>() {
+                self.review_damage(group_id);
+            }
             self.transfers.holds.retain(|group_id, tick_count| {
                 *tick_count -= 1;
                 self.compaction.add_candidates((*tick_count == 0).then_some(*group_id));
