@@ -54,10 +54,23 @@ groups:
           summary: "{{ $labels.instance }} refuses calls because of a limit on load or memory."
 
       - alert: TwinlogDiskFull
-        expr: rate(twinlog_call_errors_total{code="DISK_FULL"}[1m]) > 0
+        expr: twinlog_storage_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes because its disk is full."
+
+      - alert: TwinlogDiskFillsSoon
+        expr: predict_linear(twinlog_storage_available_bytes[6h], 3 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At its current rate, the disk of {{ $labels.instance }} is full within three days."
+
+      - alert: TwinlogDataDamaged
+        expr: increase(twinlog_storage_detected_damage_total[1h]) > 0 or twinlog_storage_damaged_groups > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."
 
       - alert: TwinlogFalseSuspicions
         expr: increase(twinlog_false_peer_suspicions_total[1h]) > 3
