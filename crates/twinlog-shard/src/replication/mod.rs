@@ -27,7 +27,7 @@ const MAX_PAIRED_BACKLOG_BYTES: u64 = 64 << 10;
 /// A follower that lacks more bytes than this is not paired with (R7).
 const MAX_REJOIN_LAG_BYTES: u64 = 4 << 20;
 
-/// A follower learns of a commit with the next entry, or after this long and at most one heartbeat interval.
+/// A follower learns of a commit with the next entry, or once the log has not grown for about this long.
 const COMMIT_NOTICE_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
 
 /// How a follower receives the log.
@@ -61,7 +61,8 @@ struct Stream {
 #[derive(Default)]
 pub(crate) struct Streams {
     streams: SmallVec<[Stream; 1]>,
-    is_commit_notice_scheduled: bool,
+    /// Set while a commit notice is scheduled: the last index of the log when that happened.
+    commit_notice_index: Option<LogIndex>,
     /// After a failed read or transfer, catch-up resumes at this time.
     retry_at: MonotonicTime,
     /// The size of the segments that the follower of the current transfer lacked at its start.
@@ -139,9 +140,20 @@ impl Group {
         }
     }
 
+    fn schedule_commit_notice(&mut self, host: &mut Host) {
+        if self.streams.commit_notice_index.is_none() {
+            self.streams.commit_notice_index = Some(self.replica.get_log().get_last_index());
+            host.commit_notice_groups.push_back((host.now.monotonic + COMMIT_NOTICE_DELAY, self.id));
+        }
+    }
+
     /// Sends the commit index to the followers that have not learned it from a later entry.
     fn send_commit_notice(&mut self, host: &mut Host) {
-        self.streams.is_commit_notice_scheduled = false;
+        let last_index = self.replica.get_log().get_last_index();
+        if self.streams.commit_notice_index.take() != Some(last_index) {
+            // A later entry has carried a commit index. So a busy group costs no packets for notices.
+            return self.schedule_commit_notice(host);
+        }
         self.drop_outdated_streams(host);
         for stream in self.streams.streams.clone() {
             let is_due = self.replica.get_follower_progress(stream.follower).is_some_and(|p| p.is_commit_index_due);
@@ -218,8 +230,8 @@ impl Group {
         while let Some(progress) = self.replica.get_follower_progress(follower) {
             let has_entries = progress.next_index <= progress.sendable_index;
             if !has_entries && !progress.is_read_round_due {
-                if progress.is_commit_index_due && !mem::replace(&mut self.streams.is_commit_notice_scheduled, true) {
-                    host.commit_notice_groups.push_back((host.now.monotonic + COMMIT_NOTICE_DELAY, self.id));
+                if progress.is_commit_index_due {
+                    self.schedule_commit_notice(host);
                 }
                 return self.mark_live(follower, progress.sendable_index);
             }
