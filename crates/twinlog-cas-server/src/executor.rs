@@ -67,6 +67,9 @@ impl Executor {
     }
 
     /// Confirms leadership with a majority, which needs no disk write, and reads the applied state.
+    ///
+    /// A restart resets that state to the last snapshot. It is current again here, because a
+    /// restarted process leads only in a new term, and the read waits for that term's first entry.
     async fn execute_reads(&self, request: WitnessOperations) -> Reply {
         match self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
             Ok(_) => Reply::Outcomes(self.member.state_machine.read_values(request)),

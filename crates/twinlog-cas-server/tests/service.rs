@@ -222,6 +222,32 @@ async fn wiped_process_does_not_elect_a_process_that_missed_a_write() {
 }
 
 #[tokio::test]
+async fn former_leader_on_an_old_disk_does_not_undo_a_write() {
+    let mut test = TestService::start().await;
+    let leader = test.find_leader().await;
+    let (outdated, current) = ((leader + 1) % PROCESS_COUNT, (leader + 2) % PROCESS_COUNT);
+    let store = test.connect_to_process(leader);
+    increment_counter(&store).await;
+    test.service.stop_server(outdated).await.unwrap();
+    // The old disk holds at least as much as the outdated process, which would therefore vote for it.
+    increment_counter(&store).await;
+    let database_path = test.service.get_data_directory(leader).join("witness.redb");
+    let old_database = std::fs::read(&database_path).unwrap();
+    let expected_count = increment_counter(&store).await;
+    test.service.stop_server(leader).await.unwrap();
+    std::fs::write(&database_path, old_database).unwrap();
+
+    // The outdated process starts without learning the position of the current one.
+    let addresses = test.service.get_addresses();
+    test.injectors[outdated].set_faults(create_cut(vec![addresses[current].clone()]));
+    test.injectors[current].set_faults(create_cut(vec![addresses[outdated].clone()]));
+    test.service.start_server(outdated).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    test.service.start_server(leader).await.unwrap();
+    assert_eq!(read_counter(&store).await.0, expected_count);
+}
+
+#[tokio::test]
 async fn isolated_leader_serves_no_stale_read_and_no_probe() {
     let test = TestService::start().await;
     let leader = test.find_leader().await;

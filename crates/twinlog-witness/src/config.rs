@@ -184,7 +184,7 @@ impl WitnessConfig {
         let default_budget = match self.backend {
             Backend::Cas => ProbeConfig::default().probe_budget,
             Backend::Etcd => 10_000,
-            Backend::S3 => 2000,
+            Backend::S3 => 4000,
         };
         ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), contact_grace: self.contact_grace }
     }

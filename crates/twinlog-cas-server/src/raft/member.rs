@@ -158,6 +158,8 @@ fn create_config(enable_elect: bool) -> io::Result<Arc<Config>> {
         election_timeout_min: 150,
         election_timeout_max: 250,
         enable_elect,
+        // A former leader would campaign at its start, whatever `enable_elect` says.
+        enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
         // Safe because of the rule in this module's documentation.
         allow_log_reversion: Some(true),

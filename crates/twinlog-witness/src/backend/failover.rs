@@ -134,6 +134,13 @@ impl<C: Connector> Failover<C> {
         result
     }
 
+    /// Starts to connect unless a connection is open, so that a later call need not wait for one.
+    pub fn prepare_connection(&self) {
+        if !is_open(&self.supervisor.current.borrow()) {
+            self.supervisor.link_needed.notify_one();
+        }
+    }
+
     async fn wait_for_link(&self) -> Result<SharedLink<C>, StoreError> {
         let mut updates = self.supervisor.current.subscribe();
         if !is_open(&updates.borrow_and_update()) {

@@ -143,6 +143,10 @@ impl S3Store {
 
     /// Sends a conditional write to a key that has never existed, and returns whether it was refused.
     async fn test_cas_on_absent_key(&self) -> Result<bool, StoreError> {
+        // This runs once at the start. Otherwise a missing permission would show only in a rack cut.
+        if let Err(error @ StoreError::Refused(_)) = self.probe().await {
+            tracing::error!(%error, "no group can acknowledge on one copy: reading an absent key needs s3:ListBucket");
+        }
         let path = self.get_path(&Key::new_temporary());
         let mode = create_update_mode(b"\"00000000000000000000000000000000\"");
         if self.put_object(&path, Bytes::from_static(b"check"), mode).await? == Outcome::Conflict {

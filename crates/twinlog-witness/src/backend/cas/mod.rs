@@ -60,6 +60,7 @@ impl CasStore {
 #[async_trait]
 impl Store for CasStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.probe_session.prepare_connection();
         let operation_count = operations.len();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
         match self

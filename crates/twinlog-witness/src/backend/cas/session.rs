@@ -30,6 +30,11 @@ impl Session {
         Self(Failover::new(CasConnector { network, health_check }, endpoints))
     }
 
+    /// Starts to connect unless a connection is open.
+    pub(super) fn prepare_connection(&self) {
+        self.0.prepare_connection();
+    }
+
     /// Sends a request at most once. The caller sets the timeout, because a reply can be lost.
     pub async fn send_request(&self, request: witness_request::Kind) -> Result<witness_reply::Kind, StoreError> {
         self.0.run_call(|connection| async move { connection.send_request(request).await }).await

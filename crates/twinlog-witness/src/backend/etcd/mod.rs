@@ -59,6 +59,7 @@ impl EtcdStore {
 #[async_trait]
 impl Store for EtcdStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.probe_link.prepare_connection();
         Ok(join_all(operations.chunks(MAX_TRANSACTION_OPERATIONS).map(|chunk| self.execute_transaction(chunk)))
             .await
             .concat())
