@@ -23,6 +23,7 @@ pub struct StorageConfig {
     /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
     pub compaction_bytes_per_second: u64,
     /// Limits the bulk catch-up that a node sends, and separately that which it receives.
+    /// The rate starts at an eighth of this, and rises while WAL flushes stay fast.
     pub transfer_bytes_per_second: u64,
     /// The size of one message of bulk catch-up.
     pub transfer_chunk_bytes: u64,
@@ -44,8 +45,8 @@ impl Default for StorageConfig {
             segment_merge_count: 32,
             min_free_disk_bytes: 256 << 20,
             compaction_bytes_per_second: 32 << 20,
-            transfer_bytes_per_second: 400 << 20,
-            transfer_chunk_bytes: 2 << 20,
+            transfer_bytes_per_second: 512 << 20,
+            transfer_chunk_bytes: 1 << 20,
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
         }

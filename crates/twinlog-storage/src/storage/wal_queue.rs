@@ -31,6 +31,8 @@ pub(super) struct WalQueue {
     writer: Option<WalWriter>,
     /// The start time and the size of the batch that is being flushed.
     flush: Option<(MonotonicTime, u64)>,
+    /// The start time of a flush that has ended since the last poll.
+    finished_flush_start_time: Option<MonotonicTime>,
     /// True from a write that found the disk full until that write succeeds.
     pub is_waiting_for_space: bool,
     pub retry_timer: Timer,
@@ -58,6 +60,7 @@ impl WalQueue {
             submitted_sequence: directory.last_sequence,
             durable_sequence: directory.last_sequence,
             flush: None,
+            finished_flush_start_time: None,
             is_waiting_for_space: false,
             retry_timer: Timer::Stopped,
             idle_timer: Timer::Stopped,
@@ -123,6 +126,9 @@ impl Storage {
     }
 
     pub(super) fn poll_wal(&mut self) {
+        if let Some(start_time) = self.wal.finished_flush_start_time.take() {
+            self.transfers.rate.record_flush(self.now.duration_since(start_time));
+        }
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
         }
@@ -185,7 +191,8 @@ impl Storage {
         wal.is_waiting_for_space = matches!(result, Err(FlushError::DiskFull));
         match result {
             Ok(byte_count) => {
-                (wal.durable_sequence, wal.flush) = (wal.submitted_sequence, None);
+                wal.durable_sequence = wal.submitted_sequence;
+                wal.finished_flush_start_time = wal.flush.take().map(|(start_time, _)| start_time);
                 self.counters.wal_flushes += 1;
                 self.counters.wal_written_bytes += byte_count;
                 self.events.push_back(Event::Durable(wal.durable_sequence));

@@ -145,11 +145,19 @@ fn replaced_snapshot_is_not_announced() {
 
 #[test]
 fn transfer_keeps_to_its_rate() {
-    let config = StorageConfig { transfer_bytes_per_second: 10_000, ..StorageConfig::new_for_simulation() };
-    let mut pair = NodePair::new(300, config);
+    let config = StorageConfig {
+        transfer_bytes_per_second: 10_000,
+        transfer_chunk_bytes: 256,
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut pair = NodePair::new(1000, config);
     pair.start_transfer();
+    // The rate needs some time to reach its limit.
+    pair.run_rounds(300);
+    let previous_bytes = pair.nodes[1].get_metric("transfer_received_bytes");
     pair.run_rounds(100);
-    assert!((7000..12_000).contains(&pair.nodes[1].get_metric("transfer_received_bytes")));
+    let byte_count = pair.nodes[1].get_metric("transfer_received_bytes") - previous_bytes;
+    assert!((6000..=10_500).contains(&byte_count), "{byte_count}");
 }
 
 #[test]

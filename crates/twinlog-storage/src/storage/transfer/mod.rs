@@ -3,6 +3,7 @@
 
 mod download;
 mod message;
+mod rate;
 mod receiver;
 mod sender;
 
@@ -28,6 +29,7 @@ pub(super) struct Transfers {
     pub sender: sender::Sender,
     pub receiver: receiver::Receiver,
     pub tick_timer: Timer,
+    pub rate: rate::RateController,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
     last_id: u64,
@@ -41,6 +43,7 @@ impl Transfers {
             sender: Default::default(),
             receiver: Default::default(),
             tick_timer: Timer::Stopped,
+            rate: Default::default(),
             holds: BTreeMap::new(),
             last_id,
         }
@@ -77,6 +80,10 @@ impl Storage {
 
     pub(super) fn hold_compaction(&mut self, group_id: GroupId) {
         self.transfers.holds.insert(group_id, HOLD_TICK_COUNT);
+    }
+
+    fn update_transfer_rate(&mut self) -> u64 {
+        self.transfers.rate.update_rate(self.now, self.disk.config.transfer_bytes_per_second)
     }
 
     fn send_message(&mut self, group_id: GroupId, peer: NodeId, message: &Message) {

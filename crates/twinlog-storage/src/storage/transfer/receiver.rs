@@ -280,7 +280,8 @@ impl Storage {
         receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
         receiver.buffered_group_ids.insert(group_id);
         receiver.buffered_bytes += byte_count;
-        receiver.rate_timer.charge_bytes(byte_count, self.disk.config.transfer_bytes_per_second);
+        let bytes_per_second = self.update_transfer_rate();
+        self.transfers.receiver.rate_timer.charge_bytes(byte_count, bytes_per_second);
         self.counters.transfer_received_bytes += byte_count;
     }
 
@@ -359,9 +360,10 @@ impl Storage {
         }
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
+        let pace = Pace::Fixed(self.update_transfer_rate());
         let stage = move |disk: &Disk| {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
-            (downloads, stage_chunks(disk, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
+            (downloads, stage_chunks(disk, pace, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
         };
         self.start_job(Lane::Background, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
@@ -410,9 +412,10 @@ type StagedPart = (LayoutExtension, Option<Prefix>);
 /// Writes the chunks of each download. A download with an invalid chunk yields `None`.
 fn stage_chunks<'a>(
     disk: &Disk,
+    pace: Pace,
     downloads: impl Iterator<Item = &'a [Chunk]>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, Pace::Fixed(disk.config.transfer_bytes_per_second));
+    let mut writer = LayoutWriter::new(disk, pace);
     let mut stage_download = |chunks: &[Chunk]| {
         let mut parts = Vec::new();
         for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {

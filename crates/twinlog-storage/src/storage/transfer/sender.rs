@@ -159,7 +159,8 @@ impl Storage {
         let expected_bytes = (log.get_bytes_after(request.first_index.get_previous())
             - log.get_bytes_after(request.last_index))
         .min(config.transfer_chunk_bytes);
-        self.transfers.sender.rate_timer.charge_bytes(expected_bytes, config.transfer_bytes_per_second);
+        let bytes_per_second = self.update_transfer_rate();
+        self.transfers.sender.rate_timer.charge_bytes(expected_bytes, bytes_per_second);
         self.transfers.sender.running_job_count += 1;
         self.hold_compaction(group_id);
         let read = move |disk: &Disk| {
