@@ -26,6 +26,8 @@ pub fn create_config(directory: &Path, node_id: u32, witness_endpoints: Vec<Stri
         marker_file: Some(directory.join(format!("marker-{node_id}"))),
         client_address: "127.0.0.1:0".into(),
         peer_address: "127.0.0.1:0".into(),
+        // The tests cover both kinds of node.
+        client_threads: (node_id % 2) as u8,
         metrics_address: Some("127.0.0.1:0".into()),
         witness: WitnessConfig { endpoints: witness_endpoints, ..WitnessConfig::default() },
         ..NodeConfig::default()

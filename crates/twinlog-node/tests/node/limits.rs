@@ -1,4 +1,4 @@
-//! A client that does not read its replies, or does not finish its requests, stays within its budget.
+//! A client that does not read its replies, does not finish its requests or never pauses leaves room for others.
 
 use std::convert::Infallible;
 
@@ -10,8 +10,8 @@ use tonic::{body::Body, codegen::Service, transport::Channel};
 use twinlog_net::{FaultInjector, Network, fault::FaultFile};
 use twinlog_node::ClientLimits;
 use twinlog_proto::{
-    limits::MAX_MESSAGE_BYTES,
-    v1::{BatchRequest, Call, ErrorCode, ReadRequest, SubscribeRequest, call_reply, log_client::LogClient},
+    limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES},
+    v1::{BatchRequest, Call, CallReply, ErrorCode, ReadRequest, SubscribeRequest, call_reply, log_client::LogClient},
 };
 
 use crate::cluster::{TestCluster, create_append, wait_until};
@@ -22,6 +22,10 @@ const BUFFER_GAUGE: &str = "client_buffer_bytes";
 /// Returns a channel to node 0 from 127.0.0.2, so that it has another budget than the test's other clients.
 fn create_second_address_channel(cluster: &TestCluster) -> Channel {
     cluster.nodes[0].create_channel(&Network::default().with_faults(FaultInjector::from_faults(FaultFile::default())))
+}
+
+fn is_overloaded(reply: &CallReply) -> bool {
+    matches!(&reply.result, Some(call_reply::Result::Error(error)) if error.code() == ErrorCode::Overloaded)
 }
 
 async fn start_cluster_with_large_records(record_count: usize) -> TestCluster {
@@ -64,10 +68,8 @@ async fn unread_replies_are_bounded() {
     assert_other_client_is_served(&cluster).await;
 
     let replies = streams.remove(0).flat_map(|batch| stream::iter(batch.unwrap().replies)).collect::<Vec<_>>().await;
-    let is_refused =
-        |result: &_| matches!(result, call_reply::Result::Error(error) if error.code() == ErrorCode::Overloaded);
     assert_eq!(replies.len(), calls.len());
-    assert!(replies.iter().any(|reply| is_refused(reply.result.as_ref().unwrap())));
+    assert!(replies.iter().any(is_overloaded));
     drop((streams, client));
     wait_until_buffered(&cluster, 0..1).await;
 }
@@ -98,4 +100,20 @@ async fn slow_subscriber_holds_few_replies_and_misses_nothing() {
 
     let offsets = subscription.flat_map(|reply| stream::iter(reply.unwrap().records)).map(|record| record.offset);
     assert_eq!(offsets.take(26).collect::<Vec<_>>().await, Vec::from_iter(0..26));
+}
+
+#[tokio::test]
+async fn endless_stream_of_calls_does_not_starve_another_client() {
+    let cluster = TestCluster::start(2, false).await;
+    let calls = vec![Call { request: Some(create_append("flood").into()), ..Call::default() }; MAX_BATCH_CALLS];
+    let mut client = LogClient::new(create_second_address_channel(&cluster));
+    let mut replies = client.batch(stream::repeat(BatchRequest { calls })).await.unwrap().into_inner();
+    let mut wait_until_refused = async || {
+        while !replies.message().await.unwrap().unwrap().replies.iter().any(is_overloaded) {}
+    };
+    wait_until_refused().await;
+    tokio::select! {
+        () = assert_other_client_is_served(&cluster) => {}
+        _ = async { loop { wait_until_refused().await } } => unreachable!("the loop does not end"),
+    }
 }
