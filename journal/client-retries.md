@@ -82,4 +82,5 @@ can still submit about 450,000 appends/s, three times what the benchmark asks of
 
 `random_faults.rs` runs 400,000 appends in 200 seeded runs against a model of R16, with leader changes, resets, pauses,
 reordering, expiry and lost replies. It checks that each append is applied at most once, in order and as reported, and
-that no state leaks.
+that no state leaks. I broke the client in three ways to see it fail: forgetting unknown attempts, omitting
+`after_sequence`, and moving an unknown call to a new producer. Each was caught within the first 10 seeds.
