@@ -1,14 +1,9 @@
 //! Calls to the `Admin` service of many nodes.
 
-use std::{
-    collections::{HashMap, btree_map::Entry},
-    error::Error,
-    sync::Mutex,
-    time::Duration,
-};
+use std::{collections::HashMap, error::Error, sync::Mutex, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
@@ -20,6 +15,8 @@ use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
 
 /// Bounds a call that only reports. It lets a status complete within 2 s although nodes are silent.
 const DEFAULT_REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Bounds how far a busy machine can extend the report timeout.
+const MAX_REPORT_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds a call that includes a flush.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of endpoints that are asked for the metadata quadruples at this interval.
@@ -59,11 +56,12 @@ impl AdminClient {
         let mut reports = self.collect_reports(&metadata).await;
         if let Some(info) = find_newest_node(&reports).filter(|info| info.metadata_version > metadata.version) {
             metadata = self.fetch_metadata(std::slice::from_ref(&info.client_address)).await?;
-            for node in &metadata.nodes {
-                if let Entry::Vacant(entry) = reports.entry(node.node_id) {
-                    entry.insert(self.get_report(&metadata, node).await);
-                }
-            }
+            let mut new_nodes = metadata.nodes.clone();
+            new_nodes.retain(|node| !reports.contains_key(&node.node_id));
+            let cluster_id = metadata.cluster_id;
+            reports.extend(
+                self.collect_reports(&ClusterMetadata { cluster_id, nodes: new_nodes, ..Default::default() }).await,
+            );
             reports.retain(|node_id, _| metadata.find_node(*node_id).is_some());
         }
         Ok((metadata, reports))
@@ -92,13 +90,31 @@ impl AdminClient {
     }
 
     /// Asks every node of `metadata` for its status, in parallel.
+    ///
+    /// The wait exceeds the report timeout only before the first answer and while answers keep arriving. Both show a
+    /// busy machine rather than dead nodes.
     pub async fn collect_reports(&self, metadata: &ClusterMetadata) -> NodeReports {
-        let reports = metadata.nodes.iter().map(async |node| (node.node_id, self.get_report(metadata, node).await));
-        join_all(reports).await.into_iter().collect()
+        let start_time = Instant::now();
+        let nodes = metadata.nodes.iter();
+        let mut calls: FuturesUnordered<_> =
+            nodes.map(async |node| (node.node_id, self.get_report(metadata, node).await)).collect();
+        let mut reports = NodeReports::new();
+        let mut deadline = start_time + self.report_timeout * MAX_REPORT_TIMEOUT_FACTOR;
+        while let Ok(Some((node_id, report))) = timeout_at(deadline, calls.next()).await {
+            if report.is_ok() {
+                deadline = (start_time + self.report_timeout).max(Instant::now() + self.report_timeout / 3);
+            }
+            reports.insert(node_id, report);
+        }
+        for node in &metadata.nodes {
+            reports.entry(node.node_id).or_insert_with(|| Err(format!("no answer within {:?}", self.report_timeout)));
+        }
+        reports
     }
 
     async fn get_report(&self, metadata: &ClusterMetadata, node: &NodeDescriptor) -> Result<NodeStatus, String> {
-        let status = self.get_node_status(&node.client_address).await.map_err(|error| match error {
+        let call_timeout = self.report_timeout * MAX_REPORT_TIMEOUT_FACTOR;
+        let status = self.fetch_status(&node.client_address, call_timeout).await.map_err(|error| match error {
             ClusterError::Node { reason, .. } => reason,
             error => error.to_string(),
         })?;
@@ -119,8 +135,12 @@ impl AdminClient {
 
     /// Returns the status of every replica of the node at `address`.
     pub async fn get_node_status(&self, address: &str) -> Result<NodeStatus, ClusterError> {
+        self.fetch_status(address, self.report_timeout).await
+    }
+
+    async fn fetch_status(&self, address: &str, call_timeout: Duration) -> Result<NodeStatus, ClusterError> {
         let call = |channel| async move { create_stub(channel).get_node_status(GetNodeStatusRequest::default()).await };
-        self.call_node(address, self.report_timeout, call).await
+        self.call_node(address, call_timeout, call).await
     }
 
     /// Sends `metadata` to each of its nodes for which `is_selected` holds, and returns the failures.
