@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, error::Error, sync::Mutex, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
