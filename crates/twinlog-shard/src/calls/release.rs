@@ -84,8 +84,8 @@ impl Group {
                 (index, Some(self.replica.start_read().expect("only a leader serves calls")))
             }
         };
-        // The probe runs beside the flush.
-        if self.replica.get_commit_mode() == Some(CommitMode::Solo) {
+        // The probe runs beside the flush, and beside the fence.
+        if matches!(self.replica.get_commit_mode(), Some(CommitMode::Solo | CommitMode::Fencing)) {
             host.probes.request_contact(caller.probe_ticket);
         }
         let required_index = self.replica.get_log().get_last_index();
