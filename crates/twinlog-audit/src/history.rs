@@ -58,6 +58,10 @@ pub enum Event {
     ForcedRecovery {
         group: u32,
     },
+    /// The schedule damaged files of a node that has replicas of these groups.
+    Corruption {
+        groups: Vec<u32>,
+    },
     /// The final reads of every group start.
     FinalReads {
         at_us: u64,

@@ -163,7 +163,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
 }
 
 fn check_group(group: &GroupHistory, events: &[Event], report: &mut Report) {
-    replies::check_replies(group, report);
+    replies::check_replies(group, events, report);
     windows::check_windows(group, events, report);
     final_state::check_final_state(group, events, report);
 

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use super::timeline::RunningMaximum;
 use super::{Check, GroupHistory, Report};
-use crate::history::{Attempt, ErrorCode, Failure, ReadSource, Request};
+use crate::history::{Attempt, ErrorCode, Event, Failure, ReadSource, Request};
 
-pub fn check_replies(group: &GroupHistory, report: &mut Report) {
+pub fn check_replies(group: &GroupHistory, events: &[Event], report: &mut Report) {
     let from_leader =
         |attempt: &&&Attempt| !matches!(attempt.request, Request::Read { source: ReadSource::Replica, .. });
     let successes = || {
@@ -40,14 +40,18 @@ pub fn check_replies(group: &GroupHistory, report: &mut Report) {
             }
         }
     }
+    let is_corrupted =
+        events.iter().any(|event| matches!(event, Event::Corruption { groups } if groups.contains(&group.start.group)));
     for attempt in &group.attempts {
-        if let Some(defect) = attempt.reply.as_ref().err().and_then(|failure| find_error_defect(attempt, failure)) {
+        if let Some(defect) =
+            attempt.reply.as_ref().err().and_then(|failure| find_error_defect(attempt, failure, is_corrupted))
+        {
             report.reject_attempt(Check::ReplyForm, attempt, defect);
         }
     }
 }
 
-fn find_error_defect(attempt: &Attempt, failure: &Failure) -> Option<&'static str> {
+fn find_error_defect(attempt: &Attempt, failure: &Failure, is_corrupted: bool) -> Option<&'static str> {
     use ErrorCode::{
         DataDamaged, InvalidArgument, NotLeader, PermissionDenied, ResultDiscarded, UnknownGroup, Unspecified,
     };
@@ -63,7 +67,8 @@ fn find_error_defect(attempt: &Attempt, failure: &Failure) -> Option<&'static st
         (logged && !is_not_applied, "a logged refusal has an unknown outcome"),
         (code == ResultDiscarded && is_not_applied, "the outcome of a discarded result must be unknown"),
         (code == NotLeader && !attempt.route.no_forward && !is_replica_read, "the call was not forwarded"),
-        (matches!(code, InvalidArgument | PermissionDenied | DataDamaged), "no request or fault justifies this error"),
+        (matches!(code, InvalidArgument | PermissionDenied), "the request is valid"),
+        (code == DataDamaged && !is_corrupted, "no file was damaged"),
         (code == UnknownGroup && !is_replica_read, "the group exists"),
     ];
     defects.into_iter().find_map(|(is_present, defect)| is_present.then_some(defect))

@@ -1,5 +1,7 @@
 //! The fault scenarios. Each starts on a paired cluster under load, and ends when every group is paired again.
 
+mod data_loss;
+
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -39,11 +41,17 @@ pub enum Scenario {
     DiskError,
     /// Wipes or rolls back a node after its peers have taken over.
     DiskLoss,
-    /// Wipes a node that may hold the only copy, and forces the recovery of the groups that stay unavailable.
+    /// Flips bits in the files of a node after its peers have taken over.
+    Corruption,
+    /// Wipes or rolls back a node that may hold the only copy, and forces the recovery of the groups that stay unavailable.
     SurvivorLoss,
+    /// Wipes or rolls back one witness process during a rack cut.
+    WitnessDiskLoss,
+    /// Wipes the whole witness, possibly during a rack cut, and rebuilds the store.
+    StoreLoss,
     /// Injects several random faults that destroy no data, without a pause for recovery.
     Overlap,
-    /// Replaces a node with a new one.
+    /// Replaces a node with a new one, while a random fault comes and goes.
     NodeReplacement,
 }
 
@@ -64,7 +72,9 @@ impl Driver<'_> {
         self.heal_faults().await?;
         // A node exits after a failed flush. An injected failure waits for the next flush, which can follow the heal.
         let deadline = Instant::now() + self.recovery_timeout;
-        while matches!(scenario, Scenario::DiskError | Scenario::Overlap) && Instant::now() < deadline {
+        while matches!(scenario, Scenario::DiskError | Scenario::Overlap | Scenario::NodeReplacement)
+            && Instant::now() < deadline
+        {
             let is_paired = self.wait_until_paired(Duration::from_secs(1)).await.is_ok();
             let has_flushed = is_paired
                 && self
@@ -166,6 +176,9 @@ impl Driver<'_> {
                 }
             }
             Scenario::DiskLoss => self.lose_disk_after_failover(node_id, reboot).await?,
+            Scenario::Corruption => self.corrupt_disk_after_failover(node_id, reboot).await?,
+            Scenario::WitnessDiskLoss => self.lose_witness_disk().await?,
+            Scenario::StoreLoss => self.lose_store().await?,
             Scenario::SurvivorLoss => self.lose_disk_without_failover(node_id).await?,
             Scenario::Overlap => {
                 for _ in 0..self.rng.random_range(3..10) {
@@ -181,59 +194,6 @@ impl Driver<'_> {
             Scenario::NodeReplacement => self.replace_node(node_id).await?,
         }
         Ok(())
-    }
-
-    /// Destroys the disk only after each peer has acknowledged a write alone, so no write may be lost.
-    async fn lose_disk_after_failover(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
-        let kind = if self.rng.random() { "wipe".to_owned() } else { format!("rollback --age-s 0.3 {reboot}") };
-        self.inject_fault(&format!("cut --from node:{node_id} --to witness")).await?;
-        self.inject_fault(RACK_CUT).await?;
-        let is_from_peer = |write: AcknowledgedWrite| write.copies == 1 && write.leader_node_id != node_id;
-        if self.wait_for_writes(Some(node_id), self.get_time_us(), FAILOVER_TIMEOUT, is_from_peer).await {
-            self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
-            self.hold_faults(&[Expectation::SingleCopy, Expectation::Progress], Some(node_id)).await;
-        }
-        Ok(())
-    }
-
-    /// Wipes a node while it is paired, solo, or being paired again. Writes with one copy may be lost.
-    async fn lose_disk_without_failover(&mut self, node_id: u32) -> anyhow::Result<()> {
-        let phase_count = self.rng.random_range(0..3);
-        if phase_count >= 1 {
-            self.inject_fault(RACK_CUT).await?;
-            self.hold_faults(&[Expectation::SingleCopy, Expectation::Progress], None).await;
-        }
-        if phase_count == 2 {
-            self.heal_faults().await?;
-            sleep(self.choose_hold() / 8).await;
-        }
-        self.inject_fault(&format!("wipe --target node:{node_id}")).await?;
-        self.heal_faults().await?;
-        if self.wait_until_paired(FAILOVER_TIMEOUT * 2).await.is_ok() {
-            return Ok(());
-        }
-        let status: serde_json::Value =
-            serde_json::from_str(&self.cluster.run_command("cluster status --all --json").await?)?;
-        let is_unavailable = |group: u32| {
-            status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
-        };
-        for group in self.list_groups(Some(node_id)).into_iter().filter(|&group| is_unavailable(group)) {
-            let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
-            let kept_node_id = if first_node_id == node_id { second_node_id } else { first_node_id };
-            self.load.client.recorder.record_event(Event::ForcedRecovery { group });
-            let arguments = format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss");
-            self.cluster.run_command(&arguments).await?;
-        }
-        Ok(())
-    }
-
-    async fn replace_node(&mut self, node_id: u32) -> anyhow::Result<()> {
-        let rack = self.load.client.get_rack(node_id).unwrap_or_default();
-        self.cluster.run_command(&format!("local start-node --rack {rack}")).await?;
-        let addresses = self.cluster.read_layout()?.list_node_addresses();
-        let new_address = addresses.last().map_or("", String::as_str);
-        self.cluster.run_command(&format!("cluster replace-node {node_id} {new_address}")).await?;
-        self.load.client.refresh_metadata(&addresses).await
     }
 
     fn choose_harmless_fault(&mut self) -> String {

@@ -1,0 +1,158 @@
+//! The scenarios that destroy or replace stored data.
+
+use std::os::unix::fs::FileExt;
+
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use super::{Driver, FAILOVER_TIMEOUT, RACK_CUT};
+use crate::history::Event;
+use crate::history::Expectation::{Progress, SingleCopy};
+use crate::load::AcknowledgedWrite;
+
+impl Driver<'_> {
+    /// Isolates `node_id`, and returns true once each of its peers has acknowledged a write alone. From then on its
+    /// disk holds nothing that is needed.
+    async fn force_failover(&mut self, node_id: u32) -> anyhow::Result<bool> {
+        self.inject_fault(&format!("cut --from node:{node_id} --to witness")).await?;
+        self.inject_fault(RACK_CUT).await?;
+        let is_from_peer = |write: AcknowledgedWrite| write.copies == 1 && write.leader_node_id != node_id;
+        Ok(self.wait_for_writes(Some(node_id), self.get_time_us(), FAILOVER_TIMEOUT, is_from_peer).await)
+    }
+
+    pub(super) async fn lose_disk_after_failover(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
+        let is_wipe: bool = self.rng.random();
+        if is_wipe {
+            if self.force_failover(node_id).await? {
+                self.inject_fault(&format!("wipe --target node:{node_id}")).await?;
+                self.hold_faults(&[SingleCopy, Progress], Some(node_id)).await;
+            }
+            return Ok(());
+        }
+        // The copy must precede writes that the node acknowledges, so `local fault rollback` does not serve here.
+        let layout = self.cluster.read_layout()?;
+        let data_directory = &layout.get_node(node_id)?.data_dir;
+        let copy = tempfile::tempdir_in(data_directory.parent().unwrap_or(data_directory))?;
+        self.inject_fault(&format!("kill --target node:{node_id}")).await?;
+        for entry in std::fs::read_dir(data_directory)? {
+            let entry = entry?;
+            std::fs::copy(entry.path(), copy.path().join(entry.file_name()))?;
+        }
+        self.heal_faults().await?;
+        self.wait_until_paired(self.recovery_timeout).await?;
+        sleep(self.choose_hold()).await;
+        if self.force_failover(node_id).await? {
+            self.inject_fault(&format!("kill --target node:{node_id} {reboot}")).await?;
+            std::fs::remove_dir_all(data_directory)?;
+            std::fs::rename(copy.keep(), data_directory)?;
+            self.hold_faults(&[SingleCopy, Progress], Some(node_id)).await;
+        }
+        Ok(())
+    }
+
+    /// Flips one written bit in each of a few WAL and data files.
+    pub(super) async fn corrupt_disk_after_failover(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
+        if !self.force_failover(node_id).await? {
+            return Ok(());
+        }
+        self.inject_fault(&format!("kill --target node:{node_id} {reboot}")).await?;
+        let entries = std::fs::read_dir(&self.cluster.read_layout()?.get_node(node_id)?.data_dir)?;
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal" || extension == "data"));
+        paths.sort();
+        self.load.client.recorder.record_event(Event::Corruption { groups: self.list_groups(Some(node_id)) });
+        for path in paths.choose_multiple(&mut self.rng, 3) {
+            let bytes = std::fs::read(path)?;
+            let Some(last_position) = bytes.iter().rposition(|byte| *byte != 0) else { continue };
+            let position = self.rng.random_range(0..=last_position);
+            let flipped_byte = bytes[position] ^ (1 << self.rng.random_range(0..8));
+            std::fs::File::options().write(true).open(path)?.write_all_at(&[flipped_byte], position as u64)?;
+        }
+        Ok(())
+    }
+
+    /// Destroys the disk of a node that is paired, solo, or being paired again. Writes with one copy may be lost.
+    pub(super) async fn lose_disk_without_failover(&mut self, node_id: u32) -> anyhow::Result<()> {
+        let phase_count = self.rng.random_range(0..3);
+        if phase_count >= 1 {
+            self.inject_fault(RACK_CUT).await?;
+            self.hold_faults(&[SingleCopy, Progress], None).await;
+        }
+        if phase_count == 2 {
+            self.heal_faults().await?;
+            sleep(self.choose_hold() / 8).await;
+        }
+        // With `--reboot`, the rollback of a survivor could not be detected.
+        let kind = self.choose_item(&["wipe", "rollback --age-s 0.2"]);
+        self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
+        self.heal_faults().await?;
+        if self.wait_until_paired(FAILOVER_TIMEOUT * 2).await.is_ok() {
+            return Ok(());
+        }
+        let status = self.cluster.run_command("cluster status --all --json").await?;
+        let status: serde_json::Value = serde_json::from_str(&status)?;
+        let is_unavailable = |group: u32| {
+            status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
+        };
+        for group in self.list_groups(Some(node_id)).into_iter().filter(|&group| is_unavailable(group)) {
+            let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
+            let kept_node_id = if first_node_id == node_id { second_node_id } else { first_node_id };
+            self.load.client.recorder.record_event(Event::ForcedRecovery { group });
+            let arguments = format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss");
+            self.cluster.run_command(&arguments).await?;
+        }
+        Ok(())
+    }
+
+    /// The service must survive the loss of any one process, including the fences that it has just stored.
+    pub(super) async fn lose_witness_disk(&mut self) -> anyhow::Result<()> {
+        let index = self.rng.random_range(0..3);
+        self.inject_fault(RACK_CUT).await?;
+        sleep(self.choose_hold() / 3).await;
+        self.inject_fault(&format!("wipe --target witness:{index} --duration-s 0")).await?;
+        self.hold_faults(&[SingleCopy, Progress], None).await;
+        Ok(())
+    }
+
+    pub(super) async fn lose_store(&mut self) -> anyhow::Result<()> {
+        let is_solo = self.rng.random();
+        if is_solo {
+            self.inject_fault(RACK_CUT).await?;
+            self.hold_faults(&[SingleCopy, Progress], None).await;
+        }
+        self.inject_fault("wipe --target witness --duration-s 0").await?;
+        if !is_solo {
+            self.inject_fault(RACK_CUT).await?;
+        }
+        self.hold_faults(&[SingleCopy], None).await;
+        self.heal_faults().await?;
+        let arguments = format!("cluster rebuild-store --timeout {}ms", self.recovery_timeout.as_millis());
+        self.cluster.run_command(&arguments).await.map(drop)
+    }
+
+    pub(super) async fn replace_node(&mut self, node_id: u32) -> anyhow::Result<()> {
+        let rack = self.load.client.get_rack(node_id).unwrap_or_default();
+        self.cluster.run_command(&format!("local start-node --rack {rack}")).await?;
+        let addresses = self.cluster.read_layout()?.list_node_addresses();
+        let arguments = format!("cluster replace-node {node_id} {}", addresses.last().map_or("", String::as_str));
+        let (delay, hold) = (self.choose_hold() / 4, self.choose_hold());
+        let fault = self.choose_item(&[
+            "kill --target rack-a",
+            "kill --target rack-b --reboot",
+            "pause --target rack-a",
+            RACK_CUT,
+        ]);
+        let disturb_move = async {
+            sleep(delay).await;
+            self.inject_fault(&format!("{fault} --duration-s {}", hold.as_secs_f64())).await
+        };
+        let (move_result, fault_result) = tokio::join!(self.cluster.run_command(&arguments), disturb_move);
+        fault_result?;
+        // The command may fail while nodes are down. Running it again must complete the move.
+        if move_result.is_err() {
+            self.wait_until_paired(self.recovery_timeout).await?;
+            self.cluster.run_command(&arguments).await?;
+        }
+        self.load.client.refresh_metadata(&addresses).await
+    }
+}
