@@ -87,12 +87,16 @@ impl LocalCluster {
         output.lines().map(|line| Ok((serde_json::from_str::<Entry>(line)?.index, line.to_owned()))).collect()
     }
 
-    /// Records an incident for each process whose log reports a panic.
-    pub fn record_panics(&self) -> anyhow::Result<()> {
+    /// Records an incident for each process whose log reports a panic, or an exit that no failed flush explains.
+    pub fn record_crashes(&self) -> anyhow::Result<()> {
         for process in self.read_layout()?.processes {
             let log = String::from_utf8_lossy(&std::fs::read(&process.log_file)?).into_owned();
-            if let Some(position) = log.find("panicked at") {
-                let report: Vec<_> = log[position..].lines().take(3).collect();
+            let is_crash = |line: &str| {
+                line.contains("panicked at")
+                    || (line.starts_with("error:") && !line.contains("a flush of the WAL failed"))
+            };
+            let report: Vec<_> = log.lines().skip_while(|line| !is_crash(line)).take(3).collect();
+            if !report.is_empty() {
                 self.recorder.record_incident(format!("{} {}", process.name, report.join(" ")));
             }
         }

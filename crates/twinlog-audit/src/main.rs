@@ -16,9 +16,8 @@ use twinlog_audit::summary::count_outcomes;
 const MAX_PRINTED_VIOLATIONS: usize = 10;
 
 /// Each seed takes about half of these. They make rare paths of a node frequent.
-const OPTIONAL_SETTINGS: [&str; 8] = [
+const OPTIONAL_SETTINGS: [&str; 7] = [
     "storage.checkpoint_mb=1",
-    "storage.scrub_interval=1s",
     "shard.bulk_transfer_threshold_bytes=4096",
     "shard.max_producers_per_group=2",
     "storage.memory_budget_mb=8",

@@ -15,6 +15,9 @@ use crate::load::Load;
 use crate::local_cluster::LocalCluster;
 use crate::schedule::{Driver, Scenario};
 
+/// Long enough for the scrub to start, and to repair a few blocks.
+const SCRUB_DURATION: Duration = Duration::from_secs(4);
+
 /// The settings that every run has.
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
@@ -51,7 +54,10 @@ pub async fn record_local_run(
 ) -> anyhow::Result<History> {
     let recorder = Arc::new(Recorder::new());
     let cluster = LocalCluster::new(&local.program, directory, recorder.clone());
-    let settings: String = local.settings.iter().map(|setting| format!(" --set {setting}")).collect();
+    let has_corruption = local.scenarios.contains(&Scenario::Corruption);
+    let settings =
+        local.settings.iter().map(String::as_str).chain(has_corruption.then_some("storage.scrub_interval=1s"));
+    let settings: String = settings.map(|setting| format!(" --set {setting}")).collect();
     let shape = format!("--nodes {} --groups {}", local.node_count, options.group_count);
     cluster.run_command(&format!("local up --detach {shape}{settings}")).await?;
     let (load, setup) = prepare_load(&cluster.read_layout()?.list_node_addresses(), true, &recorder, options).await?;
@@ -69,20 +75,39 @@ pub async fn record_local_run(
     }
     load.request_stop();
     operations.await?;
-    if let Err(error) = read_final_state(&cluster, &load, recovery_timeout).await {
+    if let Err(error) = read_final_state(&cluster, &load, has_corruption, recovery_timeout).await {
         recorder.record_incident(format!("after the load: {error:#}"));
     }
-    cluster.record_panics()?;
+    cluster.record_crashes()?;
     Ok(History { setup, events: recorder.take_events() })
 }
 
 /// Reboots every process, so that the final reads come from the disks, and then compares the disks.
-async fn read_final_state(cluster: &LocalCluster, load: &Load, timeout: Duration) -> anyhow::Result<()> {
+async fn read_final_state(
+    cluster: &LocalCluster,
+    load: &Load,
+    has_corruption: bool,
+    timeout: Duration,
+) -> anyhow::Result<()> {
     for arguments in ["local fault kill --target nodes --reboot", "local fault kill --target witness", "local heal"] {
         cluster.run_command(arguments).await?;
     }
     record_final_reads(load, timeout).await;
-    cluster.run_command("local down").await?;
+    let deadline = Instant::now() + timeout;
+    loop {
+        cluster.run_command("local down").await?;
+        match record_dumps(cluster, load).await {
+            // The scrub may not have reached a damaged block that no call reads.
+            Err(_) if has_corruption && Instant::now() < deadline => {
+                cluster.run_command("local up --detach").await?;
+                tokio::time::sleep(SCRUB_DURATION).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn record_dumps(cluster: &LocalCluster, load: &Load) -> anyhow::Result<()> {
     for group in load.groups.iter().map(|group| group.id) {
         let [first_node_id, second_node_id] = load.client.get_replica_node_ids(group);
         let copies =

@@ -45,7 +45,7 @@ pub enum Scenario {
     Corruption,
     /// Wipes or rolls back a node that may hold the only copy, and forces the recovery of the groups that stay unavailable.
     SurvivorLoss,
-    /// Wipes or rolls back one witness process during a rack cut.
+    /// Wipes one witness process during a rack cut.
     WitnessDiskLoss,
     /// Wipes the whole witness, possibly during a rack cut, and rebuilds the store.
     StoreLoss,
@@ -70,11 +70,9 @@ impl Driver<'_> {
     pub async fn run_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
         self.inject_scenario(scenario).await?;
         self.heal_faults().await?;
-        // A node exits after a failed flush. An injected failure waits for the next flush, which can follow the heal.
+        // A node exits after a failed flush. It may do so just after the heal has found it running.
         let deadline = Instant::now() + self.recovery_timeout;
-        while matches!(scenario, Scenario::DiskError | Scenario::Overlap | Scenario::NodeReplacement)
-            && Instant::now() < deadline
-        {
+        while matches!(scenario, Scenario::DiskError | Scenario::Overlap) && Instant::now() < deadline {
             let is_paired = self.wait_until_paired(Duration::from_secs(1)).await.is_ok();
             let has_flushed = is_paired
                 && self
