@@ -19,16 +19,18 @@ use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
     witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
-use twinlog_witness::cas::{PROTOCOL_VERSION, receive_messages, send_messages};
+use twinlog_witness::cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
 
 use crate::{
     executor::{Executor, MAJORITY_TIMEOUT},
     faults::{ReplyClass, ReplyQueue, ReplySender},
-    key_value::validate_request,
+    key_value::{MAX_REQUEST_BYTES, validate_request},
     raft::{self, LogStore, MessageBody, PeerMessage},
 };
 
 const REPLY_QUEUE_MESSAGES: usize = 4096;
+/// Enough for a health check, whose refusal tells the caller that its role is wrong.
+const MAX_UNAUTHORIZED_FRAME_BYTES: usize = 256;
 /// The memory of the requests in progress. A request beyond it is answered as unavailable.
 const REQUEST_BUDGET_BYTES: usize = 128 << 20;
 /// What a request costs beyond its encoded size.
@@ -74,7 +76,7 @@ impl Frontend {
         let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_MESSAGES);
         let result = tokio::select! {
             biased;
-            result = receive_messages(reader, |request| self.handle_request(&info, &replies, request)) => result,
+            result = receive_messages(reader, get_max_frame_bytes(&info), |request| self.handle_request(&info, &replies, request)) => result,
             result = send_messages(writer, queued_replies) => result,
         };
         if let Some(error) = result.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
@@ -183,6 +185,18 @@ impl Frontend {
             class = ReplyClass::Register;
         }
         class
+    }
+}
+
+/// A message is buffered before it is checked, so its size limit depends on the caller's role.
+fn get_max_frame_bytes(info: &ConnectionInfo) -> usize {
+    if info.check_permission(Permission::ReplicateWitness).is_ok() {
+        MAX_FRAME_BYTES
+    } else if info.check_permission(Permission::UseWitness).is_ok() {
+        // The margin lets a slightly oversized request get a refusal that names the limit.
+        2 * MAX_REQUEST_BYTES
+    } else {
+        MAX_UNAUTHORIZED_FRAME_BYTES
     }
 }
 

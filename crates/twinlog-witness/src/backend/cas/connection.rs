@@ -13,7 +13,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{WitnessReply, WitnessRequest, witness_reply::Kind as Reply, witness_request};
 
-use super::framing::{PROTOCOL_VERSION, receive_messages, send_messages};
+use super::framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
 use crate::StoreError;
 
 const SEND_QUEUE_MESSAGES: usize = 1024;
@@ -72,7 +72,7 @@ impl CallConnection {
             let result = tokio::select! {
                 biased;
                 result = send_messages(writer, queued_requests) => result,
-                result = receive_messages(reader, |reply| task_state.deliver_reply(reply)) => result,
+                result = receive_messages(reader, MAX_FRAME_BYTES, |reply| task_state.deliver_reply(reply)) => result,
             };
             if let Err(error) = result {
                 task_state.close_reason.get_or_init(|| error.to_string());

@@ -30,12 +30,14 @@ pub async fn send_messages<M: Message>(
     Ok(())
 }
 
-/// Passes each received message to `handle_message`, until the stream ends or is malformed.
+/// Passes each received message to `handle_message`, until the stream ends, is malformed, or
+/// announces a message above `max_frame_bytes`.
 pub async fn receive_messages<M: Message + Default>(
     reader: impl AsyncRead + Unpin,
+    max_frame_bytes: usize,
     mut handle_message: impl FnMut(M),
 ) -> io::Result<()> {
-    let mut frames = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_read(reader);
+    let mut frames = LengthDelimitedCodec::builder().max_frame_length(max_frame_bytes).new_read(reader);
     while let Some(frame) = frames.next().await {
         handle_message(M::decode(frame?).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?);
         // Buffered frames are decoded without a socket operation, which would yield otherwise.
