@@ -64,7 +64,13 @@ impl AdminClient {
             );
             reports.retain(|node_id, _| metadata.find_node(*node_id).is_some());
         }
-        Ok((metadata, reports))
+        // Without any report, the cause is on this side, such as a certificate that lacks the permission.
+        match (metadata.nodes.first(), reports.values().next()) {
+            (Some(node), Some(Err(reason))) if reports.values().all(Result::is_err) => {
+                Err(ClusterError::Node { address: node.client_address.clone(), reason: reason.clone() })
+            }
+            _ => Ok((metadata, reports)),
+        }
     }
 
     /// Returns the cached metadata of the first of `endpoints` that answers.

@@ -193,7 +193,7 @@ pub async fn execute_recovery(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::status::tests::{create_healthy_reports, create_metadata};
+    use crate::status::tests::{create_healthy_reports, create_metadata, get_node};
 
     /// Plans the recovery of group 0, whose leader was on node 0 and whose follower is on node 2.
     fn plan(is_leader_lost: bool, keep_node_id: u32, stopped_node_ids: &[u32]) -> Result<RecoveryPlan, ClusterError> {
@@ -210,6 +210,33 @@ mod tests {
     #[test]
     fn available_group_is_refused() {
         assert!(matches!(plan(false, 2, &[]), Err(ClusterError::GroupAvailable { group: 0, leader_node_id: 0 })));
+    }
+
+    #[test]
+    fn leader_without_a_second_copy_can_be_kept() {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 0).replicas[0].set_state(GroupState::Solo);
+        let keep = |keep_node_id| {
+            plan_recovery(
+                &metadata,
+                &reports,
+                &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into() },
+            )
+        };
+        assert_eq!(keep(0).unwrap()[0].retired_replicas[0].node_id, 2);
+        assert!(matches!(keep(2), Err(ClusterError::GroupAvailable { .. })));
+    }
+
+    #[test]
+    fn group_without_its_newest_generation_restarts_empty() {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 0).replicas.clear();
+        get_node(&mut reports, 2).replicas[0].superseding_generation = 2;
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 2, stopped_node_ids: [].into() };
+        let plan = plan_recovery(&metadata, &reports, &request).unwrap().remove(0);
+        assert_eq!((plan.kept_replica, plan.new_generation), (None, 3));
     }
 
     #[test]

@@ -294,6 +294,7 @@ pub(crate) mod tests {
                     state: GroupState::Paired.into(),
                     generation: 1,
                     term: 1,
+                    last_index: 1,
                     pair_node_ids: pair_node_ids.clone(),
                     ..ReplicaStatus::default()
                 });
