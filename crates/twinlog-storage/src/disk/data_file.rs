@@ -68,6 +68,7 @@ impl ExtentReader {
 pub(crate) struct DataWriter<'a> {
     pub disk: &'a Disk,
     pacer: Pacer,
+    mode: OpenMode,
     file: Option<(u64, Box<dyn File>)>,
     buffer: AlignedBuffer,
     extent_start: u64,
@@ -75,9 +76,9 @@ pub(crate) struct DataWriter<'a> {
 }
 
 impl<'a> DataWriter<'a> {
-    pub fn new(disk: &'a Disk, pace: Pace) -> Self {
+    pub fn new(disk: &'a Disk, pace: Pace, mode: OpenMode) -> Self {
         let (pacer, buffer) = (Pacer::new(pace), AlignedBuffer::default());
-        Self { disk, pacer, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
+        Self { disk, pacer, mode, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
     }
 
     /// Starts an extent. What was appended to an unfinished one becomes unused space.
@@ -94,7 +95,7 @@ impl<'a> DataWriter<'a> {
             Some((_, file)) => file,
             None => {
                 let file_id = self.disk.next_file_id.fetch_add(1, Relaxed);
-                let file = self.disk.file_system.open_file(&format_file_name(file_id), OpenMode::Create)?;
+                let file = self.disk.file_system.open_file(&format_file_name(file_id), self.mode)?;
                 self.created_file_ids.push(file_id);
                 &self.file.insert((file_id, file)).1
             }

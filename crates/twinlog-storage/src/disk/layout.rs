@@ -13,7 +13,7 @@ use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::command::iterate_records;
-use crate::{DecodeError, Record};
+use crate::{DecodeError, OpenMode, Record};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,8 +131,12 @@ pub(crate) struct LayoutWriter<'a> {
 }
 
 impl<'a> LayoutWriter<'a> {
-    pub fn new(disk: &'a Disk, pace: Pace) -> Self {
-        Self { segments: DataWriter::new(disk, pace), runs: DataWriter::new(disk, pace) }
+    /// `segment_mode` decides whether the segments stay in the page cache. Key runs always do.
+    pub fn new(disk: &'a Disk, pace: Pace, segment_mode: OpenMode) -> Self {
+        Self {
+            segments: DataWriter::new(disk, pace, segment_mode),
+            runs: DataWriter::new(disk, pace, OpenMode::CreateCached),
+        }
     }
 
     /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.

@@ -209,7 +209,7 @@ impl Scan {
     }
 }
 
-/// Visits every entry of `segments` in small, paced reads, and leaves nothing of them in the page cache.
+/// Visits every entry of `segments` in small, paced reads.
 pub(crate) fn scan_paced<E: From<ReadError>>(
     disk: &Disk,
     pacer: &mut Pacer,
@@ -219,8 +219,7 @@ pub(crate) fn scan_paced<E: From<ReadError>>(
     let scan = Scan { expected_bytes: WRITE_BYTES as u64, ..Scan::new_from_index(LogIndex(0)) };
     for segment in segments {
         let reader = ExtentReader::open(disk, segment.extent)?;
-        // A cached copy would hide damage on the device.
-        reader.evict_cache();
+
         let mut unpaced_bytes = 0;
         let _ = scan.visit_segment::<E>(&reader, &read_index(&reader, segment)?, &mut |entry| {
             unpaced_bytes += get_payload_bytes(&entry) as u64;
@@ -230,7 +229,6 @@ pub(crate) fn scan_paced<E: From<ReadError>>(
             visit(entry).map(ControlFlow::Continue)
         })?;
         pacer.reserve_bytes(disk, unpaced_bytes);
-        reader.evict_cache();
     }
     Ok(())
 }

@@ -66,7 +66,7 @@ impl FaultyFileSystem {
 
 impl FileSystem for FaultyFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        if mode == OpenMode::Create && self.faults.is_full.load(Relaxed) {
+        if mode.is_creating() && self.faults.is_full.load(Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(Box::new(FaultyFile {

@@ -23,6 +23,14 @@ pub enum OpenMode {
     Write,
     /// Like `Write`, but creates or empties the file.
     Create,
+    /// Like `Create`, but what is written stays in the page cache. Each write is still sent to the device at once.
+    CreateCached,
+}
+
+impl OpenMode {
+    fn is_creating(self) -> bool {
+        matches!(self, Self::Create | Self::CreateCached)
+    }
 }
 
 /// One flat data directory, and the restart marker outside it.
@@ -56,7 +64,7 @@ pub trait File: Send {
     fn get_size(&self) -> io::Result<u64>;
     /// Shortens a file that is about to be removed.
     fn truncate(&self, size: u64) -> io::Result<()>;
-    /// Drops a range from the page cache, so that the next read comes from the device.
+    /// Drops the clean pages of a range from the page cache, and starts to write its dirty pages, which stay cached.
     fn evict_cache(&self, _position: u64, _length: u64) {}
 }
 

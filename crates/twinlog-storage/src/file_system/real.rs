@@ -75,7 +75,7 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 
 impl FileSystem for RealFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let is_new = mode == OpenMode::Create;
+        let is_new = mode.is_creating();
         let file = fs::File::options()
             .read(true)
             .write(mode != OpenMode::Read)
@@ -84,11 +84,11 @@ impl FileSystem for RealFileSystem {
             .open(self.path.join(name))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?;
         #[cfg(target_os = "linux")]
-        if mode != OpenMode::Read {
+        if matches!(mode, OpenMode::Write | OpenMode::Create) {
             // A file system without direct I/O refuses the flag. Buffered writes are equally correct.
             let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         }
-        Ok(Box::new(file))
+        Ok(Box::new(RealFile { file, is_cached: mode == OpenMode::CreateCached }))
     }
 
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
@@ -138,30 +138,40 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-impl File for fs::File {
+struct RealFile {
+    file: fs::File,
+    is_cached: bool,
+}
+
+impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, position)
+        self.file.read_exact_at(buffer, position)
     }
 
     fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()> {
-        self.write_all_at(bytes, position)
+        self.file.write_all_at(bytes, position)?;
+        if self.is_cached {
+            // Otherwise the final flush would write the whole file in one burst.
+            self.evict_cache(position, bytes.len() as u64);
+        }
+        Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        fs::File::sync_data(self)
+        self.file.sync_data()
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.set_len(size)
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     #[cfg(target_os = "linux")]
     fn evict_cache(&self, position: u64, length: u64) {
         // The call is advice, and a failure only leaves pages cached.
-        let _ = rustix::fs::fadvise(self, position, std::num::NonZero::new(length), rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, position, std::num::NonZero::new(length), rustix::fs::Advice::DontNeed);
     }
 }

@@ -192,7 +192,7 @@ impl SimulatedFileSystem {
 impl FileSystem for SimulatedFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let disk = &mut *lock(&self.disk);
-        if mode == OpenMode::Create {
+        if mode.is_creating() {
             disk.change_directory(&[(name, Some(SharedInode::default()))])?;
         }
         Ok(Box::new(SimulatedFile { disk: self.disk.clone(), inode: disk.get_inode(name)? }))

@@ -8,12 +8,12 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::{RETRY_DELAY, Storage};
-use crate::Lane;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
+use crate::{Lane, OpenMode};
 
 const GROUPS_PER_POLL: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -179,7 +179,7 @@ impl Storage {
 fn write_captures(disk: &Disk, captures: &mut [Capture]) -> io::Result<Vec<LayoutExtension>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
-    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint);
+    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint, OpenMode::CreateCached);
     let write_capture = |capture: &Capture| {
         let entries = capture.slots.iter().map(|slot| &slot.entry);
         writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index())

@@ -17,7 +17,7 @@ use crate::disk::rewrite::{Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
 use crate::timer::Timer;
-use crate::{Lane, StorageConfig, WriteSequence};
+use crate::{Lane, OpenMode, StorageConfig, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -203,7 +203,7 @@ impl Storage {
 fn run_batch(disk: &Disk, batch: &mut [PlannedTask]) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
     // The small outputs come first, so that they share one file.
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
-    let mut writer = LayoutWriter::new(disk, Pace::Compaction);
+    let mut writer = LayoutWriter::new(disk, Pace::Compaction, OpenMode::CreateCached);
     let mut read_pacer = Pacer::new(Pace::Compaction);
     let run_task = |planned: &PlannedTask| match planned.task.clone().run(&planned.layout, &mut writer, &mut read_pacer)
     {

@@ -138,11 +138,14 @@ fn verify_extent(
     extent: Extent,
     pacer: &mut Pacer,
 ) -> Result<(), ReadError> {
-    let Some(run_position) = position.checked_sub(layout.segments.len()) else {
-        return scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
-    };
     let reader = ExtentReader::open(disk, extent)?;
     // A cached copy would hide damage on the device.
     reader.evict_cache();
-    layout.runs[run_position].verify(&reader, |byte_count| pacer.reserve_bytes(disk, byte_count))
+    if let Some(run_position) = position.checked_sub(layout.segments.len()) {
+        return layout.runs[run_position].verify(&reader, |byte_count| pacer.reserve_bytes(disk, byte_count));
+    }
+    let result = scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
+    // Old segments would push the key index out of the page cache.
+    reader.evict_cache();
+    result
 }

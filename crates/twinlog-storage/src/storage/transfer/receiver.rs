@@ -16,7 +16,7 @@ use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
-use crate::{Command, DecodeError, Event, Lane, Storage, WriteSequence};
+use crate::{Command, DecodeError, Event, Lane, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -415,7 +415,7 @@ fn stage_chunks<'a>(
     pace: Pace,
     downloads: impl Iterator<Item = &'a [Chunk]>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, pace);
+    let mut writer = LayoutWriter::new(disk, pace, OpenMode::Create);
     let mut stage_download = |chunks: &[Chunk]| {
         let mut parts = Vec::new();
         for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {
