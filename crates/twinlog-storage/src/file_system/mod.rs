@@ -64,7 +64,7 @@ pub trait File: Send {
     fn get_size(&self) -> io::Result<u64>;
     /// Shortens a file that is about to be removed.
     fn truncate(&self, size: u64) -> io::Result<()>;
-    /// Drops the clean pages of a range from the page cache, and starts to write its dirty pages, which stay cached.
+    /// Drops a range from the page cache, so that the next read comes from the device.
     fn evict_cache(&self, _position: u64, _length: u64) {}
 }
 

@@ -143,6 +143,26 @@ struct RealFile {
     is_cached: bool,
 }
 
+impl RealFile {
+    /// Sends a dirty range to the device and waits for it. Unlike a flush, this writes no metadata.
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "neither std nor rustix wraps sync_file_range")]
+    fn write_back(&self, position: u64, length: u64) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        let status = unsafe { libc::sync_file_range(self.file.as_raw_fd(), position as _, length as _, flags) };
+        // The wait consumes a writeback error, which the final flush would then not report.
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn write_back(&self, _position: u64, _length: u64) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, position)
@@ -152,7 +172,7 @@ impl File for RealFile {
         self.file.write_all_at(bytes, position)?;
         if self.is_cached {
             // Otherwise the final flush would write the whole file in one burst.
-            self.evict_cache(position, bytes.len() as u64);
+            return self.write_back(position, bytes.len() as u64);
         }
         Ok(())
     }
