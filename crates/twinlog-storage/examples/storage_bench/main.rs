@@ -22,6 +22,9 @@ struct Arguments {
     /// Overrides the setting of the same name
     #[arg(long)]
     checkpoint_bytes: Option<u64>,
+    /// Overrides the setting of the same name. Small segments give little data the metadata of much data
+    #[arg(long)]
+    segment_bytes: Option<u64>,
     #[command(subcommand)]
     benchmark: Benchmark,
 }
@@ -38,6 +41,7 @@ fn main() {
     let arguments = Arguments::parse();
     let mut config = StorageConfig::default();
     config.checkpoint_bytes = arguments.checkpoint_bytes.unwrap_or(config.checkpoint_bytes);
+    config.segment_bytes = arguments.segment_bytes.unwrap_or(config.segment_bytes);
     match &arguments.benchmark {
         Benchmark::Flush(flush) => flush::run(&arguments.dir, &config, flush),
         Benchmark::Scale(scale) => scale::run(&arguments.dir, &config, scale),
