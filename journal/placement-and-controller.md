@@ -24,8 +24,8 @@ Since concurrent editors are harmless, the controller needs no election or lease
 deployment has one without another process. Running it in every node would make each node's cost grow with the cluster.
 An idle round calls only `GetNodeInfo`, which does not involve the shard.
 
-A move is derived from the pair that the leader reports, not from the previous placement. The first draft replaced one
-side of the placement. If the staying node died during a move, that would have named two nodes that both lack the data.
+A move is derived from the pair that the leader reports, not from the previous placement. Replacing one side of the
+placement is simpler, but if the staying node dies during a move, it names two nodes that both lack the data.
 
 The planner moves a dead node's replica only where the group's leader is solo without it. So a controller that is merely
 cut off from a node moves nothing.

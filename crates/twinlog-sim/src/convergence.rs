@@ -210,7 +210,7 @@ impl Simulation {
 
     /// Compares the node's records from `from_offset` with the history, and returns the next offset to compare.
     fn verify_records(&mut self, node_id: u32, group: u32, from_offset: u64) -> Result<u64, Violation> {
-        let from_offset = from_offset.max(self.checker.get_history(group as usize).1.start_offset);
+        let from_offset = from_offset.max(self.get_start_offset(group));
         let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
         let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };
         let expected =

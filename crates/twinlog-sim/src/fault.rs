@@ -75,6 +75,11 @@ pub enum Fault {
         node_id: u32,
         delay: Duration,
     },
+    /// Every job except the flush of the WAL takes up to `delay` longer, before and after its I/O.
+    SlowJobs {
+        node_id: u32,
+        delay: Duration,
+    },
     /// Leaves the disk `free_bytes` of space.
     FullDisk {
         node_id: u32,
@@ -124,6 +129,7 @@ impl Fault {
             Self::Wipe { .. } => "fault_wipe",
             Self::Rollback { .. } => "fault_rollback",
             Self::SlowDisk { .. } => "fault_slow_disk",
+            Self::SlowJobs { .. } => "fault_slow_jobs",
             Self::FullDisk { .. } => "fault_full_disk",
             Self::FlushError { .. } => "fault_flush_error",
             Self::FlipBit { .. } => "fault_flip_bit",

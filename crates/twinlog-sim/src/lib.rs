@@ -8,6 +8,7 @@ mod checker;
 mod client;
 mod config;
 mod convergence;
+mod disk;
 mod event;
 mod fault;
 mod link;

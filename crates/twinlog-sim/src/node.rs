@@ -11,7 +11,7 @@ use twinlog_consensus::{BootId, GroupId, MonotonicTime, NodeId, ProcessId, Repli
 use twinlog_proto::v1::CallReply;
 use twinlog_shard::{Input, Lane, Now, Output, Shard, ShardSetup};
 use twinlog_storage::{
-    DiskImage, DiskStatus, Job, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
+    DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
 use twinlog_witness::{ProbeConfig, SchedulerConfig};
 
@@ -353,16 +353,7 @@ impl Simulation {
             }
             Output::SendFrame { link_id, frame } => self.send_frame(node_id, link_id, frame),
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
-            Output::StorageJob(job) => {
-                let get_delay = |fault: &Fault| match *fault {
-                    Fault::SlowDisk { node_id: slow_id, delay } if slow_id == node_id => delay,
-                    _ => Duration::ZERO,
-                };
-                let flushes = job.get_lane() != twinlog_storage::Lane::Read;
-                let delay: Duration = self.faults.values().filter(|_| flushes).map(get_delay).sum();
-                let latency = self.draw_latency(self.config.disk_latency);
-                self.schedule(delay + latency, Event::RunJob(key, job));
-            }
+            Output::StorageJob(job) => self.start_job(key, job),
             Output::RegisterBatch(batch) => self.send_store_call(key, StoreCall::Batch(batch)),
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
             Output::RefreshMetadata => self.refresh_metadata(node_id),
@@ -391,20 +382,6 @@ impl Simulation {
         let event = Event::DeliverReply { operation_id: attempt.operation_id, node_id, result: Box::new(result) };
         self.send_message(Target::Node(node_id), Target::Clients, event);
         Ok(())
-    }
-
-    pub(crate) fn run_job(&mut self, key: ProcessKey, job: Job) {
-        if self.find_process(key).is_none() {
-            return;
-        }
-        self.statistics.add_count("storage_jobs", 1);
-        self.statistics.add_count(job.get_name(), 1);
-        let result = job.run();
-        if self.nodes[key.node_id as usize].file_system.is_operation_limit_reached() {
-            return self.complete_crash(key.node_id);
-        }
-        let latency = self.draw_latency(self.config.disk_latency / 4);
-        self.schedule(latency, Event::DeliverInput(key, Input::StorageJobCompleted(result)));
     }
 
     fn read_stored_metadata_version(&self, node_id: u32) -> Option<u64> {

@@ -34,6 +34,7 @@ enum Action {
     Stop,
     Pause,
     SlowDisk,
+    SlowJobs,
     FullDisk,
     FlushError,
     WitnessDelay,
@@ -47,7 +48,7 @@ enum Action {
 }
 
 /// Each action with the percentage of the seeds that use it.
-const ACTION_PERCENTAGES: [(Action, u32); 20] = [
+const ACTION_PERCENTAGES: [(Action, u32); 21] = [
     (Action::Cut, 80),
     (Action::Flap, 20),
     (Action::Delay, 30),
@@ -58,6 +59,7 @@ const ACTION_PERCENTAGES: [(Action, u32); 20] = [
     (Action::Stop, 25),
     (Action::Pause, 30),
     (Action::SlowDisk, 25),
+    (Action::SlowJobs, 40),
     (Action::FullDisk, 15),
     (Action::FlushError, 15),
     (Action::WitnessDelay, 40),
@@ -211,6 +213,11 @@ impl Schedule {
             }
             Action::Pause => Fault::Pause { node_id },
             Action::SlowDisk => Fault::SlowDisk { node_id, delay },
+            Action::SlowJobs => {
+                // It lasts long, so that other faults strike while jobs are in flight.
+                self.simulation.inject_fault(Fault::SlowJobs { node_id, delay }, duration * 4);
+                return Ok(());
+            }
             Action::FullDisk => {
                 Fault::FullDisk { node_id, free_bytes: choose(&mut self.random, &[0, 4 << 10, 24 << 10]) }
             }

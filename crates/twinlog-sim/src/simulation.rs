@@ -132,6 +132,11 @@ impl Simulation {
         self.metadata_versions.last_key_value().expect("the cluster is initialized").1
     }
 
+    /// Returns the lowest offset of `group` that no committed trim has dropped.
+    pub fn get_start_offset(&self, group: u32) -> u64 {
+        self.checker.get_history(group as usize).1.start_offset
+    }
+
     /// Executes the events of the next `duration`.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.now + duration;

@@ -1,6 +1,7 @@
 //! Scripted and random simulations. Every one also checks all five promises at every step.
 
 mod rack_cut;
+mod regressions;
 mod scenarios;
 mod seeds;
 mod support;

@@ -1,0 +1,36 @@
+//! Bugs that random schedules found, as scripts that stay valid when the schedules change.
+
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_proto::v1::{ErrorCode, ReadRequest, call::Request, call_reply::Result as CallResult};
+use twinlog_sim::{Fault, SimulationConfig};
+
+use crate::support::*;
+
+#[test]
+fn call_that_waits_for_a_disk_read_times_out() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(1, 2, 1))?;
+    simulation.run_for(SECOND * 5)?;
+    simulation.set_request_rate(0.0);
+    simulation.start_fault(Fault::SlowJobs { node_id: NODE_A, delay: SECOND * 3600 });
+    let request = Request::Read(ReadRequest { from_offset: simulation.get_start_offset(0), ..ReadRequest::default() });
+    let result = simulation.call_node(NODE_A, 0, request)?;
+    assert!(matches!(&result, Some(CallResult::Error(error)) if error.code() == ErrorCode::Unavailable), "{result:?}");
+    Ok(())
+}
+
+#[test]
+fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult {
+    let mut config = SimulationConfig { request_rate: 150.0, max_value_bytes: 600, ..SimulationConfig::new(1, 4, 1) };
+    config.shard.bulk_transfer_threshold_bytes = 256;
+    config.storage.checkpoint_bytes = 2 << 10;
+    config.storage.transfer_bytes_per_second = 128 << 10;
+    let mut simulation = start_cluster(config)?;
+    let cut = simulation.start_fault(RACK_CUT);
+    wait_until_solo(&mut simulation, NODE_A)?;
+    simulation.run_for(SECOND * 2)?;
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
+    simulation.run_for(SECOND)?;
+    simulation.end_fault(cut);
+    wait_until_paired(&mut simulation)?;
+    simulation.finish()
+}
