@@ -13,8 +13,13 @@ use crate::{FORMAT_VERSION, FileSystem, OpenError, OpenMode, PAGE_BYTES};
 const MAGIC: [u8; 8] = *b"twinlog\0";
 pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
 
-/// Replaces the file `name` atomically and durably. Returns its size.
-pub(super) fn write_atomic_file(file_system: &dyn FileSystem, name: &str, value: &impl Serialize) -> io::Result<u64> {
+/// Replaces the file `name` atomically and durably, and returns its size. `before_write` gets the size of each write.
+pub(super) fn write_atomic_file(
+    file_system: &dyn FileSystem,
+    name: &str,
+    value: &impl Serialize,
+    mut before_write: impl FnMut(u64),
+) -> io::Result<u64> {
     let payload = encode_value(value);
     let mut copy = MAGIC.to_vec();
     copy.put_u32_le(FORMAT_VERSION);
@@ -27,6 +32,7 @@ pub(super) fn write_atomic_file(file_system: &dyn FileSystem, name: &str, value:
     let file = file_system.open_file(&temporary_name, OpenMode::Create)?;
     let mut buffer = AlignedBuffer::default();
     for part in copy.chunks(super::data_file::WRITE_BYTES).chain(copy.chunks(super::data_file::WRITE_BYTES)) {
+        before_write(part.len() as u64);
         buffer.append_bytes(part);
         buffer.write_whole_pages(&*file)?;
     }

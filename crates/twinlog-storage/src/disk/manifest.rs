@@ -13,8 +13,9 @@ use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 use super::atomic_file::{read_atomic_file, write_atomic_file};
 use super::data_file::{self, Extent};
 use super::layout::Layout;
+use super::pacer::{Pace, Pacer};
 use super::{Disk, parse_file_number};
-use crate::{DiskStatus, FileSystem, OpenError, PAGE_BYTES, WriteSequence};
+use crate::{DiskStatus, FileSystem, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
 pub(crate) const FILE_NAME: &str = "manifest";
 
@@ -89,8 +90,9 @@ pub(crate) struct Manifest {
 /// The use of the data files after a manifest was published.
 #[derive(Default)]
 pub(crate) struct FileUsage {
-    /// The IDs and sizes of the files that can be deleted.
-    pub unused_files: BTreeMap<u64, u64>,
+    pub manifest_bytes: u64,
+    /// The files that can be deleted.
+    pub unused_file_ids: Vec<u64>,
     /// The files that are mostly unused, and whose remaining extents should be moved.
     pub sparse_file_ids: BTreeSet<u64>,
     /// The groups that have such extents.
@@ -102,8 +104,15 @@ impl Manifest {
         read_atomic_file(file_system, FILE_NAME)
     }
 
-    pub fn write(&self, file_system: &dyn FileSystem) -> io::Result<u64> {
-        write_atomic_file(file_system, FILE_NAME, self)
+    /// Returns the size of the file.
+    pub fn write(&self, disk: &Disk) -> io::Result<u64> {
+        let mut pacer = Pacer::new(Pace::Compaction);
+        // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
+        let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
+        let size =
+            write_atomic_file(&*disk.file_system, FILE_NAME, self, |byte_count| pacer.reserve_bytes(disk, byte_count))?;
+        disk.written_bytes.fetch_add(size, Relaxed);
+        previous.map_or(Ok(()), |file| pacer.empty_file(disk, &*file)).map(|()| size)
     }
 
     pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
@@ -116,17 +125,17 @@ impl Manifest {
     ///
     /// Files from `first_protected_file_id` on may belong to running jobs, and are left alone.
     pub fn publish(&self, disk: &Disk, first_protected_file_id: u64) -> io::Result<FileUsage> {
-        disk.written_bytes.fetch_add(self.write(&*disk.file_system)?, Relaxed);
+        let mut usage = FileUsage { manifest_bytes: self.write(disk)?, ..FileUsage::default() };
         let mut live_bytes = BTreeMap::<u64, u64>::new();
         for extent in self.get_extents() {
             *live_bytes.entry(extent.file_id).or_default() += extent.length;
         }
-        let mut usage = FileUsage::default();
+
         for (name, size) in disk.file_system.list_files()? {
             let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION) else { continue };
             match live_bytes.get(&file_id) {
                 _ if file_id >= first_protected_file_id => {}
-                None => drop(usage.unused_files.insert(file_id, size)),
+                None => usage.unused_file_ids.push(file_id),
                 // The last page is padded, which moving the extents would not change.
                 Some(live) if 2 * live + (PAGE_BYTES as u64) < size => drop(usage.sparse_file_ids.insert(file_id)),
                 Some(_) => {}

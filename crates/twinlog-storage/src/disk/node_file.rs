@@ -59,7 +59,7 @@ impl NodeFile {
             key_hash_secret: derive_value(3).to_le_bytes(),
         };
         let contents = Contents { identity, cluster: None };
-        write_atomic_file(&*file_system, FILE_NAME, &contents)?;
+        write_atomic_file(&*file_system, FILE_NAME, &contents, drop)?;
         Ok((Self { file_system, contents }, true))
     }
 
@@ -87,7 +87,7 @@ impl NodeFile {
             return Err(OpenError::WrongCluster { stored_cluster_id, cluster_id });
         }
         let contents = Contents { identity: self.contents.identity, cluster: Some((cluster_id, metadata)) };
-        write_atomic_file(&*self.file_system, FILE_NAME, &contents)?;
+        write_atomic_file(&*self.file_system, FILE_NAME, &contents, drop)?;
         self.contents = contents;
         Ok(())
     }

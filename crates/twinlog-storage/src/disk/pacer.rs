@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::Disk;
-use crate::OpenMode;
+use crate::{File, OpenMode};
 
 /// The bytes that one step of a deletion frees.
 const DELETION_STEP_BYTES: u64 = 512 << 10;
@@ -47,16 +47,21 @@ impl Pacer {
         self.next_time = start_time + compute_duration(byte_count, bytes_per_second);
     }
 
-    /// Deletes a file in steps. Where freed blocks are discarded at once, that takes the disk about 1 ms per MB.
-    pub fn remove_file(&mut self, disk: &Disk, name: &str, size: u64) -> io::Result<()> {
-        if size > DELETION_STEP_BYTES {
-            let file = disk.file_system.open_file(name, OpenMode::Write)?;
-            for step in (1..size.div_ceil(DELETION_STEP_BYTES)).rev() {
-                self.reserve_bytes(disk, DELETION_STEP_BYTES / 2);
-                file.truncate(step * DELETION_STEP_BYTES)?;
-            }
+    /// Frees the blocks of an unused file in steps. Where freed blocks are discarded at once, that
+    /// takes the disk about 1 ms per MB.
+    pub fn empty_file(&mut self, disk: &Disk, file: &dyn File) -> io::Result<()> {
+        let mut size = file.get_size()?;
+        while size > 0 {
+            let step_bytes = size.min(DELETION_STEP_BYTES);
+            self.reserve_bytes(disk, step_bytes / 2);
+            size -= step_bytes;
+            file.truncate(size)?;
         }
-        self.reserve_bytes(disk, size.min(DELETION_STEP_BYTES) / 2);
+        Ok(())
+    }
+
+    pub fn remove_file(&mut self, disk: &Disk, name: &str) -> io::Result<()> {
+        self.empty_file(disk, &*disk.file_system.open_file(name, OpenMode::Write)?)?;
         disk.file_system.remove_file(name)
     }
 }

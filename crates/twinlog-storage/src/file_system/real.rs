@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -182,7 +182,8 @@ impl File for RealFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        // Another link, such as that of a backup, still needs the contents.
+        if self.file.metadata()?.nlink() > 1 { Ok(()) } else { self.file.set_len(size) }
     }
 
     fn get_size(&self) -> io::Result<u64> {

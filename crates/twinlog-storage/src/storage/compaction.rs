@@ -110,7 +110,10 @@ impl Storage {
             return;
         }
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
-        let mut task = plan_run_merge(&layout.runs);
+        // A merge frees little space, so it must not use up what a compaction needs.
+        let spare_bytes = self.publisher.available_bytes.saturating_sub(config.min_free_disk_bytes);
+        let fits_on_disk = |task: &Task| !self.publisher.is_disk_full && task.get_input_bytes(layout) <= spare_bytes;
+        let mut task = plan_run_merge(&layout.runs).filter(fits_on_disk);
         if task.is_none() && !self.scrub.damaged_extents.contains_key(&group_id) {
             if !layout.is_indexed() {
                 task = Some(Task::IndexSegments(select_step(
@@ -125,7 +128,7 @@ impl Storage {
                 task = pass.map(|pass| plan_compaction_step(layout, pass, config));
                 state.passes.extend(pass.map(|pass| (group_id, pass)));
             }
-            task = task.or_else(|| plan_segment_merge(layout, config));
+            task = task.or_else(|| plan_segment_merge(layout, config).filter(fits_on_disk));
             task = task.or_else(|| plan_move(layout, &state.sparse_file_ids, config).filter(|_| allows_move));
         }
         if let Some(task) = task {

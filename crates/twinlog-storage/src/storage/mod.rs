@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod key_reads;
 mod metrics;
 mod open;
 mod publish;

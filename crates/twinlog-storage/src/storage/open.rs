@@ -31,7 +31,7 @@ impl Storage {
         let mut directory = recover_directory(file_system.clone(), config, identity, marker)?;
         let last_sequence = directory.last_sequence;
         if !directory.has_manifest {
-            directory.replicas.create_manifest(directory.wal_start, last_sequence).write(&*file_system)?;
+            directory.replicas.create_manifest(directory.wal_start, last_sequence).write(&directory.disk)?;
         }
         let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
         let writer = resume_wal(&mut directory, identity, options.boot_id)?;

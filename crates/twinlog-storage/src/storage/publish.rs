@@ -1,6 +1,6 @@
 //! Publishes changed layouts in the manifest, which frees the files that they replaced, and watches the free space.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{io, time::Duration};
 
 use super::Storage;
 use crate::Lane;
@@ -24,8 +24,8 @@ pub(super) struct Publisher {
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
     pub interval_timer: Timer,
-    /// The IDs and sizes of the files that wait for their deletion.
-    unused_files: BTreeMap<u64, u64>,
+    /// The files that wait for their deletion.
+    unused_file_ids: Vec<u64>,
     is_deleting: bool,
 
     pub is_disk_full: bool,
@@ -74,7 +74,7 @@ impl Storage {
         {
             self.start_manifest_write(manifest, first_protected_file_id);
         }
-        if !self.publisher.is_deleting && !self.publisher.unused_files.is_empty() {
+        if !self.publisher.is_deleting && !self.publisher.unused_file_ids.is_empty() {
             self.start_deletion();
         }
         if self.publisher.space_check_timer.poll_expiry(self.now)
@@ -103,7 +103,11 @@ impl Storage {
             publisher.schedule_space_check();
             match result {
                 Ok(usage) => {
-                    (publisher.durable_wal_start, publisher.unused_files) = (wal_start, usage.unused_files);
+                    // The manifest of many thousand groups is large, and must not take much of the disk's time.
+                    publisher
+                        .interval_timer
+                        .charge_bytes(usage.manifest_bytes, storage.disk.config.compaction_bytes_per_second / 2);
+                    (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
                     storage.compaction.set_sparse_files(usage.sparse_file_ids, usage.sparse_group_ids);
                 }
                 Err(error) => {
@@ -116,12 +120,12 @@ impl Storage {
 
     fn start_deletion(&mut self) {
         self.publisher.is_deleting = true;
-        let files = std::mem::take(&mut self.publisher.unused_files);
+        let file_ids = std::mem::take(&mut self.publisher.unused_file_ids);
         let pace = if self.publisher.is_disk_full { Pace::Fixed(u64::MAX) } else { Pace::Compaction };
         let delete = move |disk: &Disk| {
             let mut pacer = Pacer::new(pace);
-            files.into_iter().try_for_each(|(file_id, size)| {
-                match pacer.remove_file(disk, &data_file::format_file_name(file_id), size) {
+            file_ids.into_iter().try_for_each(|file_id| {
+                match pacer.remove_file(disk, &data_file::format_file_name(file_id)) {
                     // A manifest can list a file that the previous job was still deleting.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                     result => result,

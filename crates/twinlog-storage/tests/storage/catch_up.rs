@@ -106,6 +106,17 @@ fn transfer_after_a_trim_does_not_revive_a_deleted_key() {
 }
 
 #[test]
+fn tombstone_outlives_a_trim_while_an_older_record_of_its_key_is_retained() {
+    let mut pair = NodePair::new(200, StorageConfig::new_for_simulation());
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 200);
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(1), None)], None));
+    // This trim is too small for a compaction of the 200 retained records.
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 201);
+    // The receiver builds its key index from the records that are left.
+    pair.transfer_snapshot();
+}
+
+#[test]
 fn compaction_waits_for_a_transfer_and_the_entries_after_it() {
     let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
     let snapshot_index = pair.log.get_last_index();

@@ -31,6 +31,26 @@ fn trim_frees_disk_space_and_keeps_latest_records() {
 }
 
 #[test]
+fn trim_makes_room_on_a_full_disk() {
+    let disk = SimulatedFileSystem::default();
+    disk.set_capacity(Some(400 << 10));
+    let mut node = TestNode::open_with_config(
+        &disk,
+        StorageConfig { min_free_disk_bytes: 80 << 10, ..StorageConfig::new_for_simulation() },
+        0,
+    );
+    let mut log = node.create_group(GROUP);
+    while !node.storage.get_pressure().is_disk_full {
+        node.put_keys(GROUP, &mut log, 0..10);
+    }
+    let end_offset = log.get_next_offset();
+    node.trim_group(GROUP, &mut log, end_offset);
+    node.run_for(Duration::from_secs(5));
+    assert!(!node.storage.get_pressure().is_disk_full && disk.get_used_bytes() < 100 << 10);
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
 fn deleted_keys_and_their_tombstones_leave_the_disk() {
     let disk = SimulatedFileSystem::default();
     let mut node = TestNode::open(&disk);
