@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::Serialize;
 
 pub use self::latency::{LatencyRecorder, LatencySummary};
-use self::totals::{KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall_us};
+use self::totals::{KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
 use crate::{
     bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth},
     checker::Verdict,
@@ -117,8 +117,8 @@ impl Measurements {
 impl Report {
     pub fn build_report(history: &History, measurements: &Measurements, verdict: Verdict) -> Self {
         let workload = &history.workload;
-        let stalls_us: Vec<_> = history.faults.iter().map(|record| find_longest_stall_us(history, record)).collect();
-        let totals = Totals::sum_streams(history, &stalls_us);
+        let stalls: Vec<_> = history.faults.iter().map(|record| find_longest_stall(history, record)).collect();
+        let totals = Totals::sum_streams(history, &stalls);
         let mix = &workload.load.mix;
         let operations: BTreeMap<_, _> = (KIND_NAMES.into_iter().zip(&totals.kinds))
             .zip([1.0, mix.transfer, mix.get, mix.read])
@@ -184,8 +184,8 @@ impl Report {
             faults: history
                 .faults
                 .iter()
-                .zip(stalls_us)
-                .map(|(record, stall_us)| measurements.describe_fault(record, stall_us))
+                .zip(stalls)
+                .map(|(record, stall)| measurements.describe_fault(record, stall.latency_us))
                 .collect(),
         }
     }

@@ -65,32 +65,39 @@ fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
     Some(Sample { kind_index, outcome, scheduled_us, end_us, latency_us: (end_us - scheduled_us).max(min_latency_us) })
 }
 
+/// The write that waited longest in a fault.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Stall {
+    pub latency_us: u64,
+    end_us: u64,
+}
+
 /// Returns the longest wait of a write that was in flight when the fault began, or was scheduled during it.
-pub(super) fn find_longest_stall_us(history: &History, record: &FaultRecord) -> u64 {
+pub(super) fn find_longest_stall(history: &History, record: &FaultRecord) -> Stall {
     let span_us = &record.span_us;
     get_load_streams(history)
         .flat_map(|stream| &stream.operations)
         .filter_map(|operation| create_sample(history, operation))
         .filter(|sample| sample.kind_index <= 1 && sample.end_us >= span_us.start && sample.scheduled_us <= span_us.end)
-        .map(|sample| sample.latency_us)
+        .map(|sample| Stall { latency_us: sample.latency_us, end_us: sample.end_us })
         .max()
         .unwrap_or_default()
 }
 
 /// Returns the intervals of the phases other than `healthy`, each with its index in [`PHASE_NAMES`].
-fn list_phase_intervals(history: &History, stalls_us: &[u64]) -> Vec<(usize, Range<u64>)> {
-    let list_intervals = |(record, stall_us): (&FaultRecord, &u64)| {
+fn list_phase_intervals(history: &History, stalls: &[Stall]) -> Vec<(usize, Range<u64>)> {
+    let list_intervals = |(record, stall): (&FaultRecord, &Stall)| {
         let Range { start, end } = record.span_us;
-        let failover_end = (start + stall_us).min(end);
+        let failover_end = stall.end_us.max(start).min(end);
         [(1, end..record.restored_us.unwrap_or(u64::MAX)), (2, failover_end..end), (3, start..failover_end)]
     };
-    history.faults.iter().zip(stalls_us).flat_map(list_intervals).collect()
+    history.faults.iter().zip(stalls).flat_map(list_intervals).collect()
 }
 
 impl Totals {
-    /// `stalls_us` has the result of [`find_longest_stall_us`] for each fault.
-    pub fn sum_streams(history: &History, stalls_us: &[u64]) -> Self {
-        let phase_intervals = list_phase_intervals(history, stalls_us);
+    /// `stalls` has the result of [`find_longest_stall`] for each fault.
+    pub fn sum_streams(history: &History, stalls: &[Stall]) -> Self {
+        let phase_intervals = list_phase_intervals(history, stalls);
         get_load_streams(history)
             .map(|stream| Self::sum_stream(history, stream, &phase_intervals))
             .reduce(Self::default, Self::merge_with)
