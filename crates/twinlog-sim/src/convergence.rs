@@ -130,13 +130,15 @@ impl Simulation {
                 && self.list_replicas(group).all(|(_, replica)| is_verified(replica) && replica.get_peer().is_some());
             return !(is_intact && pairs.len() == 2 && pairs[0] == pairs[1]);
         };
+        let has_lost_member = matches!(register.replication_set, ReplicationSet::Both(pair)
+            if pair.get_members().iter().any(|member| !self.has_storage(*member)));
         let is_intact = |id: ReplicaId| self.has_storage(id) && !self.is_damaged(id.node_id.0, group);
         let has_candidate = match register.replication_set {
             ReplicationSet::Alone(survivor) => is_intact(survivor),
             ReplicationSet::Both(pair) => (pair.get_members().into_iter())
                 .any(|member| is_intact(member) && self.get_replica(member.node_id.0, group).is_some_and(is_verified)),
         };
-        has_damage && !has_candidate
+        (has_damage || has_lost_member) && !has_candidate
     }
 
     /// Returns the node of the leader, or else that with the newest usable log among those without corruption.

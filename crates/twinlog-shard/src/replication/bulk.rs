@@ -14,6 +14,13 @@ use crate::host::Host;
 /// The most outgoing transfers of a node. Several are needed to hide the flushes at the end of each.
 const MAX_TRANSFERS: usize = 8;
 
+/// What a follower lacked at the start of a transfer.
+pub(super) struct Transfer {
+    pub follower: ReplicaId,
+    next_index: LogIndex,
+    bytes: u64,
+}
+
 impl Shard {
     pub(super) fn start_transfers(&mut self) {
         let host = &mut self.host;
@@ -38,8 +45,6 @@ impl Shard {
         host.catch_up.transferring_groups.remove(&group_id);
         match outcome {
             TransferOutcome::Completed(_) => {
-                group.streams.completed_transfers.retain(|(id, _)| id.node_id != node_id);
-                group.streams.completed_transfers.push((follower, group.streams.transfer_bytes));
                 group.streams.set_phase(follower, Phase::Behind);
                 group.resynchronize(host, follower);
             }
@@ -72,8 +77,9 @@ impl Group {
         let log = host.get_log(self.id);
         // New segments can appear during every transfer, whereas catch-up by entries always converges. So a further
         // transfer must be at most half as large as the last one.
-        let last_transfer = self.streams.completed_transfers.iter().find(|(id, _)| *id == follower);
-        let max_bytes = last_transfer.map_or(u64::MAX, |(_, bytes)| bytes / 2);
+        let is_completed = |transfer: &&Transfer| transfer.follower == follower && transfer.next_index < next_index;
+        let last_transfer = self.streams.last_transfers.iter().find(is_completed);
+        let max_bytes = last_transfer.map_or(u64::MAX, |transfer| transfer.bytes / 2);
         let segment_bytes = self.get_segment_bytes_from(host, next_index);
         next_index < log.get_first_index()
             || (next_index <= log.get_checkpoint_index()
@@ -96,7 +102,9 @@ impl Group {
                 host.counters.bulk_transfers += 1;
                 host.catch_up.transferring_groups.insert(self.id);
                 let next_index = self.streams.find(follower).map_or(LogIndex(1), |stream| stream.next_index);
-                self.streams.transfer_bytes = self.get_segment_bytes_from(host, next_index);
+                let bytes = self.get_segment_bytes_from(host, next_index);
+                self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
+                self.streams.last_transfers.push(Transfer { follower, next_index, bytes });
                 self.streams.set_phase(follower, Phase::Transferring);
             }
             Err(error) => self.restart_after_failure(host, follower, &error),

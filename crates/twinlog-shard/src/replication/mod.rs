@@ -65,10 +65,8 @@ pub(crate) struct Streams {
     commit_notice_index: Option<LogIndex>,
     /// After a failed read or transfer, catch-up resumes at this time.
     retry_at: MonotonicTime,
-    /// The size of the segments that the follower of the current transfer lacked at its start.
-    transfer_bytes: u64,
-    /// The same size for the last transfer to each follower that has not been live since.
-    completed_transfers: Vec<(ReplicaId, u64)>,
+    /// The last transfer to each follower that has not been live since.
+    last_transfers: Vec<bulk::Transfer>,
 }
 
 impl Streams {
@@ -134,7 +132,7 @@ impl Group {
 
     /// Ends all streams, because the replica no longer leads.
     pub fn stop_streams(&mut self, host: &mut Host) {
-        self.streams.completed_transfers = Vec::new();
+        self.streams.last_transfers = Vec::new();
         for stream in mem::take(&mut self.streams.streams) {
             self.release_stream(host, stream);
         }
@@ -257,7 +255,7 @@ impl Group {
     fn mark_live(&mut self, follower: ReplicaId, last_index: LogIndex) {
         if let Some(stream) = self.streams.find(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_))) {
             stream.phase = Phase::Live(last_index);
-            self.streams.completed_transfers.retain(|(id, _)| *id != follower);
+            self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
         }
     }
 

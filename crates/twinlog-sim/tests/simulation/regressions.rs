@@ -34,3 +34,25 @@ fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult
     wait_until_paired(&mut simulation)?;
     simulation.finish()
 }
+
+#[test]
+#[ignore = "the repair still needs the whole compacted prefix from the peer"]
+fn survivor_repairs_trimmed_segments_from_a_peer_that_is_behind() {
+    // The flipped bit must hit a segment that holds only latest records, so many positions are tried.
+    for seed in 0..30 {
+        assert_eq!(run_solo_period_with_damage(seed), Ok(()), "seed {seed}");
+    }
+}
+
+fn run_solo_period_with_damage(seed: u64) -> TestResult {
+    let mut config =
+        SimulationConfig { cold_key_count: 3000, max_value_bytes: 20, ..SimulationConfig::new(seed, 2, 1) };
+    config.retention.max_age_ms = 500;
+    config.shard.maintenance_interval = SECOND / 5;
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 2)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    simulation.start_fault(Fault::FlipBit { node_id: NODE_A, file_name_part: ".data" });
+    simulation.run_for(SECOND * 3)?;
+    simulation.finish()
+}
