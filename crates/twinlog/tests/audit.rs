@@ -54,7 +54,7 @@ fn assert_moved_write_is_rejected(mut history: History) {
 #[tokio::test]
 async fn promises_hold_in_every_scenario() {
     tokio::join!(
-        audit_scenarios(1, 2, &[RackCut, RackCutSlowWitness, ForgottenLeader, Isolation, WitnessOutage]),
+        audit_scenarios(1, 2, &[RackCut, RackCutSlowWitness, ForgottenLeader, PausedLeader, Isolation, WitnessOutage]),
         audit_scenarios(2, 2, &[NodeOutage, StaleReplicaFirst, TotalOutage, SlowDisk, DiskError, RackCut]),
         audit_scenarios(3, 2, &[DiskLoss, SurvivorLoss, Corruption, WitnessDiskLoss]),
         audit_scenarios(4, 4, &[Overlap, StoreLoss, NodeReplacement, RackCut]),

@@ -25,6 +25,8 @@ pub enum Scenario {
     RackCutSlowWitness,
     /// Cuts one rack off from the other and from the witness. Clients reach both.
     ForgottenLeader,
+    /// Pauses one rack until the other has taken over, and resumes it behind a cut. Its leaders still count as paired.
+    PausedLeader,
     /// Cuts every replica off from its peer and the witness, while it is paired or solo.
     Isolation,
     /// Kills, pauses or cuts off the whole witness.
@@ -116,6 +118,16 @@ impl Driver<'_> {
                 // A replica that was solo by a false suspicion just before the cut blocks its group.
                 let start_us = self.get_time_us();
                 self.wait_for_writes(None, start_us, FAILOVER_TIMEOUT, |_| true).await;
+                self.hold_faults(&[SingleCopy], None).await;
+            }
+            Scenario::PausedLeader => {
+                let pause = format!("pause --target {rack} --duration-s 1.5");
+                let cut_links = async {
+                    sleep(Duration::from_millis(300)).await;
+                    self.inject_fault(RACK_CUT).await?;
+                    self.inject_fault(&format!("cut --from {rack} --to witness")).await
+                };
+                tokio::try_join!(self.inject_fault(&pause), cut_links)?;
                 self.hold_faults(&[SingleCopy], None).await;
             }
             Scenario::Isolation => {

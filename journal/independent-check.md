@@ -1,0 +1,59 @@
+# The independent check
+
+## Problem
+
+`twinlog bench` checks histories with the product's own client, and its authors also wrote the product. A wrong
+assumption that both share passes. The Rust client also hides what a plain caller sees: it merges the outcomes of its
+attempts, and avoids a replica that does not lead.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Linearizability | Search for an order per key, or use the offset that each reply names | Offsets. The check takes linear time, covers a whole group with its conditions and refusals, and has no "unknown" result. The benchmark already runs a searching checker. |
+| Trims destroy the evidence | Skip trimmed ranges, or never trim | Trim only below what a subscriber has recorded, and only in groups with an even ID. The checker then knows every record, and can check gets of trimmed keys. |
+| When may a write be lost? | Excuse single-copy writes after any wipe, or model generations | Generations. A loss without a new generation is always a violation. `disk-loss` waits until the peers have acknowledged alone, and excuses nothing. |
+| Where does the test live? | Search `target/` for the binary, or a test of the `twinlog` crate | The second, because Cargo then builds the binary first. Its four clusters run in one test, so that it takes 20 s on 2 busy cores as well as on 32. |
+
+## Does it find real bugs?
+
+Tampered histories show only that the checker works. To test the load and the scenarios too, 13 mutations from
+`scripts/mutations/mutations.toml` were built into a scratch binary. Each ran for 2 seeds of 10 scenarios, drawn from
+`rack-cut`, `forgotten-leader`, `isolation`, `node-outage`, `slow-disk`, `survivor-loss` and `stale-replica-first`.
+
+| Mutation | Seeds that failed | Checks |
+|---|---|---|
+| `skip-the-probe` | 2 | `Isolation` |
+| `serve-a-read-before-its-confirmation` | 2 | `RealTimeOrder`, `ReadRange` |
+| `ignore-min-copies-after-the-append`, `report-two-copies-while-solo` | 2 | `Copies` |
+| `report-a-logged-write-as-not-applied` | 2 | `RealTimeOrder`, `Deduplication`, `Conditions` |
+| `evaluate-conditions-without-pending-entries` | 2 | `Conditions`, `Atomicity` |
+| `apply-a-retry-again`, `take-an-expired-producer-for-a-new-one` | 2 | `Deduplication` |
+| `commit-on-the-leaders-flush-alone`, `commit-before-the-fence` | 1 | `SingleOrder` and others |
+| `acknowledge-before-the-flush` | 0; 2 with 5 scenarios of `slow-disk` | `Flush` |
+| `ignore-the-restart-marker` | 0; 2 with 5 scenarios of `survivor-loss` | `Durability`, `SingleOrder`, `Conditions` |
+| `read-without-confirmation` | 0; 1 with 5 scenarios of `paused-leader` | `Conditions` |
+
+The last row was a gap. A leader behind a cut starts to fence after 200 ms, before its peer campaigns, so no cut ever
+produces a deposed leader that still counts as paired. `paused-leader` was added for it. Two seeds are too few to catch
+every bug of this kind, so the test in the suite does not replace a run of many seeds.
+
+## What it found
+
+No run broke one of the five promises. These came from the runs, from careless use of the command line, and from reading
+the code against its libraries:
+
+| Finding | Found by |
+|---|---|
+| A leader that stepped down answered `NOT_LEADER` to calls that allowed forwarding. | `ReplyForm`, in every seed |
+| The fault targets `rack-a` and `rack-b` ignored the rack of a node that was added later, so a rack cut was incomplete. | `Copies`, after `node-replacement` |
+| openraft lets a restarted leader campaign although elections are disabled. A witness leader on an old disk could undo a CAS. | Reading `enable_leader_restore` |
+| AWS answers a probe with 403 unless the role has `s3:ListBucket`, which would show only in the first rack cut. | Reading the docs of `HeadObject` |
+| `cluster rebuild-store` discarded the registers of a healthy store without a question. | Careless use |
+| `--marker-file` overwrote an unrelated file, and a node kept running with another cluster's witness. | Careless use |
+
+## Wrong guesses
+
+- A node that exited after `local heal` looked like a crash. The injected flush error had been waiting for the next flush.
+- A dump that failed after `corruption` looked like a missing repair. The cluster had been stopped within a second of the
+  detection. The run now restarts it until the scrub has finished.
