@@ -149,8 +149,13 @@ pub async fn run_script(
     run.finish_run(streams).await
 }
 
-/// Runs the checker, and porcupine-rs too if `uses_porcupine` is set.
+/// Runs the checker, and then porcupine-rs if `uses_porcupine` is set and the history has passed so far.
 pub fn run_checkers(history: &History, uses_porcupine: bool) -> Verdict {
     let verdict = check_history(history);
-    if uses_porcupine { verdict.merge_with(check_with_porcupine(history, PORCUPINE_TIMEOUT)) } else { verdict }
+    // On a history that is known to be wrong, the search can take exponential time and adds nothing.
+    if uses_porcupine && verdict.violation_count == 0 {
+        verdict.merge_with(check_with_porcupine(history, PORCUPINE_TIMEOUT))
+    } else {
+        verdict
+    }
 }

@@ -10,7 +10,7 @@ use twinlog_client::{Client, ClientConfig};
 use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 
-use super::{GroupCursor, KeySpace, Progress};
+use super::{GroupCursor, KeySpace, Progress, thread_share::MAX_THREADS_PER_CLIENT};
 use crate::{
     clock::RunClock,
     history::{Stream, StreamRole},
@@ -102,7 +102,7 @@ impl LoadContext {
     /// `index` counts the streams of `role` over all machines.
     pub(super) fn create_stream(&self, role: StreamRole, index: u32) -> Stream {
         let LoadPlan { workload, first_stream_id, machine_index, machine_count, .. } = &self.plan;
-        let counts = [workload.load.clients, *machine_count, workload.load.subscribers];
+        let counts = [workload.load.clients * MAX_THREADS_PER_CLIENT, *machine_count, workload.load.subscribers];
         let first_index: u32 = counts[..role as usize].iter().sum();
         Stream { id: first_stream_id + first_index + index, role, machine: *machine_index, ..Stream::default() }
     }

@@ -43,6 +43,18 @@ pub struct OperationGenerator<'a> {
     popularity: Option<Zipf<f64>>,
 }
 
+impl PlannedOperation {
+    /// Returns the key that selects the group.
+    pub fn get_key(self) -> u32 {
+        match self {
+            Self::Append { key, .. }
+            | Self::Transfer { keys: [key, _], .. }
+            | Self::Get { key }
+            | Self::Read { key, .. } => key,
+        }
+    }
+}
+
 impl ArrivalTimes {
     /// Returns the arrivals of one of `client_count` clients, which share the workload's rate.
     pub fn new(workload: &Workload, client_index: u32, client_count: u32) -> Self {

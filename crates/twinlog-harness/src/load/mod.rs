@@ -1,10 +1,11 @@
-//! The open-loop load generator. Each client has its own thread, runtime, connections and stream.
+//! The open-loop load generator. Each thread has its own runtime, connections and stream.
 
 mod context;
 mod generator;
 mod key_space;
 mod recorder;
 mod side_streams;
+mod thread_share;
 
 use std::{
     sync::{
@@ -30,6 +31,7 @@ pub use self::{
 use self::{
     generator::{OperationGenerator, PlannedOperation},
     recorder::{CallTime, MIX_READ_RECORDS, Recorder},
+    thread_share::ThreadShare,
 };
 use crate::{
     clock::PreciseTimer,
@@ -97,20 +99,19 @@ pub async fn run_load(context: &Arc<LoadContext>) -> Result<Vec<Stream>> {
     Ok(streams)
 }
 
-/// Runs this machine's clients. Each calls `connect` on its own thread.
+/// Runs this machine's clients. Each of their threads calls `connect`.
 pub async fn run_clients<S: Submitter>(
     context: &Arc<LoadContext>,
     connect: impl AsyncFnOnce() -> Result<S> + Clone + Send + 'static,
 ) -> Result<Vec<Stream>> {
     let plan = &context.plan;
-    let start_client = |index| {
+    let start_thread = |share: ThreadShare| {
         let (context, connect) = (context.clone(), connect.clone());
-        run_on_own_thread(format!("load-{index}"), async move || run_client(&context, index, connect().await?).await)
+        let name = format!("load-{}-{}", share.client_index, share.thread_index);
+        run_on_own_thread(name, async move || run_client(&context, share, connect().await?).await)
     };
-    try_join_all(
-        (plan.machine_index..plan.workload.load.clients).step_by(plan.machine_count as usize).map(start_client),
-    )
-    .await
+    let core_count = std::thread::available_parallelism()?.get() as u32;
+    try_join_all(ThreadShare::list_shares(plan, core_count).into_iter().map(start_thread)).await
 }
 
 /// Runs the future that `create_future` returns on a new thread with a single-threaded runtime.
@@ -130,9 +131,10 @@ pub fn run_on_own_thread<T: Send + 'static, F: AsyncFnOnce() -> Result<T> + Send
     }
 }
 
-async fn run_client(context: &LoadContext, client_index: u32, submitter: impl Submitter) -> Result<Stream> {
+async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl Submitter) -> Result<Stream> {
+    let client_index = share.client_index;
     let workload = &context.plan.workload;
-    let client = RecordingClient::new(context, StreamRole::Load, client_index, submitter);
+    let client = RecordingClient::new(context, StreamRole::Load, share.get_stream_index(), submitter);
     let mut generator = OperationGenerator::new(workload, &context.key_space, client_index);
     let arrivals = ArrivalTimes::new(workload, client_index, workload.load.clients);
     // A growing vector would be copied during the run, and that pause would count as latency.
@@ -156,7 +158,10 @@ async fn run_client(context: &LoadContext, client_index: u32, submitter: impl Su
             for _ in 0..MAX_BURST_OPERATIONS {
                 let Some(scheduled_us) = arrivals.next_if(|time_us| *time_us <= start_us) else { break };
                 let operation = generator.draw_operation(scheduled_us);
-                client.submit_planned(context, operation, CallTime { scheduled_us, start_us }, &transfer_sender);
+                let group = context.key_space.find_group(operation.get_key());
+                if share.includes_group(&context.plan.metadata, group) {
+                    client.submit_planned(group, operation, CallTime { scheduled_us, start_us }, &transfer_sender);
+                }
             }
         }
         drop(transfer_sender);
@@ -187,27 +192,23 @@ impl<S: Submitter> RecordingClient<S> {
     /// For a transfer, sends the index of its get and the size of its values to `transfers` once the get succeeds.
     fn submit_planned(
         &self,
-        context: &LoadContext,
+        group: u32,
         operation: PlannedOperation,
         time: CallTime,
         transfers: &mpsc::UnboundedSender<(usize, u32)>,
     ) {
-        let find_group = |key| context.key_space.find_group(key);
         let mut recorder = self.lock_recorder();
         let call = match operation {
-            PlannedOperation::Append { key, value_bytes } => {
-                recorder.start_append(time, find_group(key), key, value_bytes)
-            }
-            PlannedOperation::Get { key } => recorder.start_get(time, OperationKind::Get, find_group(key), &[key]),
-            PlannedOperation::Read { key, position } => {
-                let group = find_group(key);
+            PlannedOperation::Append { key, value_bytes } => recorder.start_append(time, group, key, value_bytes),
+            PlannedOperation::Get { key } => recorder.start_get(time, OperationKind::Get, group, &[key]),
+            PlannedOperation::Read { position, .. } => {
                 let GroupCursor { start_offset, end_offset, .. } = recorder.get_cursor(group);
                 let from_offset = start_offset + (end_offset.saturating_sub(start_offset) as f64 * position) as u64;
                 recorder.start_read(time, group, from_offset, MIX_READ_RECORDS)
             }
             PlannedOperation::Transfer { keys, value_bytes } => {
                 let distinct_keys = if keys[0] == keys[1] { &keys[..1] } else { &keys };
-                let call = recorder.start_get(time, OperationKind::TransferGet, find_group(keys[0]), distinct_keys);
+                let call = recorder.start_get(time, OperationKind::TransferGet, group, distinct_keys);
                 drop(recorder);
                 let transfers = transfers.clone();
                 return self.submit_call(call, move |index| _ = transfers.send((index, value_bytes)));
