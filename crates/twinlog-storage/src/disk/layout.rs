@@ -29,6 +29,9 @@ pub(crate) struct Layout {
     pub compacted_index: LogIndex,
     /// Compaction dropped records because of entries up to this index, so only a log that reaches it is complete.
     pub reference_index: LogIndex,
+    /// The last entry from which compaction has dropped a tombstone. Earlier records of another
+    /// replica must not be mixed with later ones of this, or a deleted key could return.
+    pub dropped_tombstone_index: LogIndex,
     /// The start offset at the last compaction.
     pub compaction_offset: u64,
     /// The start offset when a compaction last went over all retained records.

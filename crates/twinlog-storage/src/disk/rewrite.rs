@@ -9,7 +9,7 @@ use super::layout::{Layout, LayoutWriter};
 use super::pacer::Pacer;
 use super::segment::{Segment, SegmentBuilder, scan_paced};
 use super::{Disk, JobError, ReadError};
-use crate::command::{Command, CommandEncoder, get_command};
+use crate::command::{Command, CommandEncoder, get_command, get_payload_bytes, iterate_records};
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
@@ -30,16 +30,24 @@ pub(crate) enum TaskOutput {
         positions: Range<usize>,
         run: Option<KeyRun>,
     },
-    /// `compacted_index` is set by a compaction.
+    /// `compaction` is `None` for a merge.
     Segments {
         positions: Range<usize>,
         segments: Vec<Segment>,
-        compacted_index: Option<LogIndex>,
+        compaction: Option<CompactedRange>,
     },
     Index {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
+}
+
+/// How far a compaction went.
+#[derive(Clone, Copy)]
+pub(crate) struct CompactedRange {
+    /// The last trimmed entry.
+    pub last_index: LogIndex,
+    dropped_tombstone_index: LogIndex,
 }
 
 impl Task {
@@ -77,10 +85,10 @@ impl Task {
                 scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
                     Ok(builder.push_entry(&entry)?)
                 })?;
-                Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compacted_index: None })
+                Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
             Self::Compact { positions, trim_offset, tombstones } => {
-                let (segments, compacted_index) = compact_segments(
+                let (segments, range) = compact_segments(
                     layout,
                     &layout.segments[positions.clone()],
                     trim_offset,
@@ -88,7 +96,7 @@ impl Task {
                     writer,
                     read_pacer,
                 )?;
-                Ok(TaskOutput::Segments { positions, segments, compacted_index: Some(compacted_index) })
+                Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
                 let mut rows = Vec::new();
@@ -116,12 +124,14 @@ impl TaskOutput {
             Self::MergedRuns { positions, run } if current.runs.starts_with(&planned.runs[..positions.end]) => {
                 current.runs.splice(positions, run);
             }
-            Self::Segments { positions, segments, compacted_index }
+            Self::Segments { positions, segments, compaction }
                 if current.segments.starts_with(&planned.segments[..positions.end]) =>
             {
                 current.replace_segments(positions, segments);
-                if let Some(compacted_index) = compacted_index {
-                    current.compacted_index = current.compacted_index.max(compacted_index);
+                if let Some(range) = compaction {
+                    current.compacted_index = current.compacted_index.max(range.last_index);
+                    current.dropped_tombstone_index =
+                        current.dropped_tombstone_index.max(range.dropped_tombstone_index);
                     current.reference_index = current.reference_index.max(planned.last_index);
                 }
             }
@@ -139,7 +149,7 @@ impl TaskOutput {
 }
 
 /// Rewrites `inputs` as the retained records of their trimmed entries, followed by the other entries.
-/// Also returns the last trimmed index.
+
 fn compact_segments(
     layout: &Layout,
     inputs: &[Segment],
@@ -147,7 +157,7 @@ fn compact_segments(
     tombstones: Tombstones,
     writer: &mut LayoutWriter<'_>,
     read_pacer: &mut Pacer,
-) -> Result<(Vec<Segment>, LogIndex), JobError> {
+) -> Result<(Vec<Segment>, CompactedRange), JobError> {
     let disk = writer.segments.disk;
     let mut entries = Vec::new();
     scan_paced::<JobError>(disk, read_pacer, inputs, |entry| {
@@ -166,12 +176,17 @@ fn compact_segments(
         trimmed.iter().filter_map(|entry| retain_records(entry, &latest_offsets, &mut encoder)).collect();
     let mut segments = Vec::new();
     for part in [&retained, kept] {
-        let expected_bytes = part.iter().map(|entry| crate::command::get_payload_bytes(entry) as u64).sum();
+        let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
         let mut builder = SegmentBuilder::new(&mut writer.segments, expected_bytes);
         part.iter().try_for_each(|entry| builder.push_entry(entry))?;
         segments.extend(builder.finish()?);
     }
-    Ok((segments, trimmed.last().map_or(LogIndex(0), |entry| entry.index)))
+    let has_tombstone = |entry: &&Entry| iterate_records(entry, 0).any(|record| record.is_tombstone);
+    // A tombstone that a later record replaces needs no mention: that record takes its role.
+    let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
+    let [last_index, dropped_tombstone_index] =
+        [trimmed.last(), last_dropped].map(|entry| entry.map_or(LogIndex(0), |entry| entry.index));
+    Ok((segments, CompactedRange { last_index, dropped_tombstone_index }))
 }
 
 /// Returns the sorted offsets of the records in `entries` that must outlive the trim.

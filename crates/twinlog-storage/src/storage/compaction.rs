@@ -13,7 +13,7 @@ use super::{RETRY_DELAY, Storage};
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacer::{Pace, Pacer};
-use crate::disk::rewrite::{Task, TaskOutput};
+use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
 use crate::timer::Timer;
@@ -173,7 +173,8 @@ impl Storage {
             }
         };
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
-        let TaskOutput::Segments { compacted_index: Some(compacted_index), .. } = output else {
+        let TaskOutput::Segments { compaction: Some(CompactedRange { last_index: compacted_index, .. }), .. } = output
+        else {
             self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));
             return;
         };

@@ -205,6 +205,33 @@ fn scrub_finds_damage_that_the_peer_repairs() {
     }
 }
 
+#[test]
+fn peer_that_is_behind_repairs_the_records_that_it_has() {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    pair.transfer_snapshot();
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 300..400);
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 400);
+    let (name, position) = find_bytes(&pair.disks[0], "data", &format_value(GROUP, 10));
+    pair.disks[0].flip_bit(&name, position);
+    pair.run_rounds(500);
+    pair.transfer_snapshot();
+}
+
+#[test]
+fn repair_from_an_uncompacted_peer_does_not_revive_a_deleted_key() {
+    let mut pair = NodePair::new(200, StorageConfig::new_for_simulation());
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(11), None)], None));
+    pair.nodes[0].run_checkpoint();
+    pair.transfer_snapshot();
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 201);
+    let (name, position) = find_bytes(&pair.disks[0], "data", &format_value(GROUP, 10));
+    pair.disks[0].flip_bit(&name, position);
+    pair.run_rounds(500);
+    pair.transfer_snapshot();
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 200, failure_persistence: None, ..ProptestConfig::default() })]
 

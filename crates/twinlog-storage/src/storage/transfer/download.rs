@@ -75,7 +75,8 @@ impl Storage {
         }
     }
 
-    /// Compacted prefixes differ between replicas, so one is only ever replaced as a whole.
+    /// Compacted prefixes differ between replicas, so a repair in one starts at index 1, and reaches past every
+    /// dropped tombstone. It reaches no further, because a peer that is behind may not have more.
     pub(super) fn start_range_repair(
         &mut self,
         group_id: GroupId,
@@ -84,18 +85,17 @@ impl Storage {
         last_index: LogIndex,
     ) {
         let Some(log) = self.get_log(group_id) else { return };
-        let compacted_index = log.stored.layout.compacted_index;
+        let layout = &log.stored.layout;
+        let (compacted_index, min_last_index) =
+            (layout.compacted_index, last_index.max(layout.dropped_tombstone_index));
+        let last_segment =
+            layout.segments[..layout.segments.partition_point(|segment| segment.first_index <= min_last_index)].last();
+        let last_index = last_segment.map_or(min_last_index, |segment| segment.last_index.max(min_last_index));
         let staged = StagedData {
             layout: Layout { last_index: first_index.get_previous(), ..Layout::default() },
             ..StagedData::default()
         };
-        self.start_download(
-            group_id,
-            peer,
-            Goal::Repair { first_index, compacted_index },
-            staged,
-            last_index.max(compacted_index),
-        );
+        self.start_download(group_id, peer, Goal::Repair { first_index, compacted_index }, staged, last_index);
     }
 
     /// Acts on a download whose last chunk is staged.
@@ -135,6 +135,7 @@ impl Storage {
             if first_index == LogIndex(1) {
                 layout.compacted_index = layout.compacted_index.max(received.compacted_index);
                 layout.reference_index = layout.reference_index.max(received.reference_index);
+                layout.dropped_tombstone_index = layout.dropped_tombstone_index.max(received.dropped_tombstone_index);
                 layout.full_compaction_offset = 0;
                 if !layout.is_indexed() {
                     // The part that is already indexed can name a record whose tombstone is now gone.

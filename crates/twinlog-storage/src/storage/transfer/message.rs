@@ -14,6 +14,7 @@ pub(super) struct Prefix {
     pub id: u64,
     pub compacted_index: LogIndex,
     pub reference_index: LogIndex,
+    pub dropped_tombstone_index: LogIndex,
     pub full_compaction_offset: u64,
 }
 

@@ -395,6 +395,7 @@ impl Storage {
             if let Some(prefix) = prefix {
                 (staged.layout.compacted_index, staged.layout.reference_index) =
                     (staged.layout.last_index, prefix.reference_index);
+                staged.layout.dropped_tombstone_index = prefix.dropped_tombstone_index;
             }
         }
         if let Goal::Snapshot { offer, .. } = &download.goal {
