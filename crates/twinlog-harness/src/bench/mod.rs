@@ -30,8 +30,8 @@ use crate::{
 
 /// The time that the nodes get to answer the sample at the end of the load.
 const LAST_SAMPLE_DELAY_S: f64 = 0.1;
-/// How long porcupine-rs may search in one group.
-pub const PORCUPINE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long porcupine-rs may search in one group. Its memory grows for as long as it searches.
+pub const PORCUPINE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The cluster that a run uses.
 pub struct Target<'a> {
