@@ -56,7 +56,7 @@ impl Budget {
     /// Charges `byte_count` bytes even beyond the limit, for memory that is bounded in another way.
     pub fn force_charge(self: &Arc<Self>, byte_count: usize) -> Charge {
         let mut charge = Charge { budget: self.clone(), byte_count: 0 };
-        charge.add_bytes(byte_count);
+        charge.set_byte_count(byte_count);
         charge
     }
 
@@ -73,30 +73,24 @@ pub(crate) struct Charge {
 }
 
 impl Charge {
+    /// Returns the size of the charge.
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
-    /// Increases the charge, even beyond the limit.
-    pub fn add_bytes(&mut self, byte_count: usize) {
-        self.byte_count += byte_count;
+    /// Changes the charge, even beyond the limit.
+    pub fn set_byte_count(&mut self, byte_count: usize) {
+        let difference = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
         for budget in self.budget.iterate_ancestors() {
-            budget.used_bytes.fetch_add(byte_count, Relaxed);
-        }
-    }
-
-    /// Reduces the charge by `byte_count`, which must not exceed it.
-    pub fn release_bytes(&mut self, byte_count: usize) {
-        self.byte_count -= byte_count;
-        for budget in self.budget.iterate_ancestors() {
-            budget.used_bytes.fetch_sub(byte_count, Relaxed);
+            // Atomic addition wraps, so this subtracts if the charge has shrunk.
+            budget.used_bytes.fetch_add(difference, Relaxed);
         }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.release_bytes(self.byte_count);
+        self.set_byte_count(0);
     }
 }
 

@@ -156,9 +156,11 @@ impl Producer {
     }
 
     fn find_result(&self, sequence: u64) -> Result<usize, usize> {
-        // A new sequence is the common case, and a busy group has thousands of results.
-        if self.results.back().is_none_or(|last| last.sequence < sequence) {
-            return Err(self.results.len());
+        // A busy group has thousands of results, and a request names a new sequence or the last one.
+        match self.results.back().map(|last| last.sequence) {
+            Some(last_sequence) if last_sequence == sequence => return Ok(self.results.len() - 1),
+            Some(last_sequence) if last_sequence > sequence => {}
+            _ => return Err(self.results.len()),
         }
         self.results.binary_search_by_key(&sequence, |result| result.sequence)
     }

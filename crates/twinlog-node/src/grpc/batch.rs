@@ -48,6 +48,8 @@ pub(super) struct BatchSession {
     client_id: ClientId,
     pending_calls: Slab<PendingCall>,
     /// The sum of the `charged_bytes` of `pending_calls`.
+    pending_bytes: usize,
+    /// Follows `pending_bytes` after each turn or batch of replies, which spares each call the atomic operations.
     pending_charge: Charge,
     forwarded_calls: FuturesUnordered<BoxFuture<'static, (usize, call_reply::Result)>>,
     unsent: BatchReply,
@@ -60,6 +62,7 @@ impl BatchSession {
     pub fn new(context: Arc<NodeContext>, caller: Caller, output: mpsc::UnboundedSender<Result<Bytes, Error>>) -> Self {
         Self {
             client_id: context.allocate_client_id(),
+            pending_bytes: 0,
             pending_charge: caller.budget.force_charge(0),
             context,
             caller,
@@ -83,10 +86,10 @@ impl BatchSession {
             tokio::select! {
                 biased;
                 replies = shard_replies.recv() => match replies {
-                    Some(replies) => replies.into_iter().for_each(|reply| self.handle_shard_reply(reply)),
+                    Some(replies) => self.handle_shard_replies(replies),
                     None => return drop(self.output.send(Err(create_stopped_error()))),
                 },
-                Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result),
+                Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result, Instant::now()),
                 turn = turns.next(), if end_status.is_none() => end_status = match turn {
                     Some(Ok(turn)) => self.submit_calls(turn).err().map(Err),
                     Some(Err(error)) => Some(Err(error)),
@@ -94,6 +97,7 @@ impl BatchSession {
                 },
                 () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
             }
+            self.pending_charge.set_byte_count(self.pending_bytes);
             self.send_replies();
         }
         if let Some(Err(error)) = end_status {
@@ -137,7 +141,7 @@ impl BatchSession {
             let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
             match self.caller.admit_call(&self.context, &call, charged_bytes) {
                 Ok(kind) => {
-                    self.pending_charge.add_bytes(charged_bytes);
+                    self.pending_bytes += charged_bytes;
                     let forwardable_copy = copy_for_forwarding(&call).map(Box::new);
                     let pending = PendingCall { id: call.id, kind, charged_bytes, arrival_time, forwardable_copy };
                     call.id = self.pending_calls.insert(pending) as u64;
@@ -149,7 +153,12 @@ impl BatchSession {
         Ok(())
     }
 
-    fn handle_shard_reply(&mut self, reply: CallReply) {
+    fn handle_shard_replies(&mut self, replies: Vec<CallReply>) {
+        let now = Instant::now();
+        replies.into_iter().for_each(|reply| self.handle_shard_reply(reply, now));
+    }
+
+    fn handle_shard_reply(&mut self, reply: CallReply, now: Instant) {
         let index = reply.id as usize;
         let (Some(pending), Some(result)) = (self.pending_calls.get_mut(index), reply.result) else { return };
         match pending.forwardable_copy.take_if(|_| is_forwardable(&result)) {
@@ -158,15 +167,15 @@ impl BatchSession {
                 self.forwarded_calls
                     .push(Box::pin(async move { (index, context.forwarder.forward_call(*call, arrival_time).await) }));
             }
-            None => self.complete_call(index, result),
+            None => self.complete_call(index, result, now),
         }
     }
 
-    fn complete_call(&mut self, index: usize, result: call_reply::Result) {
+    fn complete_call(&mut self, index: usize, result: call_reply::Result, now: Instant) {
         let pending = self.pending_calls.remove(index);
-        self.pending_charge.release_bytes(pending.charged_bytes);
+        self.pending_bytes -= pending.charged_bytes;
         let result = self.caller.admit_reply(result);
-        self.context.metrics.record_call(pending.kind, pending.arrival_time.elapsed(), &result);
+        self.context.metrics.record_call(pending.kind, now - pending.arrival_time, &result);
         self.queue_reply(pending.id, result);
     }
 

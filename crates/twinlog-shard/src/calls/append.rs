@@ -236,8 +236,10 @@ impl Group {
             }
             return refuse(ErrorCode::SequenceGap, format!("after_sequence {after_sequence} has no outcome yet"));
         }
-        if producer.is_some_and(|producer| producer.count_results_after(confirmed_sequence) >= MAX_UNCONFIRMED_RESULTS)
-        {
+        if producer.is_some_and(|producer| {
+            producer.get_result_count() >= MAX_UNCONFIRMED_RESULTS
+                && producer.count_results_after(confirmed_sequence) >= MAX_UNCONFIRMED_RESULTS
+        }) {
             let message =
                 format!("the producer has {MAX_UNCONFIRMED_RESULTS} unconfirmed results; raise confirmed_sequence");
             return refuse(ErrorCode::TooManyUnconfirmed, message);

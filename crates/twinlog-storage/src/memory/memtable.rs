@@ -133,6 +133,10 @@ impl Memtable {
         let mut frozen = std::mem::take(&mut self.active);
         let unapplied = frozen.drain(frozen_count..);
         self.active = unapplied.map(|slot| Slot { entry: copy_entry(&slot.entry, arena), ..slot }).collect();
+        if !self.active.is_empty() {
+            // The group is busy, and growing its slots step by step would copy megabytes on the shard's thread.
+            self.active.reserve_exact(frozen_count);
+        }
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 
