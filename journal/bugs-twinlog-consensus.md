@@ -19,3 +19,4 @@ committed entry. The regression tests are in `crates/twinlog-model/tests/scripte
 | Code review: a leader's messages ended a campaign that the register had refused. A follower that still suspected that leader then read the register, and restarted its own catch-up, at every tick. | The campaign stays, and reads again only in a new epoch. | `follower_that_suspects_a_live_solo_leader_reads_the_register_once_per_epoch` |
 | Code review: with the witness down, a planned move began again right after each timeout, so the group never committed. | A move needs R7's write first. | `planned_move_returns_to_the_old_peer_until_the_witness_is_back` |
 | Simulation (seeds 12770 and 23850): a leader lost power with its fence in flight, was refused as unverified, and never saw the fence land. The model had missed it, because its liveness check dropped abandoned writes. | It reads again while its log has a solo epoch above the register's. The liveness check now lands such writes last, and the scenario `late-fence` fails without the fix. A late R7 write needs no polling: whoever it admits was admitted before. | `rebooted_leader_notices_that_its_fence_has_landed_late` |
+| Walk 519,957: an `Append` of an ended process arrived after its successor's `NotLeading`, and the follower waited for that leader again. A node drops the frames of a replaced link, so only the model can do this. | Only `Synchronize` confirms a leader, and a replica that does not lead corrects the reply to it. | `late_messages_of_an_ended_process_do_not_confirm_it_as_leader` |

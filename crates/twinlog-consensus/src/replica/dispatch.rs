@@ -70,6 +70,9 @@ impl Replica {
             MessageBody::VoteReply { candidate_boot_id, decision } => {
                 self.handle_vote_reply(context, sender_id, candidate_boot_id, decision, is_term_current);
             }
+            MessageBody::SynchronizeReply(_) if !self.is_leader() => {
+                self.send_message(context, sender_id, MessageBody::NotLeading);
+            }
             _ if !is_term_current => {}
             MessageBody::Acknowledge(acknowledgement) => self.handle_acknowledgement(context, sender, acknowledgement),
             MessageBody::SynchronizeReply(reply) => self.handle_synchronize_reply(context, sender, &reply),

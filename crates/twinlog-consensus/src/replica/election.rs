@@ -83,7 +83,7 @@ impl Replica {
 
     pub(super) fn start_campaign(&mut self, context: &mut Context, peer_health: PeerHealth) {
         if !self.may_campaign() {
-            self.following.is_leader_in_doubt |= peer_health == PeerHealth::Failed;
+            self.following.is_leader_confirmed &= peer_health == PeerHealth::Healthy;
             return;
         }
         let previous_health = self.campaign.as_ref().map(|campaign| campaign.peer_health);

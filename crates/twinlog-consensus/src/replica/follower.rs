@@ -14,8 +14,9 @@ const MAX_REPORTED_RUN_COUNT: usize = 16;
 pub(super) struct Following {
     /// The leader of the term, which receives the acknowledgements.
     pub leader: Option<ReplicaId>,
-    /// `leader` may have stopped leading since its last message.
-    pub is_leader_in_doubt: bool,
+    /// `leader` has sent `Synchronize`, and nothing since suggests that it has stopped leading. No other message
+    /// confirms it, because only the reply to this one is certain to be corrected by a replica that does not lead.
+    pub is_leader_confirmed: bool,
     /// The log is known to equal the leader's up to this index.
     pub matched_index: LogIndex,
     pub verification_target: Option<LogPosition>,
@@ -29,7 +30,7 @@ pub(super) struct Following {
 
 impl Following {
     pub fn doubt_leader(&mut self, replica_id: ReplicaId) {
-        self.is_leader_in_doubt |= self.leader == Some(replica_id);
+        self.is_leader_confirmed &= self.leader != Some(replica_id);
     }
 }
 
@@ -37,7 +38,7 @@ impl Replica {
     /// Records a message from the leader of the current term.
     pub(super) fn follow_leader(&mut self, leader: ReplicaId, is_term_new: bool) {
         self.following.leader = Some(leader);
-        self.following.is_leader_in_doubt = false;
+
         self.campaign.take_if(|campaign| is_term_new || !campaign.is_replacing_failed_leader());
     }
 
@@ -51,6 +52,7 @@ impl Replica {
     pub(super) fn handle_synchronize(&mut self, context: &mut Context, leader: ReplicaId, session: u64) {
         // This reply may replace a held one, so it must also answer any later request that overtook this one.
         self.following.session = self.following.session.max(session);
+        self.following.is_leader_confirmed = true;
         self.following.read_round = 0;
         self.following.last_acknowledgement = Acknowledgement::default();
         self.following.has_requested_synchronization = false;

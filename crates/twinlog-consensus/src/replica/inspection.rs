@@ -35,7 +35,7 @@ impl Replica {
         if self.is_leader() {
             return Some(self.get_replica_id());
         }
-        self.following.leader.filter(|_| self.campaign.is_none() && !self.following.is_leader_in_doubt)
+        self.following.leader.filter(|_| self.campaign.is_none() && self.following.is_leader_confirmed)
     }
 
     /// Returns the other member of the last pair in the log, if that pair names this replica.

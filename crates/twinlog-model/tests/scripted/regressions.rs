@@ -157,3 +157,16 @@ fn rebooted_leader_notices_that_its_fence_has_landed_late() {
     group.run(Action::ExpireDeadline(A));
     group.assert_solo(A);
 }
+
+#[test]
+fn late_messages_of_an_ended_process_do_not_confirm_it_as_leader() {
+    let mut group = TestGroup::start_paired();
+    group.hold(Hold::MessagesFrom(A));
+    group.run(Action::Append(A));
+    group.run(Action::Connect(A, B));
+    group.restart(A, RestartKind::Crash);
+    group.run(Action::Connect(A, B));
+    group.deliver_newest_message(A);
+    group.release(Hold::MessagesFrom(A));
+    assert_eq!(group.get_status(B).leader, None);
+}
