@@ -1,0 +1,44 @@
+# The deterministic simulation
+
+## How to check a run
+
+| Option | Why not, or why |
+|---|---|
+| Record the clients' history, and search for a linearization | Not built. The search is slow with thousands of unknown outcomes, reports a violation long after its cause, and cannot see promises 1, 4 and 5. The real-process tests do this. |
+| Compare the logs at the end | Not built. Trims and retention have removed most of the evidence by then. |
+| Watch every node's log after each step, and keep one reference history | Chosen. The commit order is then known, so a reply is checked by a lookup, at the step that emits it. |
+
+The checker needs only read access. An entry cannot commit before its flush, so it stays in the unapplied part of a log
+for at least one step, where the checker copies it. A read is checked against what had committed anywhere when the call
+arrived. That is stricter than linearizability, which only counts what a client has seen, and the protocol meets it.
+
+Each seed uses a random subset of the kinds of faults. With all kinds at once, a cluster is mostly down, and a race
+between two particular kinds is rare.
+
+## Cost of a seed
+
+The first version took 120 ms of CPU per seed. A profile showed over half of it in the allocator and in map clones: the
+simulated file system cloned its directory at each change. An undo list and mimalloc, applied together, brought a seed to
+about 27 ms. Later schedules are longer.
+
+## What it found
+
+No run has broken a safety property. Every failure was one of liveness, or a mistake in the checker's rule for which
+groups may need an operator.
+
+| Found | Where it is recorded |
+|---|---|
+| Calls that waited for the disk had no timeout. Bulk transfers repeated for ever. | [bugs-twinlog-shard.md](bugs-twinlog-shard.md) |
+| A survivor never saw its own late fence after a reboot. | [bugs-twinlog-consensus.md](bugs-twinlog-consensus.md) |
+| The repair of a survivor and the catch-up of its peer waited for each other. | [bugs-twinlog-storage.md](bugs-twinlog-storage.md) |
+| Three dead ends in forced recovery and moves. | [bugs-twinlog-cluster.md](bugs-twinlog-cluster.md) |
+
+## Wrong guesses
+
+- Three seeds missed the bound of 30 s while their followers were still catching up. The guess was that their drawn
+  transfer rate could not copy the backlog in time, so the bound got a term for that. They still failed. The counters
+  showed that the limit on repeated transfers was never applied, because the follower's resynchronization ended the stream
+  before storage reported the completion. With that fixed, all three pass within the original bound, and the term is gone.
+- The mutation that skips the flush of the directory survived at first. The simulated disk kept a prefix of the directory
+  changes, as a journaling file system does, and under that model the flush hardly matters. It now keeps any subset, as
+  POSIX allows. Storage passed unchanged, and the mutation is caught.
