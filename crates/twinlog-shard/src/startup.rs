@@ -150,6 +150,8 @@ impl Shard {
     /// may hold the only copy of acknowledged writes, so it is archived (R12).
     pub(crate) fn remove_replica(&mut self, group_id: GroupId, current_generation: Generation) {
         let Some(mut group) = self.groups.remove(group_id) else { return };
+        // Storage would answer them from a later replica of the group, which may be behind or of another generation.
+        self.refuse_disk_reads(|read_group_id, _| read_group_id == group_id);
         let host = &mut self.host;
         group.end_leadership(host);
         group.refuse_parked_calls(host);

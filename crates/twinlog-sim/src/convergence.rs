@@ -112,9 +112,10 @@ impl Simulation {
         let has_damage = (0..self.config.node_count).any(|node_id| self.is_damaged(node_id, group));
         let has_leader =
             self.list_replicas(group).any(|(_, replica)| replica.get_status().group_state != GroupState::Unavailable);
-        let has_stopped_replica =
-            self.list_replicas(group).any(|(_, replica)| replica.get_status().role == Role::Stopped);
         let generation = self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max();
+        let has_stopped_replica = self.list_replicas(group).any(|(_, replica)| {
+            Some(replica.get_generation()) == generation && replica.get_status().role == Role::Stopped
+        });
         let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation;
         if self.operator.recovering_groups.contains(&group) && (has_stopped_replica || is_register_ahead || !has_leader)
         {

@@ -255,8 +255,10 @@ impl Schedule {
                 self.perform_action(Action::Cut)?;
                 self.simulation.run_for(self.time_scale * 4)?;
                 // A replica cannot detect a store that has returned to the state that it last saw, so a backup is
-                // safe only while no group is solo.
-                if !self.is_fully_paired() {
+                // safe only while no group is solo and no replaced replica can exist.
+                if !self.is_fully_paired()
+                    || self.simulation.get_metadata().groups.iter().any(|placement| placement.moved)
+                {
                     return Ok(());
                 }
                 Fault::RestoreStore

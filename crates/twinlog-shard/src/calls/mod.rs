@@ -240,7 +240,8 @@ impl Shard {
 
     /// Answers the calls whose deadline has passed.
     pub(crate) fn expire_calls(&mut self) {
-        self.expire_disk_reads();
+        let now = self.host.now.monotonic;
+        self.refuse_disk_reads(|_, deadline| deadline <= now);
         let mut group_ids = mem::take(&mut self.host.calls.waiting_groups);
         group_ids.retain(|&group_id| {
             self.groups.get_mut(group_id).is_some_and(|group| {
@@ -253,11 +254,11 @@ impl Shard {
         self.cancel_unneeded_probes();
     }
 
-    /// Answers the calls whose disk read has outlasted their deadline. Its late result is ignored.
-    fn expire_disk_reads(&mut self) {
-        let now = self.host.now.monotonic;
-        let expired = self.host.calls.disk_reads.extract_if(.., |_, (_, read)| read.get_caller().deadline <= now);
-        for (_, (group_id, read)) in expired.collect::<Vec<_>>() {
+    /// Refuses the calls that wait for a disk read and meet `is_selected`. The late results are ignored.
+    pub(crate) fn refuse_disk_reads(&mut self, is_selected: impl Fn(GroupId, MonotonicTime) -> bool) {
+        let reads = &mut self.host.calls.disk_reads;
+        let selected = reads.extract_if(.., |_, (group_id, read)| is_selected(*group_id, read.get_caller().deadline));
+        for (_, (group_id, read)) in selected.collect::<Vec<_>>() {
             let message =
                 format!("node {} could not read group {group_id} from its disk in time", self.host.get_node_id());
             let error = api::Error::not_applied(ErrorCode::Unavailable, message);
@@ -277,7 +278,14 @@ impl Shard {
                     result.map(append::ReadResult::Keys).map_err(convert_storage_error),
                 );
             }
-            Some((group_id, DiskRead::Get { call, header })) => self.host.finish_get(group_id, call, header, result),
+            Some((group_id, DiskRead::Get { call, header })) => match self.groups.get(group_id) {
+                // The result is of the current state, whose offsets a forced recovery may have reused.
+                Some(group) if group.replica.get_generation().0 != header.generation => {
+                    let error = group.create_leader_error(&self.host, ErrorCode::Unavailable, "has just recovered");
+                    self.host.refuse(call.caller, error);
+                }
+                _ => self.host.finish_get(group_id, call, header, result),
+            },
             Some((_, DiskRead::Records { .. })) | None => {}
         }
     }

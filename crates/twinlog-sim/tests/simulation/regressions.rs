@@ -56,3 +56,33 @@ fn run_solo_period_with_damage(seed: u64) -> TestResult {
     simulation.run_for(SECOND * 3)?;
     simulation.finish()
 }
+
+#[test]
+fn key_reads_complete_although_checkpoints_outpace_their_queue() -> TestResult {
+    let mut config = SimulationConfig { request_rate: 150.0, cold_key_count: 3000, ..SimulationConfig::new(1, 2, 1) };
+    config.storage.checkpoint_bytes = 2 << 10;
+    config.disk_latency = SECOND / 250;
+    let mut simulation = start_cluster(config)?;
+    let slow_jobs = simulation.start_fault(Fault::SlowJobs { node_id: NODE_A, delay: SECOND });
+    simulation.run_for(SECOND * 10)?;
+    simulation.end_fault(slow_jobs);
+    simulation.run_for(SECOND * 10)?;
+    simulation.take_statistics();
+    simulation.run_for(SECOND * 2)?;
+    let statistics = simulation.take_statistics();
+    assert!(statistics.get_count("storage_jobs") < 3000, "the queue of reads has not drained: {statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn get_that_spans_a_forced_recovery_does_not_mix_generations() -> TestResult {
+    let config = SimulationConfig { request_rate: 300.0, cold_key_count: 3000, ..SimulationConfig::new(1, 2, 1) };
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    simulation.start_fault(Fault::SlowJobs { node_id: NODE_A, delay: SECOND / 5 });
+    simulation.run_for(SECOND / 5)?;
+    assert!(simulation.recover_group(0, NODE_A, Some(NODE_B))?);
+    simulation.run_for(SECOND * 2)?;
+    simulation.finish()
+}

@@ -31,6 +31,7 @@ struct PendingRead {
     request: Request,
     /// The replica that the latest job read.
     incarnation: WriteSequence,
+    is_repeated: bool,
     retry_count: u32,
     failure: Option<StorageError>,
 }
@@ -133,6 +134,7 @@ impl Storage {
             group_id,
             request,
             incarnation: WriteSequence(0),
+            is_repeated: false,
             retry_count: 0,
             failure: None,
         });
@@ -144,7 +146,13 @@ impl Storage {
         read.incarnation = self.get_log(read.group_id).map_or(read.incarnation, |log| log.incarnation);
         match self.get_log(read.group_id).map(|log| log.stored.layout.clone()) {
             Some(layout) if layout.is_indexed() || !matches!(read.request, Request::Keys(_)) => {
-                self.reads.waiting.push_back((read, layout))
+                // A checkpoint voids the result of a key read. If a repeated read waited behind a queue that is longer
+                // than the time between checkpoints, no read would ever complete.
+                if std::mem::replace(&mut read.is_repeated, true) {
+                    self.reads.waiting.push_front((read, layout))
+                } else {
+                    self.reads.waiting.push_back((read, layout))
+                }
             }
             _ => self.delay_read(read, "the key index is being rebuilt".to_owned()),
         }
