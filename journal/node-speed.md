@@ -1,0 +1,66 @@
+# The cost of a write in the node
+
+All figures are from an otherwise idle virtual machine with 32 EPYC cores and one disk, which the nodes and the load
+shared. Each is one run of 6 s of `twinlog bench`, with verification, unless several are listed. Single runs differ by
+about 5% in throughput and by more in p99, so smaller differences mean nothing.
+
+## Roofline
+
+peak.toml has 4 nodes. At 750,000 writes/s each handles 375,000 replica writes per second: 2.67 µs each on one thread, and
+about 2 µs if p99 is to stay low. The bytes need far less: four copies and three checksums of 330 B take about 0.2 µs.
+A bare relay holds a p99 of 3.7 ms at 1.2 million writes/s, so neither the disk nor loopback is the limit. The shard's thread is.
+
+payments.toml is the opposite. Its loops are also always busy, but with batches of two or three writes, so system calls
+and wake-ups make up the 62 µs per write. That cost falls by itself as the load rises.
+
+## Throughput
+
+The first profile had no hot function. Its top lines were first reads of a group's state: 2,000 replicas per node, each with
+about 30 cache lines in separate allocations. Under overload one iteration took a whole backlog, tens of thousands of calls.
+That evicted each call's data between its phases, and delayed heartbeats until peers fenced the node.
+
+| Step, at 750,000 writes/s offered | Writes/s | CPU per write (µs) | Single-copy acknowledgements |
+|---|---|---|---|
+| Before | 443,000 | 10.7 | 49,601, and 439,029 in a run at 450,000 |
+| At most 256 calls per iteration, with FIFO turns; inlined command parsing; commit notices spread out | 577,000 | 11.7 | 0 |
+| And prefetching 32 groups at a time (kept) | 651,000 | 8.8 | 0 |
+
+The second step's parts were not measured separately there, and the client's overload control arrived with it.
+
+| Tried on top | Result | Decision |
+|---|---|---|
+| `MIMALLOC_PURGE_DELAY=-1` | 674,000 writes/s, 50 MB more memory. payments.toml: p99 4.4 ms against 4.1. | Not set. A profile on a busy machine showed huge page faults of 10 ms on the shard's thread, but the gain is within the noise. |
+| That, and `MIMALLOC_ALLOW_THP=0` | 633,000 writes/s. payments.toml: p99 5.0 ms, 40 MB less memory. | Not set. |
+| That purge setting, and thin LTO with 4 codegen units | 641,000 writes/s. | Not used. |
+| The `crc32c` crate for short inputs | 36 ns for 330 B against 33 ns, in a microbenchmark. | Not used. |
+| At least 100, 250 or 500 µs between iterations (payments.toml) | CPU 57, 50 and 43 µs against 62; p50 2.7, 3.0 and 3.6 ms against 2.2. | Not used: it trades latency for CPU that is idle anyway. |
+
+## A thread for the gRPC services
+
+`client_threads = 1` moves HTTP/2, TLS and protobuf off the shard's thread. They are a quarter of its profile, so the guess was a
+third more throughput. But every call and reply then crosses cores, and is freed by the thread that did not allocate it.
+
+| Workload | 0 threads | 1 thread |
+|---|---|---|
+| peak.toml, before the steps above | 443,000 writes/s | 586,000 |
+| peak.toml, after them | 641,000 at 8.7 µs | 690,000 at 11.6 µs |
+| payments.toml | p50 2.20 ms, 62 µs | p50 2.26 ms, 83 µs |
+| hot-group.toml | p99 18.4 ms, 23 µs | p99 5.9 ms, 32 µs |
+
+It is a switch, off by default: the user's nodes have 250 writes/s and may have one core.
+
+## Overload
+
+With only a bounded intake, HTTP/2 flow control holds the backlog in socket buffers and in the client, where nobody sees its age.
+So a stream reads ahead, and refuses calls that have waited 100 ms. The client library slows down on that refusal.
+
+## Packets
+
+At 250 writes/s per node, a system call trace shows one send and one receive per message, and one flush per write and replica.
+Commit notices were the only avoidable frames. All groups sent theirs in one burst every 200 ms. Each now has its own
+time, and a group whose log keeps growing sends none. The gain of that was not measured by itself.
+
+## Next
+
+One thread per node cannot reach 750,000 writes/s at a low p99 on four nodes. That needs several shards per node, each with a
+share of the groups and its own peer links, over one WAL. The machine was half idle in every run.
