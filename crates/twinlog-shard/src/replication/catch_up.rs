@@ -1,8 +1,8 @@
 //! Paces the entries for followers that are behind, so that commits on the same link and disk stay fast.
 //!
-//! Each node pair has one round in flight: the next starts when the peer has flushed the last. The node also spaces
-//! its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it is live, because a group is
-//! exposed until its last byte has arrived.
+//! A node pair starts its next round when the peer has flushed the last one, or after a fixed interval if the round trip
+//! is long. The node also spaces its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it
+//! is live, because a group is exposed until its last byte has arrived.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,6 +18,10 @@ use crate::peers::Peer;
 
 /// The paced bytes of one round. They prolong one flush of the peer.
 const ROUND_BYTES: usize = 128 << 10;
+/// A round that is not flushed after this long no longer holds up the next, so a long round trip leaves 8 MiB/s.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(16);
+/// Rounds overlap only while the link has fewer bytes than this in flight. Commits queue behind them.
+const MAX_OVERLAP_BYTES: u64 = 2 << 20;
 /// The most bytes that new writes add to one round.
 const MAX_CREDIT_BYTES: usize = 4 << 20;
 /// The most disk reads for catch-up in flight.
@@ -44,6 +48,7 @@ pub(crate) struct PeerCatchUp {
     queue: VecDeque<(GroupId, ReplicaId)>,
     /// The link's sent bytes at the end of the last round.
     round_end_bytes: u64,
+    round_sent_at: MonotonicTime,
     /// The bytes appended to groups that are behind. They are sent beyond the rate, so catch-up always converges.
     credit_bytes: usize,
 }
@@ -56,14 +61,17 @@ impl PeerCatchUp {
 }
 
 impl Peer {
-    fn is_ready_for_round(&self) -> bool {
-        !self.catch_up.queue.is_empty()
-            && self
-                .get_healthy_link()
-                .is_some_and(|link| link.get_acknowledged_bytes() >= self.catch_up.round_end_bytes)
+    /// Returns from when the next round may start, or `None` if it waits for an input.
+    fn get_next_round_time(&self) -> Option<MonotonicTime> {
+        let link = self.get_healthy_link().filter(|_| !self.catch_up.queue.is_empty())?;
+        if link.get_acknowledged_bytes() >= self.catch_up.round_end_bytes {
+            return Some(self.catch_up.round_sent_at);
+        }
+        (link.get_bytes_in_flight() < MAX_OVERLAP_BYTES).then(|| self.catch_up.round_sent_at + MAX_ROUND_INTERVAL)
     }
 
-    fn end_round(&mut self) {
+    fn end_round(&mut self, now: MonotonicTime) {
+        self.catch_up.round_sent_at = now;
         self.catch_up.round_end_bytes = self.link.as_ref().map_or(0, |link| link.get_sent_bytes());
     }
 }
@@ -80,7 +88,7 @@ impl Shard {
     }
 
     pub(crate) fn get_next_catch_up_deadline(&self) -> Option<MonotonicTime> {
-        self.find_next_round_node().map(|_| self.host.catch_up.next_round_at)
+        self.list_round_times().map(|(_, time)| time.max(self.host.catch_up.next_round_at)).min()
     }
 
     pub(crate) fn handle_entries_read(&mut self, ticket: Ticket, result: Result<Vec<Entry>, StorageError>) {
@@ -98,19 +106,22 @@ impl Shard {
                 group.mark_ready(host);
                 if let Some(peer) = host.peers.nodes.get_mut(&follower.node_id) {
                     peer.catch_up.queue.push_front((group_id, follower));
-                    peer.end_round();
+                    peer.end_round(host.now.monotonic);
                 }
             }
             Err(error) => group.restart_after_failure(host, follower, &error),
         }
     }
 
+    /// Returns the peers that have a round to send, each with the time from which it may start.
+    fn list_round_times(&self) -> impl Iterator<Item = (NodeId, MonotonicTime)> {
+        let peers = self.host.peers.nodes.iter().filter(|_| self.host.catch_up.entry_reads.len() < MAX_ENTRY_READS);
+        peers.filter_map(|(node_id, peer)| Some((*node_id, peer.get_next_round_time()?)))
+    }
+
     fn find_next_round_node(&self) -> Option<NodeId> {
-        if self.host.catch_up.entry_reads.len() >= MAX_ENTRY_READS {
-            return None;
-        }
-        let ready_peers = self.host.peers.nodes.iter().filter(|(_, peer)| peer.is_ready_for_round());
-        ready_peers.map(|(node_id, _)| *node_id).min_by_key(|id| (*id <= self.host.catch_up.last_node_id, *id))
+        let due_rounds = self.list_round_times().filter(|(_, time)| *time <= self.host.now.monotonic);
+        due_rounds.map(|(node_id, _)| node_id).min_by_key(|id| (*id <= self.host.catch_up.last_node_id, *id))
     }
 
     fn send_round(&mut self, node_id: NodeId) {
@@ -132,7 +143,7 @@ impl Shard {
         if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
             peer.catch_up.queue = queue;
             if used_bytes > 0 {
-                peer.end_round();
+                peer.end_round(host.now.monotonic);
             }
         }
         let paced_bytes = used_bytes.saturating_sub(credit_bytes) as f64;
