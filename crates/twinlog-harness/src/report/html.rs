@@ -69,9 +69,11 @@ impl Report {
             (chart.draw_series(LineSeries::new(points, color.stroke_width(2)))?.label(*name))
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], color.stroke_width(2)));
         }
-        (chart.configure_series_labels().position(SeriesLabelPosition::UpperRight).label_font(("sans-serif", 15)))
-            .background_style(WHITE.mix(0.8))
-            .draw()?;
+        if series.len() > 1 {
+            (chart.configure_series_labels().position(SeriesLabelPosition::MiddleRight).label_font(("sans-serif", 15)))
+                .background_style(WHITE.mix(0.8))
+                .draw()?;
+        }
         area.present()?;
         drop((chart, area));
         Ok(svg)

@@ -6,7 +6,9 @@ mod target;
 mod tests;
 
 use std::{
-    fmt, fs,
+    fmt,
+    fs::File,
+    io::{self, Read},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     time::Duration,
@@ -120,7 +122,7 @@ pub struct WorkloadArguments {
     /// Operations per second, instead of load.rate
     #[arg(long, value_name = "N")]
     rate: Option<f64>,
-    /// The measured seconds, instead of duration_s
+    /// The measured seconds, instead of duration_s. Later steps and faults are dropped
     #[arg(long, value_name = "N")]
     duration_s: Option<f64>,
     /// The number of clients, instead of load.clients
@@ -134,6 +136,8 @@ impl WorkloadArguments {
         let mut workload = Workload::read_file(self.workload.as_ref().context("--workload FILE is required")?)?;
         workload.load.rate = self.rate.unwrap_or(workload.load.rate);
         workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        workload.load.steps.retain(|step| step.at_s <= workload.duration_s);
+        workload.faults.retain(|spec| spec.at_s <= Some(workload.duration_s));
         workload.load.clients = self.clients.unwrap_or(workload.load.clients);
         workload.validate_values().context("the workload is invalid with --rate, --duration-s or --clients")?;
         Ok(workload)
@@ -158,9 +162,9 @@ impl Workload {
     /// Reads and validates the workload file at `path`.
     pub fn read_file(path: &Path) -> Result<Self> {
         let read_workload = || {
-            let file_bytes = fs::metadata(path)?.len();
-            ensure!(file_bytes <= MAX_FILE_BYTES, "the size {file_bytes} exceeds the limit of {MAX_FILE_BYTES} bytes");
-            Self::parse_toml(&fs::read_to_string(path)?)
+            let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES + 1))?;
+            ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it is larger than the limit of {MAX_FILE_BYTES} bytes");
+            Self::parse_toml(&text)
         };
         read_workload().with_context(|| format!("workload file {}", path.display()))
     }

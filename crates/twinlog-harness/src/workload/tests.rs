@@ -36,8 +36,10 @@ to = "random:3"
 #[test]
 fn every_shipped_workload_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let workloads: Vec<_> =
-        fs::read_dir(directory).unwrap().map(|entry| Workload::read_file(&entry.unwrap().path()).unwrap()).collect();
+    let workloads: Vec<_> = std::fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| Workload::read_file(&entry.unwrap().path()).unwrap())
+        .collect();
     assert!(workloads.iter().any(|workload| workload.name == "payments" && workload.load.rate == 150_000.0));
 }
 
@@ -45,6 +47,12 @@ fn every_shipped_workload_is_valid() {
 fn byte_order_mark_and_crlf_do_not_change_the_workload() {
     let windows_text = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
     assert_eq!(Workload::parse_toml(&windows_text).unwrap(), Workload::parse_toml(EXAMPLE).unwrap());
+}
+
+#[test]
+fn endless_file_is_refused() {
+    let error = Workload::read_file(Path::new("/dev/zero")).unwrap_err();
+    assert!(format!("{error:#}").contains("limit of 1048576 bytes"), "{error:#}");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use serde_json::Value;
 use twinlog_harness::history::History;
 use twinlog_harness::local::{ClusterFile, LocalCluster, PortReservation, create_temporary_directory};
 use twinlog_harness::wait::wait_until;
+use twinlog_proto::v1::{AppendRequest, NewRecord};
 
 use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster, run_program};
 
@@ -180,4 +181,22 @@ fn first_random_schedules_pass() {
     let summary: Value =
         serde_json::from_str(&get_stdout(run_program(&["fault-test", "--count", "2", "--json"]))).unwrap();
     assert!(summary["total"]["verified_records"].as_u64() > Some(0), "{summary}");
+}
+
+#[tokio::test]
+async fn paused_node_stays_paused_when_another_fault_on_it_ends() {
+    let cluster = TestCluster::start(2, 2).await;
+    let find_process = || cluster.read_state().unwrap().processes[1].find_running_process();
+    for kind in ["flush_error", "stop", "kill"] {
+        let (pause, first_process) = (cluster.inject("pause --target node:1").await, find_process());
+        let fault = cluster.inject(&format!("{kind} --target node:1")).await;
+        cluster.undo_fault(fault).await.unwrap();
+        assert!(find_process().is_none_or(|process| Some(process) == first_process && process.is_stopped()), "{kind}");
+        cluster.undo_fault(pause).await.unwrap();
+        let request = AppendRequest { min_copies: 2, ..AppendRequest::new([NewRecord::put("key", kind)]) };
+        let client = cluster.connect_client().await;
+        let is_acknowledged = async || client.append(request.clone()).await.is_ok();
+        wait_until("a write to both nodes", CONDITION_TIMEOUT, is_acknowledged).await.unwrap();
+        assert_eq!(find_process() == first_process, kind == "flush_error", "{kind}");
+    }
 }

@@ -1,0 +1,10 @@
+# Bugs in the harness
+
+| Found by | Bug | Fix for the whole kind | Regression test |
+|---|---|---|---|
+| Random schedules 45, 112 and 137, as acknowledgements under isolation | Undoing a `stop` resumed and restarted a process that a `pause` still held, so the checker believed a running node to be paused. A restart after a `kill` also ran briefly before its pause. | No process is resumed or started while any fault halts it. | `paused_node_stays_paused_when_another_fault_on_it_ends` |
+| The independent audit | `rack-a` and `rack-b` were resolved by the parity of the node ID, so a cut missed a node that was added later. | Targets are resolved from the racks in `cluster.json`. | `rack_target_follows_the_racks_of_added_nodes` |
+| The independent audit | A `flush_error` that had not fired survived `heal`, and ended the node later. | Undoing it cancels it. | `paused_node_stays_paused_when_another_fault_on_it_ends` |
+| The independent audit | `local up` silently kept the settings of a first attempt that had failed. | A cluster that was never initialized is created anew, and other settings for an existing one are refused. | `cluster_that_cannot_start_reports_the_cause_and_leaves_no_process` |
+| A broken product on purpose | porcupine-rs took 60 GB on a wrong history. | See history-checker.md. | `porcupine_timeout_is_a_violation` |
+| Trying bad input | The size limit of a workload file used the file's metadata, so `/dev/zero` was read without end. | The read itself is limited. | `endless_file_is_refused` |
