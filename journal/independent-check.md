@@ -56,4 +56,5 @@ the code against its libraries:
 
 - A node that exited after `local heal` looked like a crash. The injected flush error had been waiting for the next flush.
 - A dump that failed after `corruption` looked like a missing repair. The cluster had been stopped within a second of the
-  detection. The run now restarts it until the scrub has finished.
+  detection. In a run with 200 groups, the next scenario wiped the peer before the scrub had found the damage, which
+  destroyed both copies of a block. The scenario now ends only when `dump` can read the whole node.

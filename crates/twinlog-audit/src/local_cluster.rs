@@ -76,13 +76,13 @@ impl LocalCluster {
     }
 
     /// Returns the lines of `twinlog dump` for the replica of `group` on a stopped node, with their log indexes.
-    pub async fn dump_replica(&self, node_id: u32, group: u32) -> anyhow::Result<Vec<(u64, String)>> {
+    pub async fn dump_replica(&self, node_id: u32, group: u32, flags: &str) -> anyhow::Result<Vec<(u64, String)>> {
         #[derive(Deserialize)]
         struct Entry {
             index: u64,
         }
         let layout = self.read_layout()?;
-        let arguments = format!("dump --json --group {group}");
+        let arguments = format!("dump --json --group {group} {flags}");
         let output = self.run_program(&arguments, "--data-dir", &layout.get_node(node_id)?.data_dir).await?;
         output.lines().map(|line| Ok((serde_json::from_str::<Entry>(line)?.index, line.to_owned()))).collect()
     }

@@ -15,9 +15,6 @@ use crate::load::Load;
 use crate::local_cluster::LocalCluster;
 use crate::schedule::{Driver, Scenario};
 
-/// Long enough for the scrub to start, and to repair a few blocks.
-const SCRUB_DURATION: Duration = Duration::from_secs(4);
-
 /// The settings that every run has.
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
@@ -75,7 +72,7 @@ pub async fn record_local_run(
     }
     load.request_stop();
     operations.await?;
-    if let Err(error) = read_final_state(&cluster, &load, has_corruption, recovery_timeout).await {
+    if let Err(error) = read_final_state(&cluster, &load, recovery_timeout).await {
         recorder.record_incident(format!("after the load: {error:#}"));
     }
     cluster.record_crashes()?;
@@ -83,35 +80,18 @@ pub async fn record_local_run(
 }
 
 /// Reboots every process, so that the final reads come from the disks, and then compares the disks.
-async fn read_final_state(
-    cluster: &LocalCluster,
-    load: &Load,
-    has_corruption: bool,
-    timeout: Duration,
-) -> anyhow::Result<()> {
+async fn read_final_state(cluster: &LocalCluster, load: &Load, timeout: Duration) -> anyhow::Result<()> {
     for arguments in ["local fault kill --target nodes --reboot", "local fault kill --target witness", "local heal"] {
         cluster.run_command(arguments).await?;
     }
     record_final_reads(load, timeout).await;
-    let deadline = Instant::now() + timeout;
-    loop {
-        cluster.run_command("local down").await?;
-        match record_dumps(cluster, load).await {
-            // The scrub may not have reached a damaged block that no call reads.
-            Err(_) if has_corruption && Instant::now() < deadline => {
-                cluster.run_command("local up --detach").await?;
-                tokio::time::sleep(SCRUB_DURATION).await;
-            }
-            result => return result,
-        }
-    }
-}
-
-async fn record_dumps(cluster: &LocalCluster, load: &Load) -> anyhow::Result<()> {
+    cluster.run_command("local down").await?;
     for group in load.groups.iter().map(|group| group.id) {
         let [first_node_id, second_node_id] = load.client.get_replica_node_ids(group);
-        let copies =
-            [cluster.dump_replica(first_node_id, group).await?, cluster.dump_replica(second_node_id, group).await?];
+        let copies = [
+            cluster.dump_replica(first_node_id, group, "").await?,
+            cluster.dump_replica(second_node_id, group, "").await?,
+        ];
         load.client.recorder.record_event(Event::Dumps { group, copies });
     }
     Ok(())

@@ -51,6 +51,8 @@ pub struct AcknowledgedWrite {
 
 pub struct Group {
     pub id: u32,
+    /// The end of the log before the load.
+    base_offset: u64,
     hints: Mutex<GroupHints>,
     producers: [Mutex<Producer>; PRODUCERS_PER_GROUP],
     operation_permits: Arc<Semaphore>,
@@ -62,7 +64,13 @@ impl Group {
         let (start_offset, archived_offset) = (end_offset, end_offset);
         let hints = GroupHints { generation, start_offset, end_offset, archived_offset, ..Default::default() };
         let operation_permits = Arc::new(Semaphore::new(MAX_OPERATIONS_PER_GROUP));
-        Self { id: group, hints: hints.into(), producers: Default::default(), operation_permits }
+        Self {
+            id: group,
+            base_offset: end_offset,
+            hints: hints.into(),
+            producers: Default::default(),
+            operation_permits,
+        }
     }
 
     pub fn lock_hints(&self) -> MutexGuard<'_, GroupHints> {
@@ -81,7 +89,9 @@ impl Group {
             return;
         }
         if success.generation > hints.generation {
+            // A forced recovery can lose appends and trims.
             (hints.generation, hints.end_offset) = (success.generation, hints.archived_offset);
+            hints.start_offset = self.base_offset;
         }
         hints.leader_node_id = Some(success.leader_node_id);
         match &success.body {

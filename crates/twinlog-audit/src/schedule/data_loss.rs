@@ -1,9 +1,10 @@
 //! The scenarios that destroy or replace stored data.
 
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use rand::prelude::*;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Driver, FAILOVER_TIMEOUT, RACK_CUT};
 use crate::history::Event;
@@ -68,7 +69,27 @@ impl Driver<'_> {
             let flipped_byte = bytes[position] ^ (1 << self.rng.random_range(0..8));
             std::fs::File::options().write(true).open(path)?.write_all_at(&[flipped_byte], position as u64)?;
         }
-        Ok(())
+        self.wait_for_repair(node_id).await
+    }
+
+    /// Waits until `dump` can read every entry of the node. Before that, the peer has the only intact copy, and a
+    /// later scenario must not destroy it.
+    async fn wait_for_repair(&mut self, node_id: u32) -> anyhow::Result<()> {
+        let (deadline, mut scrub_duration) = (Instant::now() + self.recovery_timeout, Duration::from_secs(1));
+        loop {
+            self.heal_faults().await?;
+            self.wait_until_paired(self.recovery_timeout).await?;
+            sleep(scrub_duration).await;
+            scrub_duration *= 2;
+            self.inject_fault(&format!("kill --target node:{node_id}")).await?;
+            let mut result = Ok(());
+            for group in self.list_groups(Some(node_id)) {
+                result = result.and(self.cluster.dump_replica(node_id, group, "--from-index 1").await.map(drop));
+            }
+            if result.is_ok() || Instant::now() >= deadline {
+                return result;
+            }
+        }
     }
 
     /// Destroys the disk of a node that is paired, solo, or being paired again. Writes with one copy may be lost.
