@@ -13,6 +13,7 @@ mod hard_state;
 mod host;
 mod interface;
 mod maintenance;
+mod membership;
 mod peers;
 mod prefetch;
 mod reconcile;
@@ -20,6 +21,7 @@ mod replication;
 mod shard;
 mod shutdown;
 mod startup;
+mod status;
 
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;

@@ -1,13 +1,12 @@
-//! Creates a shard, and creates and removes its replicas.
+//! Creates a shard, with the replicas that storage has recovered (R10) and the initial ones of a new cluster.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use twinlog_consensus::{
-    Generation, GroupId, HardState, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId,
-    StorageId, Verification,
+    GroupId, HardState, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId, StorageId,
+    Verification,
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
@@ -131,36 +130,5 @@ impl Shard {
                 self.restore_replica(RecoveredReplica { group_id, hard_state, summary, applied_index, disk_status });
             }
         }
-    }
-
-    /// Creates an empty replica that receives the log from a leader of `generation` (R11).
-    pub(crate) fn create_learner(&mut self, group_id: GroupId, generation: Generation) {
-        // A crash before the learner's first hard state leaves this empty one, which restores as an old replica.
-        let result = self.host.storage.create_replica(group_id, Bytes::new());
-        if self.host.require_success(group_id, result).is_some() {
-            let (config, handle) = (self.host.get_replica_config(), self.groups.create_handle(group_id));
-            let nonce = self.host.random.next_u64();
-            let group =
-                Group::new(&mut self.host, handle, |context| Replica::new_learner(context, config, generation, nonce));
-            self.groups.insert(group);
-        }
-    }
-
-    /// Removes the node's replica of a group that is now in `current_generation`. The data of an older generation
-    /// may hold the only copy of acknowledged writes, so it is archived (R12).
-    pub(crate) fn remove_replica(&mut self, group_id: GroupId, current_generation: Generation) {
-        let Some(mut group) = self.groups.remove(group_id) else { return };
-        // Storage would answer them from a later replica of the group, which may be behind or of another generation.
-        self.refuse_disk_reads(|read_group_id, _| read_group_id == group_id);
-        let host = &mut self.host;
-        group.end_leadership(host);
-        group.refuse_parked_calls(host);
-        let is_archived =
-            group.replica.get_generation() < current_generation && group.replica.get_log().get_last_index().0 > 0;
-        tracing::info!(group = group_id.0, is_archived, "removing replica");
-        let result =
-            if is_archived { host.storage.archive_replica(group_id) } else { host.storage.remove_replica(group_id) };
-        host.require_success(group_id, result);
-        host.peers.is_outdated = true;
     }
 }

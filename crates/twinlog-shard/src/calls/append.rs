@@ -12,8 +12,9 @@ use twinlog_storage::{
 };
 
 use super::conditions::{LatestRecords, evaluate_append, list_examined_keys};
+use super::errors::convert_storage_error;
 use super::release::Basis;
-use super::{Call, DiskRead, convert_storage_error};
+use super::{Call, DiskRead};
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;

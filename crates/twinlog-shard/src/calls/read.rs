@@ -6,10 +6,11 @@ use std::time::Duration;
 use twinlog_consensus::{GroupId, MonotonicTime, ReadStatus, ReadTicket};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
-use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError, Ticket};
+use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError};
 
 use super::conditions::KeyLookupResult;
-use super::{Call, Caller, DiskRead, convert_storage_error};
+use super::errors::convert_storage_error;
+use super::{Call, Caller, DiskRead};
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
@@ -38,12 +39,6 @@ impl Shard {
         match self.groups.get(GroupId(request.group)) {
             Some(group) => group.serve_read(host, Call { caller, request }),
             None => host.refuse(caller, host.create_no_replica_error(GroupId(request.group))),
-        }
-    }
-
-    pub(crate) fn handle_records_read(&mut self, ticket: Ticket, result: Result<Vec<Record>, StorageError>) {
-        if let Some((_, DiskRead::Records { caller, reply })) = self.host.calls.disk_reads.remove(&ticket) {
-            self.host.finish_read(caller, reply, result);
         }
     }
 }
@@ -76,7 +71,12 @@ impl Host {
         );
     }
 
-    fn finish_read(&mut self, caller: Caller, mut reply: api::ReadReply, result: Result<Vec<Record>, StorageError>) {
+    pub(super) fn finish_read(
+        &mut self,
+        caller: Caller,
+        mut reply: api::ReadReply,
+        result: Result<Vec<Record>, StorageError>,
+    ) {
         let records = match result {
             Ok(records) => records,
             Err(error) => {

@@ -1,7 +1,7 @@
 //! Handles the frames that peers send.
 
 use bytes::Bytes;
-use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, Message, MessageBody, NodeId, ProcessId, Role};
+use twinlog_consensus::{GroupId, Message, MessageBody, NodeId, ProcessId};
 
 use super::frame::{FrameError, Item, decode_item, open_frame};
 use crate::prefetch::PREFETCH_BATCH_SIZE;
@@ -73,40 +73,6 @@ impl Shard {
         } else if !is_unavailable {
             let message = Message { body: MessageBody::Unavailable, ..message };
             self.host.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });
-        }
-    }
-
-    /// Creates a learner for a leader of `generation`, unless the node has a replica of at least that generation.
-    fn prepare_learner(&mut self, group_id: GroupId, generation: Generation) {
-        match self.groups.get(group_id).map(|group| group.replica.get_generation()) {
-            Some(own_generation) if own_generation >= generation => return,
-            Some(_) => self.remove_replica(group_id, generation),
-            None => {}
-        }
-        self.create_learner(group_id, generation);
-    }
-
-    fn answer_removal_query(&mut self, node_id: NodeId, group_id: GroupId) {
-        let Some(group) = self.groups.get(group_id) else { return };
-        let status = group.replica.get_status();
-        if status.role == Role::Leader
-            && status.group_state == GroupState::Paired
-            && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
-        {
-            self.host.peers.send_to_node(
-                node_id,
-                &Item::RemovalApproval { group_id, generation: status.generation, epoch: status.epoch },
-            );
-        }
-    }
-
-    /// Removes the replica, unless the approval comes from a leader that its own log shows to be outdated.
-    fn handle_removal_approval(&mut self, group_id: GroupId, generation: Generation, epoch: Epoch) {
-        let is_removable = self.groups.get(group_id).is_some_and(|group| {
-            (group.replica.get_generation(), group.replica.get_log().get_last_position().epoch) <= (generation, epoch)
-        });
-        if is_removable && !self.host.is_placed_here(group_id) {
-            self.remove_replica(group_id, generation);
         }
     }
 }

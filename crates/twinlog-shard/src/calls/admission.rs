@@ -1,0 +1,62 @@
+//! Validates each call, finds its group, and charges it to the node's memory limit.
+
+use twinlog_consensus::GroupId;
+use twinlog_proto::v1::{self as api, ErrorCode, call::Request};
+
+use super::{Call, Caller};
+use crate::prefetch::PREFETCH_BATCH_SIZE;
+use crate::{ClientId, Shard};
+
+/// The memory of a waiting call, apart from its keys and values.
+const CALL_OVERHEAD_BYTES: usize = 512;
+
+/// Returns the memory that `request` holds while it waits.
+fn estimate_call_bytes(request: &Request) -> usize {
+    CALL_OVERHEAD_BYTES
+        + match request {
+            Request::Append(append) => {
+                let record_bytes =
+                    append.records.iter().map(|record| size_of_val(record) + record.key.len() + record.value.len());
+                let condition_bytes = append
+                    .conditions
+                    .iter()
+                    .map(|condition| size_of_val(condition) + condition.get_key().map_or(0, |key| key.len()));
+                record_bytes.chain(condition_bytes).sum()
+            }
+            Request::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
+            Request::Read(_) | Request::Trim(_) => 0,
+        }
+}
+
+impl Shard {
+    pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
+        self.host.counters.calls += calls.len() as u64;
+        let mut calls = calls.into_iter();
+        while calls.len() > 0 {
+            self.prefetch_for_calls(&calls.as_slice()[..calls.len().min(PREFETCH_BATCH_SIZE)]);
+            for call in calls.by_ref().take(PREFETCH_BATCH_SIZE) {
+                let caller = self.host.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
+                if let Err(error) = self.admit_call(caller, call.request) {
+                    self.host.refuse(caller, error);
+                }
+            }
+        }
+    }
+
+    fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
+        let host = &mut self.host;
+        let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
+        let group_id = GroupId(request.validate_and_resolve_group(&host.metadata)?);
+        let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
+        if host.calls.pending_bytes >= host.config.max_pending_call_bytes {
+            host.counters.overloaded_calls += 1;
+            let limit = host.config.max_pending_call_bytes;
+            let message = format!("the unanswered calls of the node have reached the limit of {limit} bytes");
+            return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
+        }
+        caller.charged_bytes = estimate_call_bytes(&request);
+        host.calls.pending_bytes += caller.charged_bytes;
+        group.accept_call(host, Call { caller, request });
+        Ok(())
+    }
+}

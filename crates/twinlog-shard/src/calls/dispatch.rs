@@ -1,0 +1,129 @@
+//! Starts each admitted call, or parks it until its group has a leader that can commit, and enforces its deadline.
+
+use std::mem;
+
+use twinlog_consensus::{BlockedReason, CommitMode};
+use twinlog_proto::v1::{ErrorCode, call::Request};
+
+use super::Call;
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+use crate::peers::Suspicion;
+
+impl Shard {
+    /// Answers the calls whose deadline has passed.
+    pub(crate) fn expire_calls(&mut self) {
+        let now = self.host.now.monotonic;
+        self.refuse_disk_reads(|_, deadline| deadline <= now);
+        let mut group_ids = mem::take(&mut self.host.calls.waiting_groups);
+        group_ids.retain(|&group_id| {
+            self.groups.get_mut(group_id).is_some_and(|group| {
+                group.expire_calls(&mut self.host);
+                group.calls.is_in_waiting_groups = !group.calls.is_empty();
+                group.calls.is_in_waiting_groups
+            })
+        });
+        self.host.calls.waiting_groups = group_ids;
+        self.cancel_unneeded_probes();
+    }
+}
+
+impl Group {
+    pub(super) fn accept_call(&mut self, host: &mut Host, call: Call) {
+        if self.calls.parked.is_empty() && self.can_serve_calls(host) {
+            self.serve_call(host, call);
+        } else {
+            self.calls.parked.push_back(call);
+        }
+        self.track_waiting_calls(host);
+        if !self.reconcile.is_settled {
+            host.registers.raise_priority(self.id, self.get_register_priority());
+        }
+    }
+
+    /// Makes sure that the group's calls make progress and time out.
+    pub(super) fn track_waiting_calls(&mut self, host: &mut Host) {
+        if !mem::replace(&mut self.calls.is_in_waiting_groups, true) {
+            host.calls.waiting_groups.push(self.id);
+        }
+        self.mark_ready(host);
+    }
+
+    /// A leader that cannot commit logs nothing, so that calls that time out meanwhile are certainly not applied.
+    pub(super) fn can_serve_calls(&self, host: &Host) -> bool {
+        matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo))
+            && host.lifecycle.is_serving()
+            && !(self.reconcile.is_transferring_leadership() && self.replica.get_status().is_transferring_leadership)
+    }
+
+    fn serve_call(&mut self, host: &mut Host, Call { caller, request }: Call) {
+        match request {
+            Request::Append(request) => self.start_append(host, Call { caller, request }),
+            Request::Trim(request) => self.start_trim(host, Call { caller, request }),
+            Request::Get(_) | Request::Read(_) => self.start_read(Call { caller, request }),
+        }
+    }
+
+    /// Serves, refuses or keeps each waiting call, as the replica's state now allows.
+    pub fn resume_calls(&mut self, host: &mut Host) {
+        while !self.calls.parked.is_empty() && self.can_serve_calls(host) {
+            if let Some(call) = self.calls.parked.pop_front() {
+                self.serve_call(host, call);
+            }
+        }
+        if !self.calls.parked.is_empty() && !self.is_leadership_undecided(host) {
+            self.refuse_parked_calls(host);
+        }
+        self.serve_confirmed_reads(host);
+        if self.calls.has_new_proof {
+            self.release_proven_replies(host);
+        }
+    }
+
+    /// Returns whether this replica may serve calls soon, or soon know which one does.
+    fn is_leadership_undecided(&self, host: &Host) -> bool {
+        let status = self.replica.get_status();
+        let has_healthy_leader =
+            status.leader.is_some_and(|leader| host.peers.get_suspicion(leader) == Suspicion::None);
+        let may_lead =
+            matches!(status.blocked_reason, None | Some(BlockedReason::NoQuorum | BlockedReason::RegisterNotRead));
+        host.lifecycle.is_serving() && (self.replica.is_leader() || (may_lead && !has_healthy_leader))
+    }
+
+    /// Sends the parked calls to the replica that probably leads.
+    pub fn refuse_parked_calls(&mut self, host: &mut Host) {
+        if self.calls.parked.is_empty() {
+            return;
+        }
+        let error = self.create_leader_error(host, ErrorCode::NotLeader, "does not lead");
+        for call in mem::take(&mut self.calls.parked) {
+            host.refuse(call.caller, error.clone());
+        }
+    }
+
+    /// Ends the calls of a leader that has stepped down. Those that are not logged wait for the next leader.
+    pub fn abandon_leader_calls(&mut self, host: &mut Host) {
+        self.abandon_pending_replies(host);
+        let reads = self.take_waiting_reads();
+        let mut calls = mem::take(&mut self.calls.awaiting_predecessor);
+        calls.extend(reads.chain(self.calls.parked.drain(..)));
+        self.calls.parked = calls;
+    }
+
+    fn expire_calls(&mut self, host: &mut Host) {
+        let now = host.now.monotonic;
+        let mut callers = self.take_expired_reads(host);
+        for queue in [&mut self.calls.parked, &mut self.calls.awaiting_predecessor] {
+            callers.extend(queue.iter().map(|call| call.caller).filter(|caller| caller.deadline <= now));
+            queue.retain(|call| call.caller.deadline > now);
+        }
+        if !callers.is_empty() {
+            let error = self.create_leader_error(host, ErrorCode::Unavailable, "could not serve the call in time for");
+            for caller in callers {
+                host.refuse(caller, error.clone());
+            }
+        }
+        self.expire_pending_replies(host);
+    }
+}

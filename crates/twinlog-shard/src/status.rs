@@ -1,0 +1,112 @@
+//! The status that a node reports to operators and to its metrics endpoint.
+
+use std::collections::BTreeMap;
+
+use twinlog_consensus::{BlockedReason, Generation, GroupId, GroupState, Role, Status, StopReason, Verification};
+use twinlog_proto::v1 as api;
+use twinlog_storage::MetricKind;
+
+use crate::Shard;
+use crate::group::Group;
+use crate::host::Host;
+
+impl Shard {
+    /// Returns the status of the node and of its replicas of `selected_groups`, or of all groups if that is empty.
+    pub(crate) fn get_node_status(&self, selected_groups: &[u32]) -> api::NodeStatus {
+        let host = &self.host;
+        let replicas = match selected_groups {
+            [] => self.groups.iterate().map(|group| group.get_replica_status(host)).collect(),
+            _ => {
+                let groups = selected_groups.iter().filter_map(|&group| self.groups.get(GroupId(group)));
+                groups.map(|group| group.get_replica_status(host)).collect()
+            }
+        };
+        let peers = host.peers.nodes.iter().map(|(node_id, peer)| api::PeerStatus {
+            node_id: node_id.0,
+            healthy: peer.get_healthy_link().is_some(),
+            silence_ms: peer.detector.get_silence(host.now.monotonic).as_millis() as u64,
+        });
+        let witness = host.registers.get_statistics();
+        let witness_counters = [
+            ("witness_reads", witness.read_count),
+            ("witness_cas", witness.cas_count),
+            ("witness_unknown", witness.unknown_count),
+        ];
+        let gauges = [
+            ("pending_call_bytes", host.calls.pending_bytes as u64),
+            ("witness_queued_calls", witness.queued_calls as u64),
+            ("witness_calls_in_flight", witness.calls_in_flight as u64),
+            ("witness_window_calls", witness.window_calls as u64),
+            ("witness_round_trip_us", host.registers.get_round_trip().as_micros() as u64),
+            ("probe_round_trip_us", host.probes.get_round_trip().as_micros() as u64),
+        ];
+        let storage_metrics = host.storage.get_metrics();
+        let collect_metrics = |kind, values: &mut dyn Iterator<Item = (&'static str, u64)>| -> BTreeMap<String, u64> {
+            let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
+            values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
+        };
+        api::NodeStatus {
+            replicas,
+            peers: peers.collect(),
+            counters: collect_metrics(MetricKind::Counter, &mut host.counters.list_values().chain(witness_counters)),
+            gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter()),
+            ..Default::default()
+        }
+    }
+}
+
+impl Group {
+    pub fn get_replica_status(&self, host: &Host) -> api::ReplicaStatus {
+        let (status, log) = (self.replica.get_status(), host.get_log(self.id));
+        let role = match status.role {
+            Role::Follower => api::ReplicaRole::Follower,
+            Role::Candidate => api::ReplicaRole::Candidate,
+            Role::Leader => api::ReplicaRole::Leader,
+            Role::Learner => api::ReplicaRole::Learner,
+            Role::Stopped => api::ReplicaRole::Stopped,
+        };
+        let state = match status.group_state {
+            GroupState::Unavailable => api::GroupState::Unavailable,
+            GroupState::Paired => api::GroupState::Paired,
+            GroupState::Solo => api::GroupState::Solo,
+            GroupState::CatchingUp => api::GroupState::CatchingUp,
+        };
+        let (commit_index, two_copy_index) = (self.replica.get_commit_index(), self.replica.get_two_copy_index());
+        let exposed_bytes = log.get_bytes_after(two_copy_index).saturating_sub(log.get_bytes_after(commit_index));
+        let register_problem = status.register_error.map(|error| error.to_string());
+        api::ReplicaStatus {
+            group: self.id.0,
+            role: role.into(),
+            state: state.into(),
+            generation: status.generation.0,
+            term: status.epoch.term.0,
+            subterm: status.epoch.subterm.0,
+            last_index: log.get_last_index().0,
+            commit_index: commit_index.0,
+            start_offset: log.get_state().get_start_offset(),
+            end_offset: log.get_state().get_next_offset(),
+            two_copy_offset: self.get_two_copy_offset(host),
+            pair_node_ids: status.pair.iter().flat_map(|pair| pair.get_members()).map(|id| id.node_id.0).collect(),
+            single_copy_since_ms: self.reconcile.single_copy_since_ms,
+            exposed_bytes: if status.role == Role::Leader { exposed_bytes } else { 0 },
+            unverified: status.verification != Verification::Verified,
+            old: status.verification == Verification::Old,
+            blocked_reason: status
+                .blocked_reason
+                .map(|reason| reason.to_string())
+                .or(register_problem)
+                .unwrap_or_default(),
+            learner_node_id: status.learner.map(|learner| learner.node_id.0),
+            register_invalid: status.register_error.is_some(),
+            superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
+        }
+    }
+}
+
+/// Returns the generation whose forced recovery has stopped the replica, if any.
+pub(crate) fn get_superseding_generation(status: &Status) -> Option<Generation> {
+    match status.blocked_reason {
+        Some(BlockedReason::Stopped(StopReason::Superseded { generation })) => Some(generation),
+        _ => None,
+    }
+}
