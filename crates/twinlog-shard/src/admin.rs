@@ -41,7 +41,7 @@ impl Shard {
         let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
         group.check_generation(host, Some(request.generation))?;
         tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
-        group.step(host, |replica, context| replica.retire(context));
+        group.step_replica(host, |replica, context| replica.retire(context));
         Ok(group_id)
     }
 
@@ -65,7 +65,9 @@ impl Shard {
         let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
         tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
         group
-            .step(host, |replica, context| replica.force_recovery(context, Generation(request.minimum_generation)))
+            .step_replica(host, |replica, context| {
+                replica.force_recovery(context, Generation(request.minimum_generation))
+            })
             .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
         Ok(group_id)
     }

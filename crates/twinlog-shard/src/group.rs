@@ -52,7 +52,7 @@ impl Group {
     }
 
     /// Makes one call on the replica, and performs its outputs.
-    pub fn step<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
+    pub fn step_replica<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
         let mut outputs = mem::take(&mut host.replica_outputs);
         let result = call(&mut self.replica, &mut create_context(host, &mut outputs));
         self.perform_outputs(host, &mut outputs);
@@ -63,7 +63,7 @@ impl Group {
         result
     }
 
-    /// Schedules [`Self::advance`] for the end of the loop iteration, so that its work is batched.
+    /// Schedules [`Self::process_changes`] for the end of the loop iteration, so that its work is batched.
     pub fn mark_ready(&mut self, host: &mut Host) {
         if !mem::replace(&mut self.is_ready, true) {
             host.ready_groups.push_back(self.id);
@@ -71,12 +71,12 @@ impl Group {
     }
 
     /// Acts on everything that has changed since the last call.
-    pub fn advance(&mut self, host: &mut Host) {
+    pub fn process_changes(&mut self, host: &mut Host) {
         if !self.reconcile.is_settled {
-            self.reconcile(host);
+            self.reconcile_replica(host);
         }
         self.resume_calls(host);
-        self.replicate(host);
+        self.replicate_log(host);
         self.is_ready = false;
         // A status change during this call may allow the next step.
         if self.reconcile.has_status_changed {
@@ -119,7 +119,9 @@ impl Group {
                 Output::SetDeadline(deadline) => {
                     host.replica_deadlines.insert((deadline, self.id));
                 }
-                Output::Committed { commit_index, two_copy_index } => self.commit(host, commit_index, two_copy_index),
+                Output::Committed { commit_index, two_copy_index } => {
+                    self.apply_commit(host, commit_index, two_copy_index)
+                }
                 Output::BecameLeader => {
                     host.counters.elections_won += 1;
                     self.tail = Some(LogTail::new(host.get_log(self.id)));
@@ -147,7 +149,7 @@ impl Group {
         }
     }
 
-    fn commit(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
+    fn apply_commit(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
         let result = host.storage.commit(self.id, commit_index);
         host.require_success(self.id, result);
         if let Some(tail) = &mut self.tail {

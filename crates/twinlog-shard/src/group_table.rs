@@ -53,7 +53,7 @@ impl GroupTable {
         &self.group_ids
     }
 
-    pub fn iterate(&self) -> impl Iterator<Item = &Group> {
+    pub fn list_groups(&self) -> impl Iterator<Item = &Group> {
         self.group_ids.iter().filter_map(|&group_id| self.get(group_id))
     }
 

@@ -94,11 +94,11 @@ impl Host {
     /// Returns the value of a storage call that only a broken invariant can fail, and otherwise stops the node:
     /// the replica's state would no longer describe its disk.
     pub fn require_success<T>(&mut self, group_id: GroupId, result: Result<T, StorageError>) -> Option<T> {
-        result.map_err(|error| self.fail(format!("group {group_id}: storage refused a write: {error}"))).ok()
+        result.map_err(|error| self.fail_node(format!("group {group_id}: storage refused a write: {error}"))).ok()
     }
 
     /// Stops the node. The shard emits no further output.
-    pub fn fail(&mut self, cause: String) {
+    pub fn fail_node(&mut self, cause: String) {
         if self.lifecycle != Lifecycle::Failed {
             self.lifecycle = Lifecycle::Failed;
             self.outputs = vec![Output::Fatal(cause)];

@@ -28,14 +28,14 @@ impl Shard {
             let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
             state.next_group_id = GroupId(group_id.0 + 1);
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.maintain(host);
+                group.run_maintenance(host);
             }
         }
     }
 }
 
 impl Group {
-    fn maintain(&mut self, host: &mut Host) {
+    fn run_maintenance(&mut self, host: &mut Host) {
         self.replica.compact_log(host.get_log(self.id).get_first_index().get_previous());
         self.calls.release_unused_memory();
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {

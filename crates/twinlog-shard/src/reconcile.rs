@@ -82,8 +82,8 @@ impl Group {
     }
 
     /// Tells the replica that messages to and from `remote` may have been lost.
-    pub fn resynchronize(&mut self, host: &mut Host, remote: ReplicaId) {
-        self.step(host, |replica, context| replica.handle_link_established(context, remote));
+    pub fn resynchronize_with(&mut self, host: &mut Host, remote: ReplicaId) {
+        self.step_replica(host, |replica, context| replica.handle_link_established(context, remote));
     }
 
     /// Makes a leader ask again later, because only its message makes a node create a replica.
@@ -93,7 +93,7 @@ impl Group {
     }
 
     /// Takes the steps that the current state calls for.
-    pub fn reconcile(&mut self, host: &mut Host) {
+    pub fn reconcile_replica(&mut self, host: &mut Host) {
         self.reconcile.has_status_changed = false;
         let status = self.replica.get_status();
         let Some(placement) = host.get_placement(self.id) else { return };
@@ -105,22 +105,22 @@ impl Group {
             Role::Stopped => true,
             Role::Follower | Role::Candidate | Role::Learner => self.reconcile_follower(host, &status, placement),
         };
-        let has_open_question = self.repeat_open_questions(host, placement);
-        self.reconcile.is_settled = is_role_settled && !has_open_question && !self.reconcile.has_status_changed;
+        let has_pending_query = self.repeat_pending_queries(host, placement);
+        self.reconcile.is_settled = is_role_settled && !has_pending_query && !self.reconcile.has_status_changed;
     }
 
-    /// Asks again for unavailable replicas, and whether this one may be removed. Returns whether any answer is open.
-    fn repeat_open_questions(&mut self, host: &mut Host, placement: GroupPlacement) -> bool {
+    /// Repeats the queries for unavailable replicas and for the removal of this one. Returns whether a query is pending.
+    fn repeat_pending_queries(&mut self, host: &mut Host, placement: GroupPlacement) -> bool {
         let is_misplaced = !host.is_placed_here(self.id);
-        let has_open_question = is_misplaced || self.reconcile.has_unavailable_follower;
-        if !has_open_question || host.now.monotonic < self.reconcile.next_retry_at {
-            return has_open_question;
+        let has_pending_query = is_misplaced || self.reconcile.has_unavailable_follower;
+        if !has_pending_query || host.now.monotonic < self.reconcile.next_retry_at {
+            return has_pending_query;
         }
         self.reconcile.next_retry_at = host.now.monotonic + RETRY_INTERVAL;
         if mem::take(&mut self.reconcile.has_unavailable_follower) {
             for replica_id in self.list_related_replicas() {
                 if self.replica.get_follower_progress(replica_id).is_none() {
-                    self.resynchronize(host, replica_id);
+                    self.resynchronize_with(host, replica_id);
                 }
             }
         }
@@ -147,13 +147,13 @@ impl Group {
         let threshold =
             if self.calls.is_empty() || is_store_slow { Suspicion::CampaignIdle } else { Suspicion::CampaignBusy };
         if peer.is_none_or(|peer| host.peers.get_suspicion(peer) >= threshold) {
-            self.step(host, |replica, context| replica.campaign(context, PeerHealth::Failed));
+            self.step_replica(host, |replica, context| replica.campaign(context, PeerHealth::Failed));
         } else if peer.is_some_and(|peer| host.peers.get_healthy_peer(peer).is_some()) {
             // The preferred leader goes first, so that two healthy replicas do not split the vote.
             let is_preferred = placement.primary_node_id == host.get_node_id().0;
             let delay = if is_preferred { Duration::ZERO } else { host.config.campaign_timeout };
             if now >= *self.reconcile.campaign_at.get_or_insert(now + delay) {
-                self.step(host, |replica, context| replica.campaign(context, PeerHealth::Healthy));
+                self.step_replica(host, |replica, context| replica.campaign(context, PeerHealth::Healthy));
             }
         }
         false
@@ -176,7 +176,7 @@ impl Group {
         let learner = target.filter(|target| Some(*target) != peer);
         if learner != status.learner {
             // A refusal leaves the learner as it is, and the next tick tries again.
-            self.step(host, |replica, context| replica.set_learner(context, learner)).ok();
+            self.step_replica(host, |replica, context| replica.set_learner(context, learner)).ok();
         }
         for follower in [learner, peer.filter(|_| is_peer_healthy)].into_iter().flatten() {
             if self.pair_if_caught_up(host, follower) {
@@ -198,7 +198,7 @@ impl Group {
         let has_failed = |peer| host.peers.get_suspicion(peer) >= threshold || self.is_far_behind(host, peer);
         if self.replica.get_peer().is_none_or(has_failed) {
             host.counters.fences_started += 1;
-            self.step(host, |replica, context| replica.fence_peer(context));
+            self.step_replica(host, |replica, context| replica.fence_peer(context));
         }
     }
 
@@ -212,7 +212,7 @@ impl Group {
         let timeout = host.config.fence_timeout + host.registers.get_round_trip() * 4;
         if host.now.monotonic >= *self.reconcile.move_deadline.get_or_insert(host.now.monotonic + timeout) {
             // If the peer is not ready, the next tick tries again.
-            self.step(host, |replica, context| replica.pair_with(context, peer)).ok();
+            self.step_replica(host, |replica, context| replica.pair_with(context, peer)).ok();
         }
     }
 
@@ -230,7 +230,7 @@ impl Group {
         });
         // A leader that waits for its fence commits nothing, so even a flapping peer is an improvement.
         (is_rejoin_allowed || mode == Some(CommitMode::Fencing))
-            && self.step(host, |replica, context| replica.pair_with(context, follower)).is_ok()
+            && self.step_replica(host, |replica, context| replica.pair_with(context, follower)).is_ok()
     }
 
     /// Hands over the leadership if this node stops or is not the preferred one (R15). Returns whether it may stay.
@@ -244,7 +244,7 @@ impl Group {
         let now = host.now.monotonic;
         if status.is_transferring_leadership {
             if self.reconcile.transfer_deadline.is_none_or(|deadline| now >= deadline) {
-                self.step(host, |replica, context| replica.cancel_leadership_transfer(context));
+                self.step_replica(host, |replica, context| replica.cancel_leadership_transfer(context));
             }
             return false;
         }
@@ -262,7 +262,10 @@ impl Group {
                 && now >= self.reconcile.next_transfer_at
                 && host.leadership_transfer_budget > 0);
         let is_possible = status.group_state == GroupState::Paired && !peer.detector.get_report().is_stopping;
-        if is_due && is_possible && self.step(host, |replica, context| replica.transfer_leadership(context)).is_ok() {
+        if is_due
+            && is_possible
+            && self.step_replica(host, |replica, context| replica.transfer_leadership(context)).is_ok()
+        {
             host.counters.leadership_transfers += 1;
             host.leadership_transfer_budget = host.leadership_transfer_budget.saturating_sub(1);
             self.reconcile.transfer_deadline = Some(now + host.config.campaign_timeout);

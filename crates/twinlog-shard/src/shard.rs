@@ -149,7 +149,7 @@ impl Shard {
     fn advance_ready_groups(&mut self) {
         while let Some(group_id) = self.host.ready_groups.pop_front() {
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.advance(&mut self.host);
+                group.process_changes(&mut self.host);
             }
         }
     }
@@ -159,7 +159,7 @@ impl Shard {
         while let Some(&(_, group_id)) = host.replica_deadlines.first().filter(|first| first.0 <= host.now.monotonic) {
             host.replica_deadlines.pop_first();
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.step(host, |replica, context| replica.handle_deadline(context));
+                group.step_replica(host, |replica, context| replica.handle_deadline(context));
             }
         }
     }
@@ -179,7 +179,7 @@ impl Shard {
             self.host.register_tags.remove(&group_id);
         }
         if let Some(group) = self.groups.get_by_handle(handle) {
-            group.step(&mut self.host, |replica, context| replica.handle_register_reply(context, tag, reply));
+            group.step_replica(&mut self.host, |replica, context| replica.handle_register_reply(context, tag, reply));
         }
     }
 
@@ -216,7 +216,7 @@ impl Shard {
                         self.host.storage.start_repair(group_id, peer.node_id);
                     }
                 }
-                Event::Failed { cause } => return self.host.fail(cause),
+                Event::Failed { cause } => return self.host.fail_node(cause),
             }
         }
     }
@@ -224,7 +224,9 @@ impl Shard {
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
         while let Some(write) = self.host.unflushed_writes.pop_front_if(|write| write.sequence <= sequence) {
             if let Some(group) = self.groups.get_by_handle(write.handle) {
-                group.step(&mut self.host, |replica, context| replica.handle_writes_durable(context, write.write_id));
+                group.step_replica(&mut self.host, |replica, context| {
+                    replica.handle_writes_durable(context, write.write_id)
+                });
             }
         }
         self.answer_durable_admin_requests(sequence);
@@ -241,7 +243,7 @@ impl Shard {
         let store_id = StoreId(host.metadata.store_id);
         self.groups.for_each_group(|group| {
             if store_id.0 != previous.store_id {
-                group.step(host, |replica, context| replica.set_store_id(context, store_id));
+                group.step_replica(host, |replica, context| replica.set_store_id(context, store_id));
             }
             group.request_reconcile(host);
         });

@@ -63,7 +63,7 @@ impl Shard {
 
     /// Returns whether waiting can still give some group another leader, or bring its register up to date.
     fn is_handover_in_progress(&self) -> bool {
-        self.groups.iterate().any(|group| {
+        self.groups.list_groups().any(|group| {
             let peer_node = group.replica.get_peer().and_then(|peer| self.host.peers.nodes.get(&peer.node_id));
             let is_peer_stopping = peer_node.is_some_and(|peer| peer.detector.get_report().is_stopping);
             // A leader that has stepped down must still vote for its successor.
@@ -76,7 +76,7 @@ impl Shard {
     fn log_groups_without_successor(&self) {
         let group_ids: Vec<u32> = self
             .groups
-            .iterate()
+            .list_groups()
             .filter(|group| group.replica.is_leader() && group.replica.get_status().group_state != GroupState::Paired)
             .map(|group| group.id.0)
             .collect();

@@ -88,7 +88,9 @@ impl Shard {
         let group_id = recovered.group_id;
         let hard_state = match decode_hard_state(&recovered.hard_state, &recovered.summary) {
             Ok(hard_state) => hard_state,
-            Err(cause) => return self.host.fail(format!("group {group_id}: the hard state is unreadable: {cause}")),
+            Err(cause) => {
+                return self.host.fail_node(format!("group {group_id}: the hard state is unreadable: {cause}"));
+            }
         };
         let state = RecoveredState {
             hard_state,

@@ -15,7 +15,7 @@ impl Shard {
     pub(crate) fn get_node_status(&self, selected_groups: &[u32]) -> api::NodeStatus {
         let host = &self.host;
         let replicas = match selected_groups {
-            [] => self.groups.iterate().map(|group| group.get_replica_status(host)).collect(),
+            [] => self.groups.list_groups().map(|group| group.get_replica_status(host)).collect(),
             _ => {
                 let groups = selected_groups.iter().filter_map(|&group| self.groups.get(GroupId(group)));
                 groups.map(|group| group.get_replica_status(host)).collect()

@@ -37,7 +37,7 @@ impl Shard {
             for call in calls.by_ref().take(PREFETCH_BATCH_SIZE) {
                 let caller = self.host.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
                 if let Err(error) = self.admit_call(caller, call.request) {
-                    self.host.refuse(caller, error);
+                    self.host.refuse_call(caller, error);
                 }
             }
         }

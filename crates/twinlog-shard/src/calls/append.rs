@@ -13,7 +13,7 @@ use twinlog_storage::{
 
 use super::conditions::{LatestRecords, evaluate_append, list_examined_keys};
 use super::errors::convert_storage_error;
-use super::release::Basis;
+use super::release::ReplyBasis;
 use super::{Call, DiskRead};
 use crate::Shard;
 use crate::group::Group;
@@ -36,7 +36,7 @@ pub(super) enum ReadResult {
 }
 
 /// Why an append is not logged now.
-enum Diversion {
+enum EarlyExit {
     ReadDisk(Ticket),
     AwaitPredecessor,
     /// This attempt is refused for a reason that does not depend on the log.
@@ -54,13 +54,13 @@ impl Shard {
     ) {
         let host = &mut self.host;
         let Some(group) = self.groups.get_mut(group_id) else {
-            return host.refuse(append.call.caller, host.create_no_replica_error(group_id));
+            return host.refuse_call(append.call.caller, host.create_no_replica_error(group_id));
         };
         group.calls.append_disk_read_count = group.calls.append_disk_read_count.saturating_sub(1);
         match result {
             Ok(result) if group.can_serve_calls(host) => group.continue_append(host, append, Some(result)),
             Ok(_) => group.calls.parked.push_front(append.call.into()),
-            Err(error) => host.refuse(append.call.caller, error),
+            Err(error) => host.refuse_call(append.call.caller, error),
         }
         for call in mem::take(&mut group.calls.awaiting_predecessor) {
             group.accept_call(host, call);
@@ -82,7 +82,7 @@ impl Group {
 
     pub(super) fn start_trim(&mut self, host: &mut Host, Call { caller, request }: Call<api::TrimRequest>) {
         if let Err(error) = self.check_generation(host, Some(request.generation.max(1))) {
-            return host.refuse(caller, error);
+            return host.refuse_call(caller, error);
         }
         let Some(state) = self.tail.as_ref().map(|tail| &tail.state) else { return };
         let (before_offset, next_offset) = (request.before_offset, state.get_next_offset());
@@ -92,9 +92,9 @@ impl Group {
         if before_offset > next_offset {
             let message = format!("before_offset {before_offset} is beyond the next offset {next_offset}");
             let error = api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header);
-            self.queue_reply(host, caller, Reply::Error(error), Basis::ExistingEntries(LogIndex(0)), 1);
+            self.queue_reply(host, caller, Reply::Error(error), ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else if before_offset <= state.get_start_offset() {
-            self.queue_reply(host, caller, reply, Basis::ExistingEntries(LogIndex(0)), 1);
+            self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else {
             let command = host.calls.encoder.encode_trim(before_offset);
             self.log_command(host, caller, command, reply, 1);
@@ -106,12 +106,12 @@ impl Group {
         let (caller, min_copies) = (append.call.caller, append.call.request.min_copies);
         match self.decide_append(host, &mut append, read_result) {
             Ok((command, reply)) => self.log_command(host, caller, command, reply, min_copies),
-            Err(Diversion::Answer(reply, index)) => {
-                self.queue_reply(host, caller, reply, Basis::ExistingEntries(index), min_copies);
+            Err(EarlyExit::Answer(reply, index)) => {
+                self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(index), min_copies);
             }
-            Err(Diversion::Refuse(error)) => host.refuse(caller, error),
-            Err(Diversion::AwaitPredecessor) => self.calls.awaiting_predecessor.push_back(append.call.into()),
-            Err(Diversion::ReadDisk(ticket)) => {
+            Err(EarlyExit::Refuse(error)) => host.refuse_call(caller, error),
+            Err(EarlyExit::AwaitPredecessor) => self.calls.awaiting_predecessor.push_back(append.call.into()),
+            Err(EarlyExit::ReadDisk(ticket)) => {
                 self.calls.append_disk_read_count += 1;
                 host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Append(append)));
             }
@@ -120,8 +120,8 @@ impl Group {
 
     fn log_command(&mut self, host: &mut Host, caller: super::Caller, command: Bytes, reply: Reply, min_copies: u32) {
         match self.append_command(host, command) {
-            Some(index) => self.queue_reply(host, caller, reply, Basis::NewEntry(index), min_copies),
-            None => host.refuse(caller, self.create_leader_error(host, ErrorCode::NotLeader, "no longer leads")),
+            Some(index) => self.queue_reply(host, caller, reply, ReplyBasis::NewEntry(index), min_copies),
+            None => host.refuse_call(caller, self.create_leader_error(host, ErrorCode::NotLeader, "no longer leads")),
         }
     }
 
@@ -131,9 +131,9 @@ impl Group {
         host: &mut Host,
         append: &mut WaitingAppend,
         read_result: Option<ReadResult>,
-    ) -> Result<(Bytes, Reply), Diversion> {
+    ) -> Result<(Bytes, Reply), EarlyExit> {
         let request = &append.call.request;
-        self.check_generation(host, request.get_required_generation()).map_err(Diversion::Refuse)?;
+        self.check_generation(host, request.get_required_generation()).map_err(EarlyExit::Refuse)?;
         let header = self.create_header(host);
         let producer_id = (!request.producer_id.is_empty()).then(|| ProducerId::from_name(&request.producer_id));
         let (is_producer_expired, stored_records) = match read_result {
@@ -174,7 +174,7 @@ impl Group {
                 let tag = create_tag(producer_id, request, &stored_outcome);
                 Ok((encoder.encode_refusal(timestamp_ms, tag), Reply::Error(error.with_header(header))))
             }
-            (Err(error), None) => Err(Diversion::Answer(Reply::Error(error.with_header(header)), LogIndex(0))),
+            (Err(error), None) => Err(EarlyExit::Answer(Reply::Error(error.with_header(header)), LogIndex(0))),
         }
     }
 
@@ -182,14 +182,14 @@ impl Group {
         &self.tail.as_ref().expect("only a leader serves calls").state
     }
 
-    /// Diverts the append unless its producer is known, or is new and not an expired one.
+    /// Returns an [`EarlyExit`] unless the producer is known, or is new and not an expired one.
     fn check_producer_expiry(
         &mut self,
         host: &mut Host,
         producer_id: ProducerId,
         read_result: Option<bool>,
         new_producer_proof: &mut Option<(Term, u64)>,
-    ) -> Result<(), Diversion> {
+    ) -> Result<(), EarlyExit> {
         let tail = self.tail.as_mut().expect("only a leader serves calls");
         let expired_count = tail.state.get_expired_producer_count();
         if expired_count == 0
@@ -199,27 +199,28 @@ impl Group {
             return Ok(());
         }
         let is_expired = tail.get_overlay(&mut host.storage, self.id).expired_producers.contains(&producer_id)
-            || read_result.map_or_else(|| await_lookup(host.storage.read_producer_expiry(self.id, producer_id)), Ok)?;
+            || read_result
+                .map_or_else(|| get_ready_value(host.storage.read_producer_expiry(self.id, producer_id)), Ok)?;
         if is_expired {
             let message = format!("group {} has expired the producer and its results; use a new producer_id", self.id);
             let error = api::Error::outcome_unknown(ErrorCode::ProducerExpired, message);
-            return Err(Diversion::Answer(Reply::Error(error.with_header(self.create_header(host))), LogIndex(0)));
+            return Err(EarlyExit::Answer(Reply::Error(error.with_header(self.create_header(host))), LogIndex(0)));
         }
         *new_producer_proof = Some((self.replica.get_epoch().term, expired_count));
         Ok(())
     }
 
-    /// Diverts the append unless its sequence is new and may be logged now.
+    /// Returns an [`EarlyExit`] unless the sequence of `request` is new and may be logged now.
     fn check_sequence(
         &self,
         producer_id: ProducerId,
         request: &api::AppendRequest,
         header: api::ReplyHeader,
-    ) -> Result<(), Diversion> {
+    ) -> Result<(), EarlyExit> {
         let producer = self.get_tail_state().get_producer(producer_id);
         let find_result = |sequence| producer.and_then(|producer| producer.get_result(sequence));
         if let Some(result) = find_result(request.sequence) {
-            return Err(Diversion::Answer(restore_reply(result, header), result.index));
+            return Err(EarlyExit::Answer(restore_reply(result, header), result.index));
         }
         let (sequence, after_sequence) = (request.sequence, request.after_sequence);
         let confirmed_sequence =
@@ -228,12 +229,12 @@ impl Group {
             let message =
                 format!("sequence {sequence} has no stored result: the producer confirmed {confirmed_sequence}");
             let error = api::Error::outcome_unknown(ErrorCode::ResultDiscarded, message).with_header(header);
-            return Err(Diversion::Answer(Reply::Error(error), LogIndex(0)));
+            return Err(EarlyExit::Answer(Reply::Error(error), LogIndex(0)));
         }
-        let refuse = |code, message| Err(Diversion::Refuse(api::Error::not_applied(code, message).with_header(header)));
+        let refuse = |code, message| Err(EarlyExit::Refuse(api::Error::not_applied(code, message).with_header(header)));
         if after_sequence > confirmed_sequence && find_result(after_sequence).is_none() {
             if self.calls.append_disk_read_count > 0 {
-                return Err(Diversion::AwaitPredecessor);
+                return Err(EarlyExit::AwaitPredecessor);
             }
             return refuse(ErrorCode::SequenceGap, format!("after_sequence {after_sequence} has no outcome yet"));
         }
@@ -254,7 +255,7 @@ impl Group {
         host: &mut Host,
         request: &'a api::AppendRequest,
         read_result: Option<Vec<Option<LatestRecord>>>,
-    ) -> Result<LatestRecords<'a>, Diversion> {
+    ) -> Result<LatestRecords<'a>, EarlyExit> {
         let keys = list_examined_keys(request);
         if keys.is_empty() {
             return Ok(LatestRecords::new());
@@ -263,7 +264,7 @@ impl Group {
         let detail =
             if has_balance { KeyDetail::Value { max_bytes: MAX_EXAMINED_VALUE_BYTES } } else { KeyDetail::Version };
         let applied_records =
-            read_result.map_or_else(|| await_lookup(host.storage.read_keys(self.id, &keys, detail)), Ok)?;
+            read_result.map_or_else(|| get_ready_value(host.storage.read_keys(self.id, &keys, detail)), Ok)?;
         let overlay = self.tail.as_mut().expect("only a leader serves calls").get_overlay(&mut host.storage, self.id);
         let latest_records = keys.into_iter().zip(applied_records).filter_map(|(key, applied_record)| {
             Some((&key[..], overlay.records.get(key).cloned().unwrap_or(applied_record)?))
@@ -293,15 +294,15 @@ fn create_tag<'a>(producer_id: ProducerId, request: &api::AppendRequest, outcome
 }
 
 /// Returns the value of a lookup that memory has answered.
-fn await_lookup<T>(lookup: Result<Lookup<T>, StorageError>) -> Result<T, Diversion> {
+fn get_ready_value<T>(lookup: Result<Lookup<T>, StorageError>) -> Result<T, EarlyExit> {
     match lookup {
         Ok(Lookup::Ready(value)) => Ok(value),
-        Ok(Lookup::Pending(ticket)) => Err(Diversion::ReadDisk(ticket)),
-        Err(error) => Err(Diversion::Refuse(convert_storage_error(error))),
+        Ok(Lookup::Pending(ticket)) => Err(EarlyExit::ReadDisk(ticket)),
+        Err(error) => Err(EarlyExit::Refuse(convert_storage_error(error))),
     }
 }
 
-fn check_storage_pressure(host: &mut Host) -> Result<(), Diversion> {
+fn check_storage_pressure(host: &mut Host) -> Result<(), EarlyExit> {
     let pressure = host.storage.get_pressure();
     let (code, cause) = if pressure.is_disk_full {
         (ErrorCode::DiskFull, "has less free disk space than min_free_disk_bytes")
@@ -311,7 +312,7 @@ fn check_storage_pressure(host: &mut Host) -> Result<(), Diversion> {
     } else {
         return Ok(());
     };
-    Err(Diversion::Refuse(api::Error::not_applied(code, format!("node {} {cause}", host.get_node_id()))))
+    Err(EarlyExit::Refuse(api::Error::not_applied(code, format!("node {} {cause}", host.get_node_id()))))
 }
 
 /// Returns the records of `request` as they are logged: a balance change becomes its resulting balance.

@@ -99,7 +99,7 @@ mod tests {
 
     use super::*;
 
-    fn evaluate(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<i64>, (ErrorCode, u32)> {
+    fn evaluate_records(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<i64>, (ErrorCode, u32)> {
         let latest_records = LatestRecords::from([
             (&b"alice"[..], LatestRecord { offset: 3, value: "100".into() }),
             (&b"note"[..], LatestRecord { offset: 4, value: "text".into() }),
@@ -115,7 +115,7 @@ mod tests {
             Condition::require_absent("bob"),
             Condition::require_next_offset(5),
         ];
-        assert_eq!(evaluate(met_conditions.clone(), vec![]), Ok(vec![]));
+        assert_eq!(evaluate_records(met_conditions.clone(), vec![]), Ok(vec![]));
         for failed_condition in [
             Condition::require_version("alice", 2),
             Condition::require_version("bob", 0),
@@ -123,7 +123,7 @@ mod tests {
             Condition::require_next_offset(4),
         ] {
             let conditions = [met_conditions.clone(), vec![failed_condition]].concat();
-            assert_eq!(evaluate(conditions, vec![]), Err((ErrorCode::ConditionFailed, 3)));
+            assert_eq!(evaluate_records(conditions, vec![]), Err((ErrorCode::ConditionFailed, 3)));
         }
     }
 
@@ -138,7 +138,7 @@ mod tests {
             NewRecord::delete("note"),
             NewRecord::add_to_balance("note", -1, None),
         ];
-        assert_eq!(evaluate(vec![], records), Ok(vec![0, 7, 8, 42, -1]));
+        assert_eq!(evaluate_records(vec![], records), Ok(vec![0, 7, 8, 42, -1]));
     }
 
     #[test]
@@ -148,7 +148,7 @@ mod tests {
             (NewRecord::add_to_balance("alice", i64::MAX, None), ErrorCode::BalanceOverflow),
             (NewRecord::add_to_balance("note", 1, None), ErrorCode::NotABalance),
         ] {
-            assert_eq!(evaluate(vec![], vec![NewRecord::put("bob", "1"), record]), Err((expected_code, 1)));
+            assert_eq!(evaluate_records(vec![], vec![NewRecord::put("bob", "1"), record]), Err((expected_code, 1)));
         }
     }
 }

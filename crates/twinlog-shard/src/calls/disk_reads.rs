@@ -36,7 +36,7 @@ impl Shard {
             let error = api::Error::not_applied(ErrorCode::Unavailable, message);
             match read {
                 DiskRead::Append(append) => self.resume_append(group_id, append, Err(error)),
-                read => self.host.refuse(read.get_caller(), error),
+                read => self.host.refuse_call(read.get_caller(), error),
             }
         }
     }
@@ -54,7 +54,7 @@ impl Shard {
                 // The result is of the current state, whose offsets a forced recovery may have reused.
                 Some(group) if group.replica.get_generation().0 != header.generation => {
                     let error = group.create_leader_error(&self.host, ErrorCode::Unavailable, "has just recovered");
-                    self.host.refuse(call.caller, error);
+                    self.host.refuse_call(call.caller, error);
                 }
                 _ => self.host.finish_get(group_id, call, header, result),
             },

@@ -98,7 +98,7 @@ impl Group {
         }
         let error = self.create_leader_error(host, ErrorCode::NotLeader, "does not lead");
         for call in mem::take(&mut self.calls.parked) {
-            host.refuse(call.caller, error.clone());
+            host.refuse_call(call.caller, error.clone());
         }
     }
 
@@ -121,7 +121,7 @@ impl Group {
         if !callers.is_empty() {
             let error = self.create_leader_error(host, ErrorCode::Unavailable, "could not serve the call in time for");
             for caller in callers {
-                host.refuse(caller, error.clone());
+                host.refuse_call(caller, error.clone());
             }
         }
         self.expire_pending_replies(host);

@@ -19,10 +19,10 @@ impl Host {
 }
 
 impl Group {
-    /// Returns an error that says what this replica `fails_to_do` for its group and why, with a hint to another node.
-    pub(super) fn create_leader_error(&self, host: &Host, code: ErrorCode, fails_to_do: &str) -> api::Error {
+    /// Returns the error "node N `failed_action` group G" with the blocked reason and a hint to another node.
+    pub(super) fn create_leader_error(&self, host: &Host, code: ErrorCode, failed_action: &str) -> api::Error {
         let status = self.replica.get_status();
-        let mut message = format!("node {} {fails_to_do} group {}", host.get_node_id(), self.id);
+        let mut message = format!("node {} {failed_action} group {}", host.get_node_id(), self.id);
         if let Some(reason) = status.blocked_reason {
             message = format!("{message}: {reason}");
         }

@@ -97,7 +97,8 @@ impl Overlay {
 impl Group {
     /// Appends `command` to the leader's log. Returns its index, or `None` if the replica accepts no command now.
     pub fn append_command(&mut self, host: &mut Host, command: Bytes) -> Option<LogIndex> {
-        let index = self.step(host, |replica, context| replica.append_command(context, command.clone())).ok()?;
+        let index =
+            self.step_replica(host, |replica, context| replica.append_command(context, command.clone())).ok()?;
         self.tail.as_mut()?.state.apply(index, &parse_command(&command));
         self.credit_catch_up(host, command.len());
         Some(index)

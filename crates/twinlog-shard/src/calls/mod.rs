@@ -125,7 +125,7 @@ impl Host {
         Caller { client_id, call_id, deadline, charged_bytes: 0, probe_ticket: self.probes.take_ticket() }
     }
 
-    fn reply(&mut self, caller: Caller, mut reply: Reply) {
+    fn send_reply(&mut self, caller: Caller, mut reply: Reply) {
         self.calls.pending_bytes -= caller.charged_bytes;
         if let Reply::Error(error) = &mut reply {
             error.metadata_version = self.metadata.version;
@@ -143,7 +143,7 @@ impl Host {
         }
     }
 
-    fn refuse(&mut self, caller: Caller, error: api::Error) {
-        self.reply(caller, Reply::Error(error));
+    fn refuse_call(&mut self, caller: Caller, error: api::Error) {
+        self.send_reply(caller, Reply::Error(error));
     }
 }

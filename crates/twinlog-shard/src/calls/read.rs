@@ -34,11 +34,11 @@ impl Shard {
         let host = &mut self.host;
         let caller = host.create_caller(None, request_id, MAX_CALL_TIMEOUT_MS);
         if let Err(error) = Request::Read(request).validate_and_resolve_group(&host.metadata) {
-            return host.refuse(caller, error);
+            return host.refuse_call(caller, error);
         }
         match self.groups.get(GroupId(request.group)) {
             Some(group) => group.serve_read(host, Call { caller, request }),
-            None => host.refuse(caller, host.create_no_replica_error(GroupId(request.group))),
+            None => host.refuse_call(caller, host.create_no_replica_error(GroupId(request.group))),
         }
     }
 }
@@ -65,7 +65,7 @@ impl Host {
             let end_offset = log.get_state().get_next_offset();
             Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
         });
-        self.reply(
+        self.send_reply(
             call.caller,
             reply.unwrap_or_else(|error| Reply::Error(convert_storage_error(error).with_header(header))),
         );
@@ -80,7 +80,7 @@ impl Host {
         let records = match result {
             Ok(records) => records,
             Err(error) => {
-                return self.refuse(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
+                return self.refuse_call(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
             }
         };
         let records = records.into_iter().take_while(|record| record.offset < reply.end_offset);
@@ -92,7 +92,7 @@ impl Host {
                 tombstone: is_tombstone,
             })
             .collect();
-        self.reply(caller, Reply::Read(reply));
+        self.send_reply(caller, Reply::Read(reply));
     }
 }
 
@@ -165,7 +165,7 @@ impl Group {
     fn serve_read(&self, host: &mut Host, Call { caller, request }: Call<api::ReadRequest>) {
         if let Err(error) = self.check_generation(host, Some(request.generation).filter(|generation| *generation != 0))
         {
-            return host.refuse(caller, error);
+            return host.refuse_call(caller, error);
         }
         let (log, header) = (host.get_log(self.id), self.create_header(host));
         let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
@@ -173,8 +173,10 @@ impl Group {
             let from_offset = request.from_offset;
             let message =
                 format!("from_offset {from_offset} is outside the retained range {start_offset}..={end_offset}");
-            return host
-                .refuse(caller, api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header));
+            return host.refuse_call(
+                caller,
+                api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header),
+            );
         }
         let two_copy_offset = self.get_two_copy_offset(host);
         let reply =

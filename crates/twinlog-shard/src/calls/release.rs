@@ -12,7 +12,7 @@ use crate::group::Group;
 use crate::host::Host;
 
 /// What a reply is derived from.
-pub(super) enum Basis {
+pub(super) enum ReplyBasis {
     /// The entry that this attempt has logged.
     NewEntry(LogIndex),
     /// The whole current log. The index is that of the request's own entry, or 0.
@@ -77,10 +77,17 @@ impl Shard {
 
 impl Group {
     /// Queues `reply` until the entries of `basis` have committed.
-    pub(super) fn queue_reply(&mut self, host: &mut Host, caller: Caller, reply: Reply, basis: Basis, min_copies: u32) {
+    pub(super) fn queue_reply(
+        &mut self,
+        host: &mut Host,
+        caller: Caller,
+        reply: Reply,
+        basis: ReplyBasis,
+        min_copies: u32,
+    ) {
         let (own_index, read_ticket) = match basis {
-            Basis::NewEntry(index) => (index, None),
-            Basis::ExistingEntries(index) => {
+            ReplyBasis::NewEntry(index) => (index, None),
+            ReplyBasis::ExistingEntries(index) => {
                 (index, Some(self.replica.start_read().expect("only a leader serves calls")))
             }
         };
@@ -139,7 +146,7 @@ impl Group {
             host.counters.single_copy_acks += u64::from(!has_two_copies);
             host.counters.deduplicated_appends += u64::from(reply.deduplicated);
         }
-        host.reply(pending.caller, pending.reply);
+        host.send_reply(pending.caller, pending.reply);
     }
 
     /// Fails every held reply, because the replica has stepped down.
@@ -168,7 +175,7 @@ impl Group {
         }
         let error = self.create_leader_error(host, code, cause);
         for pending in replies {
-            host.refuse(pending.caller, pending.create_failure(error.clone()));
+            host.refuse_call(pending.caller, pending.create_failure(error.clone()));
         }
     }
 }

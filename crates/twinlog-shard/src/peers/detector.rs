@@ -8,7 +8,7 @@ use super::frame::LinkReport;
 use crate::ShardConfig;
 
 /// Failures that are further apart than this do not add to the rejoin delay.
-const FLAP_MEMORY: Duration = Duration::from_secs(30);
+const FLAP_WINDOW: Duration = Duration::from_secs(30);
 /// The rejoin delay after the second recent failure. It doubles with each further one.
 const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
 
@@ -36,7 +36,7 @@ impl Suspicion {
     }
 }
 
-/// The recent faults of this node, for which it must not blame a peer.
+/// The recent faults of this node, for which it must not suspect a peer.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct OwnHealth {
     /// The end of the last pause of this process.
@@ -50,10 +50,10 @@ pub(crate) struct OwnHealth {
 pub(crate) struct FailureDetector {
     suspicion: Suspicion,
     /// The arrival of the last frame, moved forward by the startup grace and by pauses of this process.
-    heard_at: MonotonicTime,
+    last_frame_at: MonotonicTime,
     report: LinkReport,
     has_connected: bool,
-    is_process_gone: bool,
+    has_process_exited: bool,
     healthy_since: MonotonicTime,
     recent_failure_count: u32,
 }
@@ -63,10 +63,10 @@ impl FailureDetector {
     pub fn new(grace_end: MonotonicTime) -> Self {
         Self {
             suspicion: Suspicion::None,
-            heard_at: grace_end,
+            last_frame_at: grace_end,
             report: LinkReport::default(),
             has_connected: false,
-            is_process_gone: false,
+            has_process_exited: false,
             healthy_since: MonotonicTime::default(),
             recent_failure_count: 0,
         }
@@ -82,7 +82,7 @@ impl FailureDetector {
     }
 
     pub fn get_silence(&self, now: MonotonicTime) -> Duration {
-        now.duration_since(self.heard_at)
+        now.duration_since(self.last_frame_at)
     }
 
     /// Returns the time since the peer connected for the first time or recovered.
@@ -104,27 +104,32 @@ impl FailureDetector {
             self.healthy_since = now;
         }
         self.has_connected = true;
-        self.is_process_gone = false;
+        self.has_process_exited = false;
         self.record_frame(now, LinkReport::default());
     }
 
     pub fn record_frame(&mut self, now: MonotonicTime, report: LinkReport) {
-        self.heard_at = now;
+        self.last_frame_at = now;
         self.report = report;
     }
 
     /// Records that the peer's port is closed. A peer that has never connected may still be starting.
     pub fn record_refusal(&mut self) {
-        self.is_process_gone = self.has_connected;
+        self.has_process_exited = self.has_connected;
     }
 
     /// Excludes a pause of this process, which ended `now`, from the peer's silence.
     pub fn record_own_pause(&mut self, now: MonotonicTime, pause: Duration) {
-        self.heard_at = (self.heard_at + pause).min(now.max(self.heard_at));
+        self.last_frame_at = (self.last_frame_at + pause).min(now.max(self.last_frame_at));
     }
 
     /// Recomputes the suspicion, and returns the previous one if it has changed.
-    pub fn update(&mut self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> Option<Suspicion> {
+    pub fn update_suspicion(
+        &mut self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        own_health: OwnHealth,
+    ) -> Option<Suspicion> {
         let failure_duration = self.get_failure_duration(now, config, own_health);
         let reached_level = Suspicion::list_thresholds(config).into_iter().rfind(|level| failure_duration >= level.1);
         let suspicion = reached_level.map_or(Suspicion::None, |level| level.0);
@@ -135,7 +140,7 @@ impl FailureDetector {
         if suspicion == Suspicion::None {
             self.healthy_since = now;
         } else if previous == Suspicion::None && !self.report.is_stopping {
-            let is_recent = now.duration_since(self.healthy_since) < FLAP_MEMORY;
+            let is_recent = now.duration_since(self.healthy_since) < FLAP_WINDOW;
             self.recent_failure_count = if is_recent { self.recent_failure_count.saturating_add(1) } else { 1 };
         }
         Some(previous)
@@ -144,12 +149,12 @@ impl FailureDetector {
     /// Returns when continued silence raises the suspicion.
     pub fn get_next_deadline(&self, config: &ShardConfig) -> Option<MonotonicTime> {
         let next_level = Suspicion::list_thresholds(config).into_iter().find(|level| level.0 > self.suspicion)?;
-        Some(self.heard_at + next_level.1)
+        Some(self.last_frame_at + next_level.1)
     }
 
     /// Returns the silence that is equivalent to the worst sign of failure.
     fn get_failure_duration(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> Duration {
-        if self.is_process_gone || self.report.is_stopped || (self.report.is_disk_full && !own_health.is_disk_full) {
+        if self.has_process_exited || self.report.is_stopped || (self.report.is_disk_full && !own_health.is_disk_full) {
             return Duration::MAX;
         }
         // The peer's own silence reveals a link that works in one direction only.
@@ -175,7 +180,7 @@ mod tests {
     }
 
     fn get_suspicion_at(detector: &mut FailureDetector, milliseconds: u64, own_health: OwnHealth) -> Suspicion {
-        detector.update(create_time(milliseconds), &ShardConfig::default(), own_health);
+        detector.update_suspicion(create_time(milliseconds), &ShardConfig::default(), own_health);
         detector.get_suspicion()
     }
 
@@ -188,7 +193,7 @@ mod tests {
     }
 
     #[test]
-    fn paused_process_does_not_blame_its_peer() {
+    fn paused_process_does_not_suspect_its_peer() {
         let mut detector = create_connected_detector();
         detector.record_own_pause(create_time(5000), Duration::from_secs(5));
         let own_health = OwnHealth { resumed_at: create_time(5000), ..OwnHealth::default() };

@@ -69,7 +69,7 @@ impl Shard {
             if is_unavailable {
                 group.handle_unavailable_replica(&mut self.host);
             }
-            group.step(&mut self.host, |replica, context| replica.handle_message(context, sender, message));
+            group.step_replica(&mut self.host, |replica, context| replica.handle_message(context, sender, message));
         } else if !is_unavailable {
             let message = Message { body: MessageBody::Unavailable, ..message };
             self.host.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });

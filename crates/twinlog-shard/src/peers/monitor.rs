@@ -34,7 +34,7 @@ impl Shard {
         peer.link = Some(Link::new(link_id, remote));
         peer.catch_up.reset_round();
         peer.detector.record_connection(now);
-        let was_suspected = peer.detector.update(now, &self.host.config, own_health).is_some();
+        let was_suspected = peer.detector.update_suspicion(now, &self.host.config, own_health).is_some();
         self.host.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
         self.notify_groups_of_peer(node_id, true);
@@ -83,7 +83,7 @@ impl Shard {
         });
         let mut node_ids: BTreeSet<NodeId> =
             placements.flat_map(|(placement, _)| placement.list_node_ids()).map(NodeId).collect();
-        node_ids.extend(self.groups.iterate().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
+        node_ids.extend(self.groups.list_groups().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             host.peers.get_or_insert(node_id, host.now.monotonic + grace);
@@ -106,7 +106,7 @@ impl Shard {
         let own_health = self.host.peers.own_health;
         let mut changes = Vec::new();
         for (&node_id, peer) in &mut self.host.peers.nodes {
-            if let Some(previous) = peer.detector.update(now, &self.host.config, own_health) {
+            if let Some(previous) = peer.detector.update_suspicion(now, &self.host.config, own_health) {
                 changes.push((node_id, previous, peer.detector.get_suspicion(), peer.detector.get_report()));
             }
         }
@@ -189,8 +189,8 @@ impl Shard {
             }
             if has_link_changed {
                 match healthy_replica {
-                    Some(remote) => group.resynchronize(host, remote),
-                    None => group.step(host, |replica, context| replica.handle_link_lost(context, node_id)),
+                    Some(remote) => group.resynchronize_with(host, remote),
+                    None => group.step_replica(host, |replica, context| replica.handle_link_lost(context, node_id)),
                 }
             }
             group.request_reconcile(host);

@@ -46,7 +46,7 @@ impl Shard {
         match outcome {
             TransferOutcome::Completed(_) => {
                 group.streams.set_phase(follower, Phase::Behind);
-                group.resynchronize(host, follower);
+                group.resynchronize_with(host, follower);
             }
             TransferOutcome::Failed => group.restart_after_failure(host, follower, &"the bulk transfer failed"),
         }
@@ -63,7 +63,7 @@ impl Shard {
         let storage_id = context.try_into().ok().map(|bytes| StorageId(u64::from_le_bytes(bytes)));
         let is_accepted = self.groups.get_mut(group_id).zip(storage_id).is_some_and(|(group, storage_id)| {
             let sender = ReplicaId { node_id, storage_id };
-            group.step(&mut self.host, |replica, context| replica.offer_snapshot(context, sender, log))
+            group.step_replica(&mut self.host, |replica, context| replica.offer_snapshot(context, sender, log))
         });
         if !is_accepted {
             self.host.storage.discard_snapshot(group_id);
@@ -101,7 +101,7 @@ impl Group {
             Ok(()) => {
                 host.counters.bulk_transfers += 1;
                 host.catch_up.transferring_groups.insert(self.id);
-                let next_index = self.streams.find(follower).map_or(LogIndex(1), |stream| stream.next_index);
+                let next_index = self.streams.find_stream(follower).map_or(LogIndex(1), |stream| stream.next_index);
                 let bytes = self.get_segment_bytes_from(host, next_index);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
                 self.streams.last_transfers.push(Transfer { follower, next_index, bytes });

@@ -192,7 +192,7 @@ impl Group {
         let sent_bytes = self.send_next_entries(host, follower, max_bytes);
         host.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
         // A stream that has reached the end becomes live now, before a new entry puts it behind again.
-        if self.streams.find(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
+        if self.streams.find_stream(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
             self.mark_live(follower, progress.sendable_index);
         }
         Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))

@@ -70,7 +70,7 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    fn find(&mut self, follower: ReplicaId) -> Option<&mut Stream> {
+    fn find_stream(&mut self, follower: ReplicaId) -> Option<&mut Stream> {
         self.streams.iter_mut().find(|stream| stream.follower == follower)
     }
 
@@ -79,7 +79,7 @@ impl Streams {
     }
 
     fn set_phase(&mut self, follower: ReplicaId, phase: Phase) {
-        if let Some(stream) = self.find(follower) {
+        if let Some(stream) = self.find_stream(follower) {
             stream.phase = phase;
         }
     }
@@ -118,7 +118,7 @@ impl Shard {
 
 impl Group {
     /// Sends what each follower is due.
-    pub fn replicate(&mut self, host: &mut Host) {
+    pub fn replicate_log(&mut self, host: &mut Host) {
         if self.tail.is_none() {
             return;
         }
@@ -233,7 +233,8 @@ impl Group {
                 }
                 return self.mark_live(follower, progress.sendable_index);
             }
-            let (Some(peer), Some(stream)) = (host.peers.get_healthy_peer(follower), self.streams.find(follower))
+            let (Some(peer), Some(stream)) =
+                (host.peers.get_healthy_peer(follower), self.streams.find_stream(follower))
             else {
                 return;
             };
@@ -253,7 +254,9 @@ impl Group {
     }
 
     fn mark_live(&mut self, follower: ReplicaId, last_index: LogIndex) {
-        if let Some(stream) = self.streams.find(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_))) {
+        if let Some(stream) =
+            self.streams.find_stream(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_)))
+        {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
         }
@@ -262,7 +265,7 @@ impl Group {
     /// Sends about `max_bytes` of entries from memory, and returns their size. Otherwise the stream changes its
     /// phase to wait for them.
     fn send_next_entries(&mut self, host: &mut Host, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
-        let next_index = self.streams.find(follower)?.next_index;
+        let next_index = self.streams.find_stream(follower)?.next_index;
         let mut entries = mem::take(&mut host.catch_up.entry_buffer);
         let sent_bytes = match host.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
             Ok(Lookup::Ready(())) => Some(self.send_entries(host, follower, &mut entries)),
@@ -299,7 +302,7 @@ impl Group {
             Ok(message) => host.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
             Err(error) => return self.restart_after_failure(host, follower, &error),
         }
-        if let Some(stream) = self.streams.find(follower) {
+        if let Some(stream) = self.streams.find_stream(follower) {
             stream.next_index.0 += entry_count;
         }
     }
@@ -309,7 +312,7 @@ impl Group {
         tracing::debug!(group = self.id.0, %follower, %error, "restarting replication");
         self.streams.retry_at = host.now.monotonic + host.config.fence_timeout;
         self.streams.set_phase(follower, Phase::Behind);
-        self.resynchronize(host, follower);
+        self.resynchronize_with(host, follower);
         self.request_reconcile(host);
     }
 }
