@@ -360,6 +360,6 @@ impl RegisterScheduler {
         let base_interval = (self.round_trip.get_value() / 2).max(self.config.min_timeout);
         let interval = base_interval * (1 << self.loss_check_count.min(8));
         let max_interval = (MAX_LOSS_CHECK_INTERVAL * self.silence_factor).max(base_interval);
-        Some(self.last_send_time.max(self.last_reply_time) + interval.min(max_interval))
+        Some(self.last_send_time + interval.min(max_interval))
     }
 }
