@@ -14,7 +14,7 @@ use twinlog_proto::v1::{
 use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
 
 /// Bounds a call that only reports. It lets a status complete within 2 s although nodes are silent.
-const DEFAULT_REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Bounds how far a busy machine can extend the report timeout.
 const MAX_REPORT_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds a call that includes a flush.
@@ -29,19 +29,13 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A client of the `Admin` service of any number of nodes. It keeps one connection per node.
 pub struct AdminClient {
     network: Network,
-    report_timeout: Duration,
     channels: Mutex<HashMap<String, Channel>>,
 }
 
 impl AdminClient {
     /// Creates a client without connecting to any node.
     pub fn new(network: Network) -> Self {
-        Self { network, report_timeout: DEFAULT_REPORT_TIMEOUT, channels: Mutex::default() }
-    }
-
-    /// Sets how long a node may take to report before it counts as unreachable.
-    pub fn with_report_timeout(self, report_timeout: Duration) -> Self {
-        Self { report_timeout, ..self }
+        Self { network, channels: Mutex::default() }
     }
 
     /// Returns the state of the cluster to which any of `endpoints` belongs.
@@ -78,7 +72,7 @@ impl AdminClient {
         let mut attempts: FuturesUnordered<_> = (endpoints.iter().zip(1_usize..))
             .map(|(address, rank)| async move {
                 sleep(ENDPOINT_HEDGE_INTERVAL * (rank.ilog2() / 2)).await;
-                self.call_node(address, self.report_timeout, |channel| async move {
+                self.call_node(address, REPORT_TIMEOUT, |channel| async move {
                     let mut stub = LogClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
                     stub.get_metadata(GetMetadataRequest {}).await
                 })
@@ -105,21 +99,21 @@ impl AdminClient {
         let mut calls: FuturesUnordered<_> =
             nodes.map(async |node| (node.node_id, self.get_report(metadata, node).await)).collect();
         let mut reports = NodeReports::new();
-        let mut deadline = start_time + self.report_timeout * MAX_REPORT_TIMEOUT_FACTOR;
+        let mut deadline = start_time + REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         while let Ok(Some((node_id, report))) = timeout_at(deadline, calls.next()).await {
             if report.is_ok() {
-                deadline = (start_time + self.report_timeout).max(Instant::now() + self.report_timeout / 3);
+                deadline = (start_time + REPORT_TIMEOUT).max(Instant::now() + REPORT_TIMEOUT / 3);
             }
             reports.insert(node_id, report);
         }
         for node in &metadata.nodes {
-            reports.entry(node.node_id).or_insert_with(|| Err(format!("no answer within {:?}", self.report_timeout)));
+            reports.entry(node.node_id).or_insert_with(|| Err(format!("no answer within {REPORT_TIMEOUT:?}")));
         }
         reports
     }
 
     async fn get_report(&self, metadata: &ClusterMetadata, node: &NodeDescriptor) -> Result<NodeStatus, String> {
-        let call_timeout = self.report_timeout * MAX_REPORT_TIMEOUT_FACTOR;
+        let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         let status = self.fetch_status(&node.client_address, call_timeout).await.map_err(|error| match error {
             ClusterError::Node { reason, .. } => reason,
             error => error.to_string(),
@@ -136,12 +130,12 @@ impl AdminClient {
     /// Returns the identity of the node at `address`, also before the cluster is initialized.
     pub async fn get_node_info(&self, address: &str) -> Result<NodeInfo, ClusterError> {
         let call = |channel| async move { create_stub(channel).get_node_info(GetNodeInfoRequest {}).await };
-        self.call_node(address, self.report_timeout, call).await
+        self.call_node(address, REPORT_TIMEOUT, call).await
     }
 
     /// Returns the status of every replica of the node at `address`.
     pub async fn get_node_status(&self, address: &str) -> Result<NodeStatus, ClusterError> {
-        self.fetch_status(address, self.report_timeout).await
+        self.fetch_status(address, REPORT_TIMEOUT).await
     }
 
     async fn fetch_status(&self, address: &str, call_timeout: Duration) -> Result<NodeStatus, ClusterError> {

@@ -17,15 +17,9 @@ pub struct MemoryStore {
 #[derive(Default)]
 struct State {
     values: BTreeMap<Key, Bytes>,
-    is_unavailable: bool,
 }
 
 impl MemoryStore {
-    /// Makes every request fail while `is_available` is false.
-    pub async fn set_available(&self, is_available: bool) {
-        self.state.lock().await.is_unavailable = !is_available;
-    }
-
     /// Deletes every key, like the loss of a store (R13).
     pub async fn clear(&self) {
         self.state.lock().await.values.clear();
@@ -33,10 +27,6 @@ impl MemoryStore {
 }
 
 impl State {
-    fn check_available(&self) -> Result<(), StoreError> {
-        if self.is_unavailable { Err(StoreError::Unavailable("the memory store is disabled".into())) } else { Ok(()) }
-    }
-
     fn apply_operation(&mut self, key: Key, operation: Operation) -> Outcome {
         let current = self.values.get(&key).cloned();
         let value = match operation {
@@ -59,11 +49,10 @@ impl State {
 impl Store for MemoryStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         let mut state = self.state.lock().await;
-        state.check_available()?;
         Ok(operations.into_iter().map(|(key, operation)| state.apply_operation(key, operation)).collect())
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
-        self.state.lock().await.check_available()
+        Ok(())
     }
 }
