@@ -331,9 +331,9 @@ async fn rate_limit_queues_register_operations_until_it_is_lifted() {
 async fn bad_requests_are_refused_and_harm_nothing() {
     let test = TestService::start().await;
     let store = test.connect_to_process(0);
-    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0, 0, 0, 2, 0xff, 0xff]] {
+    for invalid_bytes in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0, 0, 0, 2, 0xff, 0xff]] {
         let mut socket = TcpStream::connect(&test.service.get_addresses()[0]).await.unwrap();
-        socket.write_all(garbage).await.unwrap();
+        socket.write_all(invalid_bytes).await.unwrap();
         assert_eq!(socket.read(&mut [0]).await.unwrap_or(0), 0, "the connection stays open");
     }
     let error = store.execute(vec![(KEY, Operation::Read); 1025]).await.unwrap_err();

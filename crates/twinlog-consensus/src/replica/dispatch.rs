@@ -15,12 +15,12 @@ impl Replica {
             MessageBody::Append(append) if is_routine && self.is_routine_append(sender.replica_id, &append) => {
                 self.handle_append(context, append);
             }
-            _ => self.process_input(context, |replica, context| replica.screen_message(context, sender, message)),
+            _ => self.process_input(context, |replica, context| replica.filter_message(context, sender, message)),
         }
     }
 
-    /// Deals with messages of other generations (R12), and with those that the replica must not handle yet (R10.1).
-    fn screen_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
+    /// Handles messages of other generations (R12), and those that the replica must not handle yet (R10.1).
+    fn filter_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
         let sender_id = sender.replica_id;
         let is_superseded = matches!(self.hard_state.stop_reason, Some(StopReason::Superseded { .. }));
         if message.generation > self.hard_state.generation && !is_superseded {
@@ -93,7 +93,7 @@ impl Replica {
 
     fn handle_not_leading(&mut self, context: &mut Context, sender: ReplicaId) {
         // The term does not matter: a former leader on an old disk has a lower one.
-        self.following.doubt_leader(sender);
+        self.following.unconfirm_leader(sender);
         self.synchronize_follower(context, sender);
         if self.get_peer() == Some(sender) {
             self.request_peer_vote(context);
@@ -101,7 +101,7 @@ impl Replica {
     }
 
     fn handle_unavailable(&mut self, context: &mut Context, sender: ReplicaId) {
-        self.following.doubt_leader(sender);
+        self.following.unconfirm_leader(sender);
         // If the message is out of date, the reply restores the progress.
         if self.get_follower_progress(sender).is_some() {
             self.synchronize_follower(context, sender);
@@ -139,7 +139,7 @@ impl Replica {
             self.synchronize_follower(context, remote);
         } else {
             // The leader may have restarted on a disk that does not know this replica, so it has to confirm its role.
-            self.following.doubt_leader(remote);
+            self.following.unconfirm_leader(remote);
             if self.campaign.is_some() && self.get_peer() == Some(remote) {
                 self.resume_campaign_with_peer(context);
             } else if !self.must_read_register() {

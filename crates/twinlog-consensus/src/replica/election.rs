@@ -114,7 +114,7 @@ impl Replica {
     }
 
     /// Reads the register again after a change that can overturn its refusal.
-    pub(super) fn reconsider_witness_refusal(&mut self) {
+    pub(super) fn retry_refused_witness_vote(&mut self) {
         if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.witness_use == WitnessUse::Refused) {
             campaign.witness_use = WitnessUse::Enabled;
             self.witness.is_observation_current = false;

@@ -29,7 +29,7 @@ pub(super) struct Following {
 }
 
 impl Following {
-    pub fn doubt_leader(&mut self, replica_id: ReplicaId) {
+    pub fn unconfirm_leader(&mut self, replica_id: ReplicaId) {
         self.is_leader_confirmed &= self.leader != Some(replica_id);
     }
 }
@@ -87,7 +87,7 @@ impl Replica {
                 self.write_truncation(context, predecessor.index);
             }
             if last.epoch != predecessor.epoch {
-                self.reconsider_witness_refusal();
+                self.retry_refused_witness_vote();
             }
             entries.drain(..present_count);
             self.write_entries(context, entries);

@@ -111,7 +111,7 @@ impl Replica {
             self.process_input(context, |replica, context| {
                 // The register may have changed during the back-off. A leader's compare-and-swap will show that.
                 replica.witness.is_observation_current &= replica.is_leader() && replica.witness.error.is_none();
-                replica.reconsider_witness_refusal();
+                replica.retry_refused_witness_vote();
                 replica.retry_contested_campaign(context);
             });
         }

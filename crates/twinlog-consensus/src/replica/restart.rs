@@ -108,7 +108,7 @@ impl Replica {
         if self.disk.durable_index >= target.index && self.is_entry_present(target) {
             self.following.verification_target = None;
             self.mark_verified(context);
-            self.reconsider_witness_refusal();
+            self.retry_refused_witness_vote();
             self.send_message(context, leader, MessageBody::Verified);
         }
     }

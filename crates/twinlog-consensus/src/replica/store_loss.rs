@@ -18,7 +18,7 @@ impl Replica {
                 leadership.is_register_paired = false;
                 leadership.rebuild_epoch = None;
             }
-            replica.reconsider_witness_refusal();
+            replica.retry_refused_witness_vote();
             replica.retry_contested_campaign(context);
             replica.request_synchronization(context);
         });

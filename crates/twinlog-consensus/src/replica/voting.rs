@@ -6,8 +6,8 @@ use crate::{Ballot, Context, LogPosition, MessageBody, ProcessId, ReplicaId, Ver
 impl Replica {
     /// Answers a pre-vote. Terms play no part: the candidate adopts the reply's term, and then picks a higher one.
     pub(super) fn handle_pre_vote(&mut self, context: &mut Context, candidate: ReplicaId, last_position: LogPosition) {
-        self.following.doubt_leader(candidate);
-        let mut decision = self.judge_candidate(candidate, last_position);
+        self.following.unconfirm_leader(candidate);
+        let mut decision = self.decide_vote(candidate, last_position);
         let is_tied = decision == VoteDecision::Granted && last_position == self.log.get_last_position();
         let has_priority = |phase| phase == Phase::Vote || self.get_replica_id() < candidate;
         let is_rival = self.campaign.as_ref().is_some_and(|campaign| has_priority(campaign.phase));
@@ -31,7 +31,7 @@ impl Replica {
     ) {
         let ballot = Ballot::Cast(candidate.into());
         let is_ballot_available = is_term_current && [Ballot::Unused, ballot].contains(&self.hard_state.ballot);
-        let decision = match self.judge_candidate(candidate.replica_id, last_position) {
+        let decision = match self.decide_vote(candidate.replica_id, last_position) {
             VoteDecision::Granted if is_ballot_available => {
                 self.campaign = None;
                 self.hard_state.ballot = ballot;
@@ -50,7 +50,7 @@ impl Replica {
     }
 
     /// Applies Raft's comparison of logs, and the restrictions of R10 and R11.
-    fn judge_candidate(&self, candidate: ReplicaId, last_position: LogPosition) -> VoteDecision {
+    fn decide_vote(&self, candidate: ReplicaId, last_position: LogPosition) -> VoteDecision {
         if self.get_peer() != Some(candidate) || self.hard_state.verification == Verification::Old {
             VoteDecision::Unable
         } else if self.is_leader() {

@@ -54,7 +54,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Inode {
     /// Reverts each unflushed sector for which `is_lost` returns true, and treats the result as flushed.
-    fn settle_writes(&mut self, mut is_lost: impl FnMut() -> bool) {
+    fn resolve_unflushed_writes(&mut self, mut is_lost: impl FnMut() -> bool) {
         for (position, sector) in std::mem::take(&mut self.flushed_sectors) {
             if is_lost() {
                 self.contents[position..position + sector.len()].copy_from_slice(&sector);
@@ -136,7 +136,7 @@ impl SimulatedFileSystem {
         }
         for inode in disk.directory.values() {
             let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4)];
-            lock(inode).settle_writes(|| random.random_bool(loss_probability));
+            lock(inode).resolve_unflushed_writes(|| random.random_bool(loss_probability));
         }
         disk.restart_marker.clear();
     }
@@ -278,7 +278,7 @@ impl File for SimulatedFile {
         let disk = &mut *lock(&self.disk);
         disk.start_operation()?;
         let fails = std::mem::take(&mut disk.fails_next_flush);
-        lock(&self.inode).settle_writes(|| fails);
+        lock(&self.inode).resolve_unflushed_writes(|| fails);
         if fails { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 

@@ -95,7 +95,7 @@ impl Storage {
     }
 
     /// Forgets the group's damaged segments that have been replaced, and asks again for the repair of the others.
-    pub(super) fn review_damage(&mut self, group_id: GroupId) {
+    pub(super) fn update_damaged_segments(&mut self, group_id: GroupId) {
         let Some(extents) = self.scrub.damaged_extents.get_mut(&group_id) else { return };
         let segments = self.replicas.get_log(group_id).map_or(&[][..], |log| &log.stored.layout.segments);
         extents.retain(|extent| segments.iter().any(|segment| segment.extent == *extent));

@@ -179,7 +179,7 @@ impl RegisterScheduler {
         let group_id = *self.batches_in_flight.last_key_value()?.1.group_ids.first()?;
         let batch = self.create_batch(now, vec![(group_id, RegisterRequest::Read)]);
         self.loss_check_count += 1;
-        self.remember_send_time(batch.id, now);
+        self.record_send_time(batch.id, now);
         Some(batch)
     }
 
@@ -211,7 +211,7 @@ impl RegisterScheduler {
                 is_store_silent = true;
                 self.start_backoff(now, batch.sent_at);
             }
-            self.remember_send_time(id, batch.sent_at);
+            self.record_send_time(id, batch.sent_at);
             self.deliver_replies(batch, Vec::new());
         }
         if is_store_silent {
@@ -298,7 +298,7 @@ impl RegisterScheduler {
         RegisterBatch { id, calls }
     }
 
-    fn remember_send_time(&mut self, id: BatchId, sent_at: MonotonicTime) {
+    fn record_send_time(&mut self, id: BatchId, sent_at: MonotonicTime) {
         self.untracked_batches.insert(id, sent_at);
         if self.untracked_batches.len() > MAX_UNTRACKED_BATCHES {
             self.untracked_batches.pop_first();

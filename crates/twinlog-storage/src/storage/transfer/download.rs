@@ -146,7 +146,7 @@ impl Storage {
         tracing::info!(%group_id, %first_index, last_index = %received.last_index, "repaired entries from the peer");
         self.counters.repairs += 1;
         self.compaction.cancel_pass(group_id);
-        self.review_damage(group_id);
+        self.update_damaged_segments(group_id);
     }
 
     /// Atomically replaces the whole log and the applied state with the staged snapshot, which must

@@ -95,7 +95,7 @@ impl Storage {
             self.tick_sender();
             self.tick_receiver();
             for group_id in self.scrub.damaged_extents.keys().copied().collect::<Vec<_>>() {
-                self.review_damage(group_id);
+                self.update_damaged_segments(group_id);
             }
             self.transfers.holds.retain(|group_id, tick_count| {
                 *tick_count -= 1;
