@@ -23,14 +23,14 @@ about 27 ms. Later schedules are longer.
 
 ## What it found
 
-No run has broken a safety property. Every failure was one of liveness, or a mistake in the checker's rule for which
-groups may need an operator.
+No run has lost or duplicated a write, or forked a log, outside the documented limits. One bug gave a wrong answer. The
+other failures were of liveness, or mistakes in the checker's rule for which groups may need an operator.
 
 | Found | Where it is recorded |
 |---|---|
-| Calls that waited for the disk had no timeout. Bulk transfers repeated for ever. | [bugs-twinlog-shard.md](bugs-twinlog-shard.md) |
+| A get mixed two generations. Calls that waited for the disk had no timeout. Bulk transfers repeated for ever. | [bugs-twinlog-shard.md](bugs-twinlog-shard.md) |
 | A survivor never saw its own late fence after a reboot. | [bugs-twinlog-consensus.md](bugs-twinlog-consensus.md) |
-| The repair of a survivor and the catch-up of its peer waited for each other. | [bugs-twinlog-storage.md](bugs-twinlog-storage.md) |
+| The repair of a survivor and the catch-up of its peer waited for each other. A long queue of key reads never drained. | [bugs-twinlog-storage.md](bugs-twinlog-storage.md) |
 | Three dead ends in forced recovery and moves. | [bugs-twinlog-cluster.md](bugs-twinlog-cluster.md) |
 
 ## Wrong guesses
@@ -42,3 +42,15 @@ groups may need an operator.
 - The mutation that skips the flush of the directory survived at first. The simulated disk kept a prefix of the directory
   changes, as a journaling file system does, and under that model the flush hardly matters. It now keeps any subset, as
   POSIX allows. Storage passed unchanged, and the mutation is caught.
+- The first 150,000 seeds gave reads the same short latency as flushes, and found nothing on the read path. A fault that
+  delays only reads and background jobs found two bugs there within 35,000 seeds.
+
+## Changes to the schedules
+
+These were made after failures, because the schedule had left what the protocol promises.
+
+| Failure | Why it is no bug | Change |
+|---|---|---|
+| A restored store let a replaced replica win, and the log forked. | That replica had never seen a newer register, which is a documented limit. | A backup is restored only in clusters without moves. |
+| Generation 2 was used twice. | The store and every replica that knew it were lost. The runbook states this. | Schedules that lose the store force no voluntary recovery. |
+| Catch-up did not end under retention of 1 s. | Storage had begun to use an eighth of the transfer rate on slow disks, which put the drawn rate below the rate of writes. | The drawn rate is eight times higher, so its effective minimum is what it was. |

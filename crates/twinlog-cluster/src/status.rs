@@ -52,6 +52,8 @@ pub struct NodeSummary {
     pub error: Option<String>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
+    /// The replicas with a damaged block that has not been repaired yet.
+    pub damaged_replica_count: u64,
     pub replica_count: usize,
     pub leader_count: usize,
     /// True if every group keeps or regains a leader without this node. It holds for one node at a time.
@@ -206,6 +208,9 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             is_reachable: status.is_some(),
             error: report.and_then(|report| report.as_ref().err().cloned()),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
+            damaged_replica_count: status
+                .and_then(|status| status.gauges.get("storage_damaged_groups").copied())
+                .unwrap_or(0),
             replica_count: status.map_or(0, |status| status.replicas.len()),
             leader_count: 0,
             is_safe_to_stop: true,

@@ -87,7 +87,9 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {
-        nodes.sort_by_key(|node| (node.is_reachable, !node.is_store_unreachable, node.is_safe_to_stop));
+        nodes.sort_by_key(|node| {
+            (node.is_reachable, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
+        });
     }
     let header = format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "STATE"]);
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
@@ -131,7 +133,12 @@ fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_li
 
 fn format_node(node: &NodeSummary) -> String {
     let mut state = node.error.as_ref().map_or_else(|| "up".to_owned(), |error| format!("unreachable ({error})"));
-    for (applies, remark) in [(node.is_draining, ", draining"), (node.is_store_unreachable, ", no witness contact")] {
+    let remarks = [
+        (node.is_draining, ", draining"),
+        (node.is_store_unreachable, ", no witness contact"),
+        (node.damaged_replica_count > 0, ", damaged data"),
+    ];
+    for (applies, remark) in remarks {
         state.push_str(if applies { remark } else { "" });
     }
     let show_if_reachable = |text: String| if node.is_reachable { text } else { "-".to_owned() };
