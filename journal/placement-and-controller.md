@@ -42,4 +42,5 @@ The command asks all nodes in parallel, so dead nodes cost one timeout of 1.2 s.
 groups, on a 32-core machine with a load average of 100 from other work, it took 1.28 to 1.48 s with 21 or 300 nodes
 silent. In three of nine runs that overload made it report live nodes as unreachable, twice all of them. That was the
 wrong guess: that a fixed timeout measures the nodes, when it also measured the command's own starvation. The wait now
-extends while answers arrive.
+extends while answers arrive. Nine more runs under the same load were all right: 0.72 to 1.09 s with every node up, and
+1.26 to 1.40 s with silent nodes.

@@ -50,7 +50,7 @@ fn work_per_node_is_constant_up_to_100_nodes() -> TestResult {
 }
 
 #[test]
-#[ignore = "takes minutes without optimization"]
+#[ignore = "takes about 6 minutes with --profile simulation"]
 fn work_per_node_is_constant_up_to_2000_nodes() -> TestResult {
     assert_constant_work_per_node(20, 2000)
 }
