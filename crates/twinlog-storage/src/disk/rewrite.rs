@@ -149,7 +149,6 @@ impl TaskOutput {
 }
 
 /// Rewrites `inputs` as the retained records of their trimmed entries, followed by the other entries.
-
 fn compact_segments(
     layout: &Layout,
     inputs: &[Segment],
