@@ -36,7 +36,6 @@ fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult
 }
 
 #[test]
-#[ignore = "the repair still needs entries that the peer does not have"]
 fn survivor_repairs_trimmed_segments_from_a_peer_that_is_behind() {
     // The flipped bit must hit a segment that holds only latest records, so many positions are tried.
     for seed in 0..30 {

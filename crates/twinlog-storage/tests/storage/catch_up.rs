@@ -219,6 +219,17 @@ fn peer_that_is_behind_repairs_the_records_that_it_has() {
 }
 
 #[test]
+fn peer_repairs_from_entries_that_it_does_not_know_to_be_committed() {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries).unwrap();
+    let (name, position) = find_bytes(&pair.disks[0], "data", &format_value(GROUP, 99));
+    pair.disks[0].flip_bit(&name, position);
+    pair.run_rounds(500);
+    assert_eq!(pair.nodes[0].get_metric("repairs"), 1);
+    pair.nodes[0].verify_group(GROUP, &pair.log);
+}
+
+#[test]
 fn repair_from_an_uncompacted_peer_does_not_revive_a_deleted_key() {
     let mut pair = NodePair::new(200, StorageConfig::new_for_simulation());
     pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(11), None)], None));

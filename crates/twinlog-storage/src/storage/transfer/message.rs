@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{Generation, GroupId, LogIndex, LogSummary};
+use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogSummary};
 
 use crate::codec::put_value;
 use crate::{DecodeError, FORMAT_VERSION};
@@ -36,6 +36,8 @@ pub(super) struct ChunkRequest {
     pub first_index: LogIndex,
     /// The end of the whole download.
     pub last_index: LogIndex,
+    /// The epoch of the committed entry at `last_index`, if the requester still knows it.
+    pub last_epoch: Option<Epoch>,
 }
 
 /// Describes all entries that the sender has from the requested index to `last_index`.

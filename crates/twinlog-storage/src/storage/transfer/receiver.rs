@@ -181,6 +181,7 @@ impl Storage {
             download_id: self.transfers.allocate_id(),
             first_index: staged.layout.last_index.get_next(),
             last_index,
+            last_epoch: log.get_summary().get_epoch(last_index).filter(|_| last_index <= log.get_applied_index()),
         };
         log.stored.staged = Some(Arc::new(staged));
         let prefix = match &goal {

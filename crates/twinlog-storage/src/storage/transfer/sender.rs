@@ -11,6 +11,7 @@ use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 use super::MAX_SILENT_TICK_COUNT;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
 use crate::codec::{compute_checksum, encode_value, put_entry};
+use crate::collector::EntryCollector;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::timer::Timer;
 use crate::{Event, GroupLog, Lane, Storage, StorageError, TransferOutcome};
@@ -147,12 +148,21 @@ impl Storage {
         let Some(log) = self.get_log(group_id) else {
             return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
         };
-        if request.first_index > request.last_index || request.last_index > log.get_checkpoint_index() {
-            if request.last_index <= log.get_applied_index() {
-                // A repair needs entries that are still in the memtable here.
-                self.request_checkpoint();
-            }
+        // A replica that was down may hold entries without knowing that they are committed.
+        let is_committed = request.last_index <= log.get_applied_index()
+            || request.last_epoch.is_some_and(|epoch| log.get_summary().get_epoch(request.last_index) == Some(epoch));
+        if request.first_index > request.last_index || !is_committed {
             return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+        }
+        // Only a repair reaches into the memtable.
+        let mut memory_entries = Vec::new();
+        if request.first_index > log.get_checkpoint_index() {
+            let mut collector =
+                EntryCollector::new(&mut memory_entries, self.disk.config.transfer_chunk_bytes as usize);
+            let entries = log.memtable.get_entries_after(request.first_index.get_previous());
+            let _ = entries
+                .take_while(|entry| entry.index <= request.last_index)
+                .try_for_each(|entry| collector.push_entry(entry));
         }
         let layout = log.stored.layout.clone();
         let (prefix, generation) = (self.describe_prefix(&layout), get_generation(log));
@@ -165,7 +175,11 @@ impl Storage {
         self.transfers.sender.running_job_count += 1;
         self.hold_compaction(group_id);
         let read = move |disk: &Disk| {
-            let (last_index, entries) = read_chunk(disk, &layout, request)?;
+            let (last_index, mut entries) = match memory_entries.last() {
+                Some(last) => (last.index, Vec::new()),
+                None => read_chunk(disk, &layout, request)?,
+            };
+            memory_entries.iter().for_each(|entry| put_entry(&mut entries, entry));
             let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
             Ok(Message::Chunk(header).encode(group_id, &entries))
         };
@@ -188,7 +202,7 @@ impl Storage {
 /// Returns the last index that the chunk covers, and its encoded entries.
 fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(LogIndex, Vec<u8>), ReadError> {
     let is_compacted = request.first_index <= layout.compacted_index;
-    let mut last_index = if is_compacted { request.last_index.min(layout.compacted_index) } else { request.last_index };
+    let mut last_index = request.last_index.min(if is_compacted { layout.compacted_index } else { layout.last_index });
     let mut entries = Vec::new();
     // Damage in a later segment must not fail this chunk.
     let segments = &layout.segments[..layout.segments.partition_point(|segment| segment.first_index <= last_index)];
