@@ -8,3 +8,5 @@
 | The independent audit | `local up` silently kept the settings of a first attempt that had failed. | A cluster that was never initialized is created anew, and other settings for an existing one are refused. | `cluster_that_cannot_start_reports_the_cause_and_leaves_no_process` |
 | A broken product on purpose | porcupine-rs took 60 GB on a wrong history. | See history-checker.md. | `porcupine_timeout_is_a_violation` |
 | Trying bad input | The size limit of a workload file used the file's metadata, so `/dev/zero` was read without end. | The read itself is limited. | `endless_file_is_refused` |
+| A node replacement under load | A replica that moved during the final read was taken for an empty log, and every record was reported lost. | The read waits for moves and is repeated after a change of placement. An unreadable copy is one violation, and no evidence of loss. | `unreadable_copy_is_rejected_but_not_taken_for_lost_writes` |
+| The retention run | Four tasks could not read 4,000 groups before their records were trimmed on a busy machine, and their passes came in bursts. | 64 tasks, paced evenly over each pass. | None; the report counts what stays unverified. |

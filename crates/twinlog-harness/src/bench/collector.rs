@@ -61,6 +61,8 @@ pub struct CollectionJob {
     pub group: u32,
     /// The first of `log.copies` supplies the records. All are read from the end of `log`.
     pub log: GroupLog,
+    /// The job does not start before this time.
+    pub start_time: Instant,
     /// The offset that every copy must reach. Without it, the pass ends where the shortest copy does.
     pub end_offset: Option<u64>,
 }
@@ -87,7 +89,7 @@ fn extend_digest(digest: u64, record: &Record) -> u64 {
 impl Collector {
     /// Runs `jobs` on `worker_count` tasks, and returns their logs in the order of their groups.
     pub async fn collect_logs(&self, jobs: Vec<CollectionJob>, worker_count: usize) -> Result<Vec<GroupLog>> {
-        let queue = Arc::new(Mutex::new(jobs));
+        let queue = Arc::new(Mutex::new(jobs.into_iter()));
         let mut workers = tokio::task::JoinSet::new();
         // One HTTP/2 connection uses one core, so a small cluster gets several to each node.
         let set_count = MIN_CONNECTION_COUNT.div_ceil(self.metadata.nodes.len().max(1)).min(worker_count);
@@ -95,10 +97,13 @@ impl Collector {
             (0..set_count).map(|_| self.create_channels().map(Arc::new)).collect::<Result<_>>()?;
         for channels in channel_sets.iter().cycle().take(worker_count) {
             let (collector, queue, channels) = (self.clone(), queue.clone(), channels.clone());
-            let take_job = move || lock_mutex(&queue).pop();
+            let take_job = move || lock_mutex(&queue).next();
             workers.spawn(async move {
                 let mut finished_jobs = Vec::new();
                 while let Some(mut job) = take_job() {
+                    if job.start_time > Instant::now() {
+                        tokio::time::sleep_until(job.start_time.into()).await;
+                    }
                     collector.run_job(&mut job, &channels).await?;
                     finished_jobs.push(job);
                 }
@@ -121,7 +126,7 @@ impl Collector {
     }
 
     async fn run_job(&self, job: &mut CollectionJob, channels: &HashMap<u32, Channel>) -> Result<()> {
-        let CollectionJob { group, log, end_offset } = job;
+        let CollectionJob { group, log, end_offset, .. } = job;
         for CopySummary { node_id, .. } in &log.copies {
             ensure!(channels.contains_key(node_id), "group {group} has a replica on the unknown node {node_id}");
         }
@@ -140,15 +145,15 @@ impl Collector {
                 }
                 continue;
             }
-            if replies
-                .iter()
-                .any(|reply| reply.as_ref().is_err_and(|error| error.code() == ErrorCode::OffsetOutOfRange))
+            let has_error = |code| replies.iter().any(|reply| reply.as_ref().is_err_and(|error| error.code() == code));
+            if has_error(ErrorCode::OffsetOutOfRange)
                 && log.unpaired.is_none()
                 && let Ok(cursor) = read_cursor(&self.client, *group).await
                 && cursor.start_offset > from_offset
             {
                 (log.first_offset, log.records) = (cursor.start_offset, Vec::new());
-            } else if end_offset.is_none() || last_progress.elapsed() > STALL_TIMEOUT {
+            } else if end_offset.is_none() || has_error(ErrorCode::NotLeader) || last_progress.elapsed() > STALL_TIMEOUT
+            {
                 break;
             } else {
                 tokio::time::sleep(RETRY_DELAY).await;

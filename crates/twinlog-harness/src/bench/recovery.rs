@@ -113,7 +113,7 @@ pub async fn wait_for_recovery(
     driver: &FaultDriver<'_>,
     logs: &mut [GroupLog],
 ) -> Result<Snapshot> {
-    let (mut last_progress, mut best_state) = (Instant::now(), (0, 0));
+    let (mut last_progress, mut best_state) = (Instant::now(), (0, 0, 0));
     loop {
         if let Some(cluster) = target.cluster {
             cluster.heal_faults().await?;
@@ -126,7 +126,8 @@ pub async fn wait_for_recovery(
             }
             Ok(snapshot) => snapshot,
         };
-        let state = (snapshot.status.groups.paired, u64::MAX - snapshot.status.exposed_bytes);
+        let status = &snapshot.status;
+        let state = (status.groups.paired, usize::MAX - status.moving_group_count, u64::MAX - status.exposed_bytes);
         if state > best_state {
             (last_progress, best_state) = (Instant::now(), state);
         }
@@ -134,7 +135,7 @@ pub async fn wait_for_recovery(
         if is_complete {
             driver.mark_restored(&driver.list_unrestored_faults());
         }
-        if is_complete || last_progress.elapsed() > ACCEPTED_PROGRESS_TIMEOUT {
+        if (is_complete && status.moving_group_count == 0) || last_progress.elapsed() > ACCEPTED_PROGRESS_TIMEOUT {
             snapshot.describe_groups(target, logs).await;
             let faults = driver.get_records();
             let is_final = |log: &GroupLog| log.unpaired.is_none() || accepts_unavailability(&faults, log);

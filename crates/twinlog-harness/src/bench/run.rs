@@ -1,6 +1,9 @@
 //! The stages of one run.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::LocalBoxFuture};
@@ -32,7 +35,7 @@ use crate::{
 const DIRECT_PERIOD_EXTENSION_US: u64 = 2_000_000;
 /// With retention, the logs are read at this interval, before their records are trimmed.
 const TAIL_INTERVAL: Duration = Duration::from_secs(2);
-const TAIL_WORKER_COUNT: usize = 4;
+const TAIL_WORKER_COUNT: usize = 64;
 const MIN_COLLECTION_WORKER_COUNT: usize = 8;
 
 /// A run whose clock has started.
@@ -135,20 +138,27 @@ impl<'a> Run<'a> {
     }
 
     /// Waits for the groups to recover, reads their logs, checks the history and builds the report.
-    pub async fn finish_run(mut self, mut streams: Vec<Stream>) -> Result<BenchOutcome> {
+    pub async fn finish_run(self, mut streams: Vec<Stream>) -> Result<BenchOutcome> {
         let (target, workload) = (self.target, &self.context.plan.workload);
         streams.extend(self.fleet.collect_streams().await?);
-        self.display.show_message("waiting for every group to be paired".into());
-        let snapshot = wait_for_recovery(target, &self.driver, &mut self.logs).await?;
-        drop(self.monitor_guard);
-
-        self.display.show_message("reading both copies of every group".into());
-        let collector = target.create_collector(snapshot.metadata.clone(), workload.seed);
-        let jobs = create_final_jobs(&collector, self.logs).await;
-        self.end_offsets.send_replace(Some(jobs.iter().map(|job| job.end_offset.unwrap_or(0)).collect()));
-        streams.extend(self.followers.await?);
         let worker_count = std::thread::available_parallelism()?.get().max(MIN_COLLECTION_WORKER_COUNT);
-        let groups = collector.collect_logs(jobs, worker_count).await?;
+        let mut groups = self.logs;
+        let snapshot = loop {
+            self.display.show_message("waiting for every group to be paired".into());
+            let snapshot = wait_for_recovery(target, &self.driver, &mut groups).await?;
+            self.display.show_message("reading both copies of every group".into());
+            let collector = target.create_collector(snapshot.metadata.clone(), workload.seed);
+            let jobs = create_final_jobs(&collector, groups).await;
+            self.end_offsets.send_replace(Some(jobs.iter().map(|job| job.end_offset.unwrap_or(0)).collect()));
+            groups = collector.collect_logs(jobs, worker_count).await?;
+            // A replica that has moved since the snapshot is read again at its new node.
+            let has_read_error = groups.iter().flat_map(|log| &log.copies).any(|copy| copy.error.is_some());
+            if !has_read_error || Snapshot::take_snapshot(target).await?.metadata.version == snapshot.metadata.version {
+                break snapshot;
+            }
+        };
+        streams.extend(self.followers.await?);
+        drop(self.monitor_guard);
 
         self.display.show_message("checking the history".into());
         let settings = ClusterSettings {
@@ -201,16 +211,22 @@ fn create_load_plan(
 /// With retention, reads the new records of every group repeatedly until the load ends.
 async fn tail_logs(collector: &Collector, context: &LoadContext, logs: &mut Vec<GroupLog>) -> Result<()> {
     while has_retention(&context.plan.metadata) && context.is_running() {
-        let jobs =
-            (0..).zip(logs.drain(..)).map(|(group, log)| CollectionJob { group, log, end_offset: None }).collect();
-        *logs = tokio::join!(collector.collect_logs(jobs, TAIL_WORKER_COUNT), tokio::time::sleep(TAIL_INTERVAL)).0?;
+        // The reads are spread over the interval, because a burst of them would delay the load.
+        let (start, step) = (Instant::now(), TAIL_INTERVAL / logs.len() as u32);
+        let create_job =
+            |(group, log)| CollectionJob { group, log, start_time: start + step * (group + 1), end_offset: None };
+        let jobs = (0..).zip(logs.drain(..)).map(create_job).collect();
+        *logs = collector.collect_logs(jobs, TAIL_WORKER_COUNT).await?;
     }
     Ok(())
 }
 
 /// Fixes the end of each paired group by a linearizable read, so that both copies are read up to the same offset.
 async fn create_final_jobs(collector: &Collector, logs: Vec<GroupLog>) -> Vec<CollectionJob> {
-    let mut jobs: Vec<_> = (0..).zip(logs).map(|(group, log)| CollectionJob { group, log, end_offset: None }).collect();
+    let mut jobs: Vec<_> = (0..)
+        .zip(logs)
+        .map(|(group, log)| CollectionJob { group, log, start_time: Instant::now(), end_offset: None })
+        .collect();
     let paired_jobs: Vec<_> = jobs.iter_mut().filter(|job| job.log.unpaired.is_none()).collect();
     let cursors = read_cursors(&collector.client, paired_jobs.iter().map(|job| job.group)).await;
     for (job, cursor) in paired_jobs.into_iter().zip(cursors) {

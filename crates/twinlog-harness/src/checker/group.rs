@@ -185,7 +185,12 @@ impl<'a> GroupChecker<'a> {
 
     /// An unpaired group's replicas may not know that their last records are committed, and do not return them.
     fn is_beyond_readable_log(&self, end_offset: u64) -> bool {
-        self.log.unpaired.is_some() && end_offset > self.log.get_end_offset()
+        self.is_log_incomplete() && end_offset > self.log.get_end_offset()
+    }
+
+    /// An unreadable copy is a violation of its own, and says nothing about the records in it.
+    fn is_log_incomplete(&self) -> bool {
+        self.log.unpaired.is_some() || self.log.copies.iter().any(|copy| copy.error.is_some())
     }
 
     /// A version never becomes current again, so a refusal is right from the first change of any key onward.
@@ -197,7 +202,7 @@ impl<'a> GroupChecker<'a> {
         };
         let first_change = reference.operation.get_key_states().iter().filter_map(find_first_change).min();
         let is_verifiable = self.log.first_offset == self.log.initial_offset
-            && self.log.unpaired.is_none()
+            && !self.is_log_incomplete()
             && !self.rules.has_undetectable_rollback();
         match first_change {
             _ if !is_verifiable => {}

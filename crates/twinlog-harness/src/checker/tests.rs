@@ -289,6 +289,14 @@ fn different_copies_are_rejected() {
 }
 
 #[test]
+fn unreadable_copy_is_rejected_but_not_taken_for_lost_writes() {
+    let mut test = TestHistory::with_three_appends();
+    test.get_log().copies[1].error = Some("the node has no replica".into());
+    test.get_log().records.clear();
+    assert_eq!(test.assert_violations(&[CopiesDiffer]).unverified_records, 3);
+}
+
+#[test]
 fn acknowledgement_under_isolation_is_rejected_after_the_contact_grace() {
     let mut test = TestHistory::with_three_appends();
     test.get_operation(2).outcome = Outcome::SucceededSingleCopy;
