@@ -24,11 +24,11 @@ The scheduler alone, on virtual time (`cargo test -p twinlog-witness --test regi
 
 | Store | Nodes | Drain time | Operations |
 |---|---|---|---|
-| 1,000/s | 8 | 4.00 s | 4,023 |
+| 1,000/s | 8 | 4.00 s | 4,029 |
 | 1,000/s | 600 | 4.00 s | 5,845 |
 | 3 s late, 100 ms jitter | 8 | 3.09 s | 4,032 |
 | 3 s late, 100 ms jitter | 600 | 3.10 s | 6,400 |
-| 300 ms late, 1% lost, 200 seeds | 8 | median 351 ms, p95 850 ms, worst 1,363 ms | |
+| 300 ms late, 1% lost, 200 seeds | 8 | median 351 ms, p95 848 ms, worst 1,336 ms | |
 
 The window compares each latency with the minimum of the last two rounds. An absolute latency target would shrink it on the
 late store, where a large window is free.
@@ -42,6 +42,10 @@ Each row is one change, measured with `twinlog bench` on a machine that ran othe
 | `rack-cut-slow-witness.toml` stalled 598, 580 and 2,849 ms. | Inferred from the code and the 136 extra reads of the bad run: each replica backed off for one to two round trips after an unknown outcome. The jitter split a lost batch into dozens of requests, each with a new 1% chance of loss. | No back-off after a replica's first failure. The scheduler already backs off from a failing store. | 610, 580 and 596 ms. The first run repeated a batch of reads. None lost a fence, so that case rests on the model above. |
 | `rack-cut-limited-witness.toml` stalled 6.4 s (7.6 s at 150,000 writes/s), although the store never idled. | The followers' 4,000 reads at 400 ms entered the store's queue before the fences of idle groups at 600 ms. | A follower waits until 800 ms while its node's own calls have been outstanding for 150 ms. | `rack-cut-saturated-witness.toml` went from 9.7 to 6.6 s. The limited workload got worse, see the next row. |
 | The limited workload stalled 8.7 s, with 400 extra reads. | Batches that a node sent together entered the queue in another order, with other nodes' batches between them. That looked like a loss, and the repeated reads queued last. | A batch is overtaken only by one that was sent at least 37 ms later. | 3.6 to 3.9 s. |
+
+With five times the loss (5%), on a machine with a load average near 100, four runs stalled for 1.5 to 2.4 s. After that,
+replies to earlier batches no longer postpone the loss check of the newest one, which took the model's worst case from
+1,363 to 1,336 ms. Each further loss of the same group's reply costs about one and a half round trips.
 
 The wrong guess was that priorities on the node would order the storm. They do so only for calls that wait for the window,
 and the window has to admit the whole storm before the first measurement, or the late store would drain at a fraction of its
