@@ -231,7 +231,7 @@ async fn create_final_jobs(collector: &Collector, logs: Vec<GroupLog>) -> Vec<Co
     let cursors = read_cursors(&collector.client, paired_jobs.iter().map(|job| job.group)).await;
     for (job, cursor) in paired_jobs.into_iter().zip(cursors) {
         match cursor {
-            Ok(cursor) => job.end_offset = Some(cursor.end_offset),
+            Ok(cursor) => (job.log.start_offset, job.end_offset) = (cursor.start_offset, Some(cursor.end_offset)),
             Err(error) => {
                 let description = format!("it is reported as paired, but a read fails: {error}");
                 job.log.unpaired = Some(UnpairedGroup { description, survivor_node_id: None });

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{fault_rules::accepts_unavailability, porcupine::check_with_porcupine};
 use crate::{
-    history::{History, Operation, Stream, StreamRole},
+    history::{History, Operation, Outcome, Stream, StreamRole},
     records::RecordId,
 };
 
@@ -147,7 +147,11 @@ fn check_subscription(history: &History, stream: &Stream, verdict: &mut Verdict)
         .filter(|operation| operation.group == group && operation.kind.is_write() && operation.outcome.is_success())
         .map(|operation| operation.offset)
         .max();
-    let may_be_stalled = log.unpaired.is_some() || fault_rules::is_rollback_undetectable(history, log);
+    // A subscription whose next record was trimmed must end with an error instead of skipping it.
+    let was_overtaken = history.settings.has_retention
+        && log.start_offset > expected_offset
+        && stream.operations.last().is_some_and(|operation| operation.outcome == Outcome::NotApplied);
+    let may_be_stalled = was_overtaken || log.unpaired.is_some() || fault_rules::is_rollback_undetectable(history, log);
     if let Some(offset) = acknowledged_offset.filter(|offset| *offset >= expected_offset && !may_be_stalled) {
         let message = format!("the subscription ends at offset {expected_offset}, before the record at {offset}");
         verdict.add_violation(ViolationKind::BrokenSubscription, Some(group), message);

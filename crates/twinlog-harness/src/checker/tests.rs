@@ -273,6 +273,18 @@ fn subscription_with_a_gap_a_repeat_or_an_early_end_is_rejected() {
 }
 
 #[test]
+fn subscription_may_end_early_only_with_an_error_after_retention_trimmed_its_next_record() {
+    let mut test = TestHistory::with_three_appends();
+    test.add_subscriber(&[0..1, 1..1]);
+    (test.history.settings.has_retention, test.get_log().start_offset) = (true, 2);
+    test.assert_violations(&[BrokenSubscription]);
+    test.history.streams[1].operations[1].outcome = Outcome::NotApplied;
+    test.assert_violations(&[]);
+    test.get_log().start_offset = 1;
+    test.assert_violations(&[BrokenSubscription]);
+}
+
+#[test]
 fn single_copy_acknowledgement_is_rejected_with_min_copies_2() {
     let mut test = TestHistory::with_three_appends();
     test.get_operation(1).outcome = Outcome::SucceededSingleCopy;

@@ -169,6 +169,8 @@ pub struct GroupLog {
     /// The offset of the first element of `records`. Above `initial_offset` if records were trimmed unread.
     pub first_offset: u64,
     pub records: Vec<RecordSummary>,
+    /// The lowest offset that had not been trimmed at the end.
+    pub start_offset: u64,
     /// What each replica returned for the same range of offsets.
     pub copies: Vec<CopySummary>,
     /// Set if the group was not paired at the end.

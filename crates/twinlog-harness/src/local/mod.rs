@@ -345,7 +345,10 @@ fn adopt_restarted_processes(state: &mut ClusterFile) {
         state.processes.iter_mut().filter(|entry| entry.pid.is_some() && entry.find_running_process().is_none())
     {
         let processes = processes.get_or_insert_with(process::list_processes);
-        if let Some((handle, _)) = processes.iter().find(|(_, command)| *command == entry.command) {
+        // The list can be older than the exit of this entry's own process.
+        if let Some((handle, _)) =
+            processes.iter().find(|(handle, command)| *command == entry.command && handle.is_running())
+        {
             entry.set_process(Some(*handle));
         }
     }
