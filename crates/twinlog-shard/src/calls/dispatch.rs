@@ -14,8 +14,6 @@ use crate::peers::Suspicion;
 impl Shard {
     /// Answers the calls whose deadline has passed.
     pub(crate) fn expire_calls(&mut self) {
-        let now = self.host.now.monotonic;
-        self.refuse_disk_reads(|_, deadline| deadline <= now);
         let mut group_ids = mem::take(&mut self.host.calls.waiting_groups);
         group_ids.retain(|&group_id| {
             self.groups.get_mut(group_id).is_some_and(|group| {
@@ -25,6 +23,9 @@ impl Shard {
             })
         });
         self.host.calls.waiting_groups = group_ids;
+        // This resumes the successors of an append, so it follows the removal of those that have expired.
+        let now = self.host.now.monotonic;
+        self.refuse_disk_reads(|_, deadline| deadline <= now);
         self.cancel_unneeded_probes();
     }
 }
