@@ -36,3 +36,10 @@ before the WAL; recycling before the manifest; deleting a running job's files; d
 in a partial compaction; keeping a lookup's result across a checkpoint; not invalidating the cache at a checkpoint; and
 continuing a transfer from any prefix. The 100 seeds of CI caught eleven. The partial compaction needs more retained
 records than the seeds produce, and now has a test of its own.
+
+## Retention
+
+One node of `storage_bench flush --retained-records 1000` ran for 6 minutes at 37,500 appends/s. From the second minute
+on, its directory stayed at 603 to 619 MB and its memory at 145 to 168 MB. It wrote 56 MB/s, which is 4.7 times the
+keys and values. A pass over the retained records can cost two rewritten records for each trimmed one, and is the
+first thing to make cheaper.

@@ -71,7 +71,7 @@ impl Default for ShardConfig {
             max_producers_per_group: 1024,
             max_pending_call_bytes: 64 << 20,
             replication_window_bytes: 8 << 20,
-            catch_up_bytes_per_second: 64 << 20,
+            catch_up_bytes_per_second: 30_000_000,
             bulk_transfer_threshold_bytes: 1 << 20,
         }
     }
