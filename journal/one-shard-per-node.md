@@ -17,8 +17,10 @@ be split and merged across a hand-off, and the simulator must either model the t
 ## Decision
 
 One shard. A production node has 250 leader writes/s, and the largest test has 187,500 per node as leader and as many as
-follower, which leaves 2.7 µs per write and replica on one core. Only the first option was not built: the measurements
-of the shard thread in `docs/performance.md` decide whether it is ever needed.
+follower, which leaves 2.7 µs per write and replica on one core. The first option was not built.
+
+The guess of one microsecond per write was wrong. With 2,000 replicas on a node, cache misses make it 3 to 4.7, so four
+nodes miss 750,000 writes/s (`node-speed.md`). The user's load is far below that limit.
 
 ## Reconciliation instead of event handlers
 

@@ -61,6 +61,10 @@ async fn write_file(reader: RangeReader, path: &Path) -> anyhow::Result<u64> {
         let record_count = write_records(reader, &mut writer, convert_error).await?;
         writer.get_ref().sync_all().map_err(convert_error)?;
         fs::rename(&partial_path, path).with_context(|| format!("cannot create {}", path.display()))?;
+        // A trim may follow, so the new name must survive a power loss.
+        File::open(std::path::absolute(path)?.with_file_name("."))
+            .and_then(|directory| directory.sync_all())
+            .with_context(|| format!("cannot flush the directory of {}", path.display()))?;
         Ok(record_count)
     };
     result.await.inspect_err(|_| drop(fs::remove_file(&partial_path)))
