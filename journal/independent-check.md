@@ -58,3 +58,18 @@ the code against its libraries:
 - A dump that failed after `corruption` looked like a missing repair. The cluster had been stopped within a second of the
   detection. In a run with 200 groups, the next scenario wiped the peer before the scrub had found the damage, which
   destroyed both copies of a block. The scenario now ends only when `dump` can read the whole node.
+
+## Second reading of changed fault tests
+
+These tests were changed after they had failed. The audit's author read each change, after the audit's own checker was
+finished, and ran none of them.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| Simulation: a backup of the store is restored only in clusters without moves. | Yes, for what is promised | The failure is a limit in `docs/guarantees.md`. The exclusion is wider than that limit, so a restore together with a move is now untested. |
+| Simulation: schedules that lose the store force no voluntary recovery. | Yes, for what is promised | No party that survived knew the generation. This exclusion is wider than the limit too. |
+| Simulation: the lowest drawn transfer rate rose from 128 KiB/s to 1 MiB/s. | **No** | The test was right. The product had changed: while flushes are slow, it uses an eighth of the configured rate, and catch-up then never ended under a load and a retention at which it had ended before. The new rate hides that. |
+| Simulation: `needs_forced_recovery` also accepts a lost member of a register that names both. | Yes | It still requires destroyed storage and no intact, verified member, which is the case of R12. It trusts the replica's own report of being unverified. |
+| Benchmark: a subscription may end with an error after retention has overtaken it. | Nearly | The old rule was wrong, and gaps and repeats are still rejected. But any "not applied" error counts, and the start offset is that at the end of the run. It should require `OFFSET_OUT_OF_RANGE`. |
+| Benchmark: an unreadable copy no longer counts as lost writes, and a moved replica is read again. | Yes | An unreadable copy of a paired group is still a violation. The read is repeated only if the metadata has changed. |
+| Benchmark: only a running process is adopted as restarted. | Yes | It changes no check. |
