@@ -10,5 +10,5 @@
 | Trying bad input | The size limit of a workload file used the file's metadata, so `/dev/zero` was read without end. | The read itself is limited. | `endless_file_is_refused` |
 | A node replacement under load | A replica that moved during the final read was taken for an empty log, and every record was reported lost. | The read waits for moves and is repeated after a change of placement. An unreadable copy is one violation, and no evidence of loss. | `unreadable_copy_is_rejected_but_not_taken_for_lost_writes` |
 | The retention run | Four tasks could not read 4,000 groups before their records were trimmed on a busy machine, and their passes came in bursts. | 64 tasks, paced evenly over each pass. | None; the report counts what stays unverified. |
-| Random schedule 867, as a broken subscription | The group was down for longer than the retention of 4 s, and the subscription rightly ended with `OFFSET_OUT_OF_RANGE`. The checker did not know that case. | It is accepted only with retention, an error as the last result, and a final start offset beyond the subscriber's. | `subscription_may_end_early_only_with_an_error_after_retention_trimmed_its_next_record` |
+| Random schedule 867, as a broken subscription | The group was down for longer than the retention of 4 s, and the subscription rightly ended with `OFFSET_OUT_OF_RANGE`. The checker did not know that case. | It is accepted only with retention, that error, and a final start offset beyond the subscriber's. | `subscription_may_end_early_only_with_an_error_after_retention_trimmed_its_next_record` |
 | Random schedule 920, as an exited process | The search for processes that a user has restarted used a list from before a stopping node's exit. It adopted the dead process, and so forgot that its exit was expected. The cause is inferred from the logs. | Only a running process is adopted. | None: the race needs an exit during the scan of `/proc`. |

@@ -15,6 +15,7 @@ use std::fmt;
 use foldhash::HashMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use twinlog_proto::v1::ErrorCode;
 
 pub use self::{fault_rules::accepts_unavailability, porcupine::check_with_porcupine};
 use crate::{
@@ -150,6 +151,7 @@ fn check_subscription(history: &History, stream: &Stream, verdict: &mut Verdict)
     // A subscription whose next record was trimmed must end with an error instead of skipping it.
     let was_overtaken = history.settings.has_retention
         && log.start_offset > expected_offset
+        && stream.error_counts.keys().any(|name| name.starts_with(&format!("{:?} ", ErrorCode::OffsetOutOfRange)))
         && stream.operations.last().is_some_and(|operation| operation.outcome == Outcome::NotApplied);
     let may_be_stalled = was_overtaken || log.unpaired.is_some() || fault_rules::is_rollback_undetectable(history, log);
     if let Some(offset) = acknowledged_offset.filter(|offset| *offset >= expected_offset && !may_be_stalled) {

@@ -279,6 +279,8 @@ fn subscription_may_end_early_only_with_an_error_after_retention_trimmed_its_nex
     (test.history.settings.has_retention, test.get_log().start_offset) = (true, 2);
     test.assert_violations(&[BrokenSubscription]);
     test.history.streams[1].operations[1].outcome = Outcome::NotApplied;
+    test.assert_violations(&[BrokenSubscription]);
+    test.history.streams[1].error_counts.insert("OffsetOutOfRange NotApplied".into(), 1);
     test.assert_violations(&[]);
     test.get_log().start_offset = 1;
     test.assert_violations(&[BrokenSubscription]);
