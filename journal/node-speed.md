@@ -45,9 +45,10 @@ third more throughput. But every call and reply then crosses cores, and is freed
 | peak.toml, before the steps above | 443,000 writes/s | 586,000 |
 | peak.toml, after them | 641,000 at 8.7 µs | 690,000 at 11.6 µs |
 | payments.toml | p50 2.20 ms, 62 µs | p50 2.26 ms, 83 µs |
-| hot-group.toml | p99 18.4 ms, 23 µs | p99 5.9 ms, 32 µs |
+| hot-group.toml (the right one without huge pages) | p50 3.4 ms, p99 18.4 ms, 23 µs | p50 2.4 ms, p99 5.9 ms, 32 µs |
+| hot-group.toml, on another machine | p50 3.1, 3.4 and 242 ms; p99 30, 71 and 914 ms | p50 2.6 ms, p99 56 ms |
 
-It is a switch, off by default: the user's nodes have 250 writes/s and may have one core.
+The p99 of 5.9 ms did not repeat. The thread is a switch, off by default: the user's nodes have 250 writes/s and may have one core.
 
 ## Overload
 
@@ -60,7 +61,23 @@ At 250 writes/s per node, a system call trace shows one send and one receive per
 Commit notices were the only avoidable frames. All groups sent theirs in one burst every 200 ms. Each now has its own
 time, and a group whose log keeps growing sends none. The gain of that was not measured by itself.
 
+## Where that leaves peak.toml
+
+Three runs each, on a later commit and another machine of the same kind:
+
+| Offered writes/s | Achieved | p99 (ms) | CPU per write (µs) |
+|---|---|---|---|
+| 300,000 | all | 13.6, 24.5, 106 | 17.7 to 19.9 |
+| 400,000 | two runs had failed writes | 160, 653, 844 | 13.4 to 13.6 |
+| 750,000 | 585,000, 600,000, 659,000 | overloaded | 8.5 to 10.2 |
+| 750,000 with TLS | 462,000, 523,000, 608,000 | overloaded | 9.1 to 11.6 |
+
+So the throughput rose by a third or more, but the tail is bad from half of it on. That was not expected. In one run at 400,000, one of the
+four nodes had a quarter of the others' iterations and most of the refusals, and no iteration took over 50 ms. That points to
+a shard that is slower than the others for seconds, not to a stall. A hyperthread that it shares with a load thread would explain
+that, but this was not tested. With 8 nodes, 600,000 writes/s had a p50 of 6 ms and a p99 of 170 ms.
+
 ## Next
 
 One thread per node cannot reach 750,000 writes/s at a low p99 on four nodes. That needs several shards per node, each with a
-share of the groups and its own peer links, over one WAL. The machine was half idle in every run.
+share of the groups and its own peer links, over one WAL. The machine was half idle in the runs with four nodes.

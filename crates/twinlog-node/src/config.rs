@@ -50,9 +50,9 @@ pub struct NodeConfig {
     pub metadata_poll_interval: Duration,
     /// The threads that serve clients. With 0, the shard's thread does.
     ///
-    /// One thread lowers the p99 of a group with 200,000 writes/s from 18 ms to 6 ms. It is off because the hand-offs
-    /// cost 30% more CPU and gain nothing under even load. Turn it on for a node that has spare cores and leads a very
-    /// busy group (journal/node-speed.md).
+    /// One thread gave 8% more throughput under overload, and a p50 of 2.5 ms instead of 3.4 ms for a group with
+    /// 200,000 writes/s. It is off because the hand-offs cost 30% to 45% more CPU and gain nothing at ordinary load.
+    /// Turn it on for a node that has spare cores and leads a very busy group (journal/node-speed.md).
     pub client_threads: u8,
     pub witness: WitnessConfig,
     pub shard: ShardConfig,
