@@ -30,7 +30,7 @@ The second step's parts were not measured separately there, and the client's ove
 | Tried on top | Result | Decision |
 |---|---|---|
 | `MIMALLOC_PURGE_DELAY=-1` | 674,000 writes/s, 50 MB more memory. payments.toml: p99 4.4 ms against 4.1. | Not set. A profile on a busy machine showed huge page faults of 10 ms on the shard's thread, but the gain is within the noise. |
-| That, and `MIMALLOC_ALLOW_THP=0` | 633,000 writes/s. payments.toml: p99 5.0 ms, 40 MB less memory. | Not set. |
+| That, and `MIMALLOC_ALLOW_THP=0` | 633,000 writes/s. payments.toml: p99 5.0 ms, 40 MB less memory. | Not set then. `huge-pages.md` reversed that for huge pages. |
 | That purge setting, and thin LTO with 4 codegen units | 641,000 writes/s. | Not used. |
 | The `crc32c` crate for short inputs | 36 ns for 330 B against 33 ns, in a microbenchmark. | Not used. |
 | At least 100, 250 or 500 µs between iterations (payments.toml) | CPU 57, 50 and 43 µs against 62; p50 2.7, 3.0 and 3.6 ms against 2.2. | Not used: it trades latency for CPU that is idle anyway. |

@@ -53,4 +53,7 @@ These were made after failures, because the schedule had left what the protocol 
 |---|---|---|
 | A restored store let a replaced replica win, and the log forked. | That replica had never seen a newer register, which is a documented limit. | A backup is restored only in clusters without moves. |
 | Generation 2 was used twice. | The store and every replica that knew it were lost. The runbook states this. | Schedules that lose the store force no voluntary recovery. |
-| Catch-up did not end under retention of 1 s. | Storage had begun to use an eighth of the transfer rate on slow disks, which put the drawn rate below the rate of writes. | The drawn rate is eight times higher, so its effective minimum is what it was. |
+
+A third change was wrong and is undone. Catch-up did not end under a retention of 1 s, because storage had begun to use
+an eighth of the transfer rate on slow disks, and the drawn rate was raised from 128 KiB/s to 1 MiB/s to match. The second
+reading showed that this hid a product bug. Storage now uses the full rate once retention has outrun a transfer.

@@ -67,9 +67,7 @@ impl SimulationConfig {
         shard.catch_up_bytes_per_second = choose(random, &[64 << 10, 64 << 20]);
         shard.bulk_transfer_threshold_bytes = choose(random, &[256, 4 << 10, 1 << 20]);
         config.storage.checkpoint_bytes = choose(random, &[2 << 10, 8 << 10]);
-        // On a slow disk, storage uses an eighth of this rate. That must exceed the rate of writes, or retention can
-        // outrun every transfer.
-        config.storage.transfer_bytes_per_second = choose(random, &[1 << 20, 400 << 20]);
+        config.storage.transfer_bytes_per_second = choose(random, &[128 << 10, 400 << 20]);
         config.retention.max_bytes = choose(random, &[0, 0, 4 << 10]);
         config.retention.max_age_ms = choose(random, &[0, 0, 0, 1000]);
         config.client_count = choose(random, &[1, 3, 5]);

@@ -1,8 +1,8 @@
 //! Adapts the rate of transfers to the latency of WAL flushes. `journal/bulk-catch-up.md` has the measurements.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use twinlog_consensus::MonotonicTime;
+use twinlog_consensus::{GroupId, LogIndex, LogSummary, MonotonicTime};
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A write waits for up to two flushes, so longer ones endanger a commit latency of 10 ms.
@@ -11,6 +11,8 @@ const SLOW_FLUSH_DURATION: Duration = Duration::from_millis(4);
 const MAX_STEP_COUNT: u64 = 16;
 /// A second copy must come back even on a disk that is always slow.
 const MIN_STEP_COUNT: u64 = 2;
+/// An offer after this long without a transfer belongs to a new catch-up.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(10);
 
 /// Additive increase while transfers run and flushes are fast, and multiplicative decrease otherwise.
 /// A short catch-up therefore never reaches the full rate.
@@ -19,6 +21,11 @@ pub(in crate::storage) struct RateController {
     extra_step_count: u64,
     window_start: MonotonicTime,
     slow_flush_time: Duration,
+    last_offer_time: MonotonicTime,
+    /// The last index of each group's latest snapshot in the current catch-up.
+    offered_indexes: BTreeMap<GroupId, LogIndex>,
+    /// Set once retention has been faster than a transfer. A reduced rate might then never restore the second copy.
+    is_full_rate_required: bool,
 }
 
 impl RateController {
@@ -26,6 +33,17 @@ impl RateController {
         if duration >= SLOW_FLUSH_DURATION {
             self.slow_flush_time += duration;
         }
+    }
+
+    /// Records a snapshot that this node offers or is offered.
+    pub fn record_offer(&mut self, now: MonotonicTime, group_id: GroupId, snapshot: &LogSummary) {
+        if now.duration_since(self.window_start.max(self.last_offer_time)) >= CATCH_UP_PAUSE {
+            self.offered_indexes.clear();
+            self.is_full_rate_required = false;
+        }
+        self.last_offer_time = now;
+        let previous_index = self.offered_indexes.insert(group_id, snapshot.get_last_index());
+        self.is_full_rate_required |= previous_index.is_some_and(|index| index < snapshot.get_compacted_index());
     }
 
     /// Returns the rate for a chunk that is transferred at `now`.
@@ -40,6 +58,9 @@ impl RateController {
                 (self.extra_step_count + 1).min(MAX_STEP_COUNT - MIN_STEP_COUNT)
             };
             (self.window_start, self.slow_flush_time) = (now, Duration::ZERO);
+        }
+        if self.is_full_rate_required {
+            return max_bytes_per_second;
         }
         max_bytes_per_second / MAX_STEP_COUNT * (MIN_STEP_COUNT + self.extra_step_count)
     }

@@ -1,0 +1,23 @@
+# Huge pages
+
+## Problem
+
+p99 had spikes without a slow disk call, worst while memory grew: in the first run on a machine, and after a heal.
+Timing each call into the shard showed about seven stalls of 8 to 10 ms per second and node. A memtable that grows by
+12 MB/s touches six huge pages per second, and mimalloc asks for huge pages. A virtual machine that returns free memory
+to its host pays for all 512 pages of each at once.
+
+## Options
+
+payments.toml for 6 s, alternating, on such a machine with 32 cores, shortly after other load had ended:
+
+| Allocator setting | Stalls above 5 ms, all nodes | p99 (ms) | Largest node (MB) |
+|---|---|---|---|
+| Default | 425, 457, 393 | 37.2, 29.1, 22.5 | 259 to 280 |
+| No huge pages (chosen) | 8, 13, 17 | 6.0, 9.8, 13.2 | 147 to 162 |
+| No huge pages and no purging | 46, 1, 4 | 55.9, 26.9, 11.1 | 181 to 183 |
+
+The same comparison on a busy machine showed nothing. An earlier one (`node-speed.md`) rejected the setting, because it
+ran on a machine that keeps its memory, where a fault is cheap. Both kinds exist in production, and the worse case decides.
+
+The build only stops asking for huge pages. A kernel with `transparent_hugepage=always` still uses them.
