@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use twinlog_consensus::{GroupId, LogIndex, LogSummary, MonotonicTime};
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A write waits for up to two flushes, so longer ones endanger a commit latency of 10 ms.
@@ -35,15 +35,21 @@ impl RateController {
         }
     }
 
-    /// Records a snapshot that this node offers or is offered.
-    pub fn record_offer(&mut self, now: MonotonicTime, group_id: GroupId, snapshot: &LogSummary) {
+    /// Records the bounds of a snapshot that this node offers or is offered.
+    pub fn record_offer(
+        &mut self,
+        now: MonotonicTime,
+        group_id: GroupId,
+        compacted_index: LogIndex,
+        last_index: LogIndex,
+    ) {
         if now.duration_since(self.window_start.max(self.last_offer_time)) >= CATCH_UP_PAUSE {
             self.offered_indexes.clear();
             self.is_full_rate_required = false;
         }
         self.last_offer_time = now;
-        let previous_index = self.offered_indexes.insert(group_id, snapshot.get_last_index());
-        self.is_full_rate_required |= previous_index.is_some_and(|index| index < snapshot.get_compacted_index());
+        let previous_index = self.offered_indexes.insert(group_id, last_index);
+        self.is_full_rate_required |= previous_index.is_some_and(|index| index < compacted_index);
     }
 
     /// Returns the rate for a chunk that is transferred at `now`.
@@ -88,5 +94,19 @@ mod tests {
         assert_eq!(run_windows(&mut controller, 20, 20), Some(200));
         assert_eq!(run_windows(&mut controller, 20, 1), Some(1600));
         assert_eq!(controller.update_rate(controller.window_start + Duration::from_secs(5), 1600), 200);
+    }
+
+    #[test]
+    fn rate_is_full_on_a_slow_disk_once_retention_outruns_a_transfer() {
+        let mut controller = RateController::default();
+        let mut get_rate_after_offer = |pause, compacted_index, last_index| {
+            let now = controller.window_start + pause;
+            controller.record_offer(now, GroupId(0), LogIndex(compacted_index), LogIndex(last_index));
+            run_windows(&mut controller, 5, 20)
+        };
+        assert_eq!(get_rate_after_offer(WINDOW, 50, 100), Some(200));
+        assert_eq!(get_rate_after_offer(WINDOW, 100, 200), Some(200));
+        assert_eq!(get_rate_after_offer(WINDOW, 201, 300), Some(1600));
+        assert_eq!(get_rate_after_offer(CATCH_UP_PAUSE, 900, 1000), Some(200));
     }
 }
