@@ -56,4 +56,6 @@ These were made after failures, because the schedule had left what the protocol 
 
 A third change was wrong and is undone. Catch-up did not end under a retention of 1 s, because storage had begun to use
 an eighth of the transfer rate on slow disks, and the drawn rate was raised from 128 KiB/s to 1 MiB/s to match. The second
-reading showed that this hid a product bug. Storage now uses the full rate once retention has outrun a transfer.
+reading showed that this hid a product bug. A first fix used the full rate once retention had outrun a
+transfer. With the original rate restored, 4 of 75,000 seeds (26030, 36625, 62545, 63604) still missed the bound without any
+retention. So the minimum rate now rises with the duration of the catch-up, whatever the cause.

@@ -38,3 +38,10 @@ fn one_seed_reproduces_a_run() {
     }
     assert_ne!(run_seed(0).unwrap().digest, run_seed(1).unwrap().digest);
 }
+
+#[test]
+fn catch_up_ends_on_a_disk_that_is_always_slow() {
+    for seed in [26030, 36625, 62545, 63604] {
+        run_seeds(seed..seed + 1);
+    }
+}

@@ -51,7 +51,6 @@ impl Storage {
             .max_by_key(|candidate| candidate.layout.last_index);
         let staged = staged.unwrap_or(StagedData { prefix_id: Some(offer.prefix.id), ..StagedData::default() });
         let last_index = offer.summary.get_last_index();
-        self.transfers.rate.record_offer(self.now, group_id, offer.summary.get_compacted_index(), last_index);
         let goal = Goal::Snapshot { offer: Box::new(offer), start_offset: state.get_start_offset() };
         self.start_download(group_id, peer, goal, staged, last_index);
         Ok(())

@@ -78,7 +78,6 @@ impl Storage {
         let mut summary = stored.checkpoint.summary.clone();
         summary.compact(stored.layout.compacted_index);
         let (state, prefix) = (stored.checkpoint.state.clone(), self.describe_prefix(&stored.layout));
-        self.transfers.rate.record_offer(self.now, group_id, summary.get_compacted_index(), summary.get_last_index());
         self.send_message(group_id, peer, &Message::Offer(Offer { transfer_id, summary, state, prefix, context }));
         self.transfers.sender.transfers.insert(group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count: 0 });
         self.needs_poll = true;
