@@ -77,11 +77,12 @@ finished, and ran none of them.
 
 ## Result on the final code
 
-Commit `4bce865`, on one machine with the data on tmpfs: seeds 2000 to 2099, with 10 scenarios each, had no violation.
+Commit `db83cb3`, on one machine with the data on tmpfs: seeds 3000 to 3079, with 10 scenarios each, had no violation.
 
 ```sh
-twinlog-audit local --program target/release/twinlog --seed 2000 --seed-count 100 --recovery-timeout-s 30
+twinlog-audit local --program target/release/twinlog --seed 3000 --seed-count 80 --recovery-timeout-s 30
 ```
 
-They ran as 20 processes of 5 seeds, and recorded 7.4 million replies. Among them were 709,052 acknowledgements with two
-copies, 341,604 with one, and 133,285 deduplicated ones. The scenarios forced 114 recoveries.
+They ran as 20 processes of 4 seeds, and recorded 5.9 million replies. Among them were 571,018 acknowledgements with two
+copies, 284,848 with one, and 109,497 deduplicated ones. The scenarios forced 77 recoveries. Seeds 2000 to 2099 had no
+violation on the commit before it, `4bce865`.
