@@ -21,3 +21,8 @@ AMD EPYC cores. All 8 nodes, the witness and the load shared it and its one disk
 
 The same binary on a machine that was also compiling (load average 40) had a p99 of 295 ms on payments.toml, and
 fenced peers whose shared disk stalled. Figures from a busy machine say nothing about the product.
+
+## Against later code
+
+Alternating with the baseline, `802fae0` had a p99 of 6.6, 5.3 and 7.0 ms on payments.toml against 7.8, 5.0 and 12.2. That
+is within the baseline's range, so no gain in healthy latency is shown. `node-speed.md` has the gain in throughput.

@@ -20,4 +20,9 @@ payments.toml for 6 s, alternating, on such a machine with 32 cores, shortly aft
 The same comparison on a busy machine showed nothing. An earlier one (`node-speed.md`) rejected the setting, because it
 ran on a machine that keeps its memory, where a fault is cheap. Both kinds exist in production, and the worse case decides.
 
+On a machine that keeps its memory, three alternating full-length runs showed no clear change of p99 on payments.toml
+(12.0, 4.8, 6.5 ms before and 6.2, 6.8, 6.1 after), and about 90 MB less memory. In separate sets of three runs there, the
+longest stall of rolling-stop.toml went from 426, 46, 98 ms to 35, 31, 32, and the solo p99 of rack-cut.toml from 8.2, 8.9,
+8.0 ms to 14.1, 15.3, 9.4. Those two pairs did not alternate, so neither is established as an effect of this change.
+
 The build only stops asking for huge pages. A kernel with `transparent_hugepage=always` still uses them.

@@ -86,3 +86,9 @@ twinlog-audit local --program target/release/twinlog --seed 3000 --seed-count 80
 They ran as 20 processes of 4 seeds, and recorded 5.9 million replies. Among them were 571,018 acknowledgements with two
 copies, 284,848 with one, and 109,497 deduplicated ones. The scenarios forced 77 recoveries. Seeds 2000 to 2099 had no
 violation on the commit before it, `4bce865`.
+
+## On separate machines
+
+`twinlog-audit remote` ran for about 95 s on 20 nodes (`ff48ae3`) and on 8 nodes (`4bce865`), each node a machine of its
+own. Each run had five power losses that dropped unflushed writes and the restart marker: of one rack while paired, of
+both racks during a cut, of all nodes and the witness, and of one rack followed by its solo survivors. Neither had a violation.
