@@ -170,4 +170,10 @@ async fn full_disks_refuse_writes_and_recover() {
         cluster.wait_for_paired_commits().await
     });
     script.await;
+    // The load has ended and every group has committed while paired, so the first reply must show both copies.
+    let client = cluster.connect_client().await;
+    for group in 0..GROUP_COUNT {
+        let request = AppendRequest { group: Some(group), ..AppendRequest::new([NewRecord::put("probe", "")]) };
+        assert_eq!(client.append(request).await.unwrap().copies, 2, "group {group}");
+    }
 }
