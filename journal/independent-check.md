@@ -66,14 +66,14 @@ finished, and ran none of them.
 
 | Change | As strict? | Reason |
 |---|---|---|
-| Simulation: a backup of the store is restored only in clusters without moves. | Yes, for what is promised | The failure is a limit in `docs/guarantees.md`. The exclusion is wider than that limit, so a restore together with a move is now untested. |
-| Simulation: schedules that lose the store force no voluntary recovery. | Yes, for what is promised | No party that survived knew the generation. This exclusion is wider than the limit too. |
+| Simulation: a backup of the store is restored only in clusters without moves. | Yes, for what is promised | The failure is a limit in `docs/guarantees.md`. The exclusion was wider than that limit, and has since been narrowed to it ([simulation.md](simulation.md#changes-to-the-schedules)). |
+| Simulation: schedules that lose the store force no voluntary recovery. | Yes, for what is promised | No party that survived knew the generation. This exclusion was wider than the limit too, and has been narrowed in the same way. |
 | Simulation: the lowest drawn transfer rate rose from 128 KiB/s to 1 MiB/s. | **No** | The test was right. The product had changed: while flushes are slow, it uses an eighth of the configured rate, and catch-up then never ended under a load and a retention at which it had ended before. The new rate hid that. The product was then fixed, and 128 KiB/s is back. |
 | Simulation: `needs_forced_recovery` also accepts a lost member of a register that names both. | Yes | It still requires destroyed storage and no intact, verified member, which is the case of R12. It trusts the replica's own report of being unverified. |
 | Benchmark: a subscription may end with an error after retention has overtaken it. | Nearly | The old rule was wrong, and gaps and repeats are still rejected. But any "not applied" error counts, and the start offset is that at the end of the run. It now requires `OFFSET_OUT_OF_RANGE`. |
 | Benchmark: an unreadable copy no longer counts as lost writes, and a moved replica is read again. | Yes | An unreadable copy of a paired group is still a violation. The read is repeated only if the metadata has changed. |
 | Benchmark: only a running process is adopted as restarted. | Yes | It changes no check. |
-| `full_disks_refuse_writes_and_recover` waits until every group is paired and commits, instead of asserting `copies = 2` for one append. | Nearly | It checks every group, and under load. It no longer reads `copies` in a reply, which the audit's final writes do after `disk-error`. |
+| `full_disks_refuse_writes_and_recover` waits until every group is paired and commits, instead of asserting `copies = 2` for one append. | Nearly | It checks every group, and under load. It no longer read `copies` in a reply. It now also asserts `copies = 2` for the first append to each group after the load. |
 
 ## Result on the final code
 

@@ -51,10 +51,16 @@ These were made after failures, because the schedule had left what the protocol 
 
 | Failure | Why it is no bug | Change |
 |---|---|---|
-| A restored store let a replaced replica win, and the log forked. | That replica had never seen a newer register, which is a documented limit. | A backup is restored only in clusters without moves. |
-| Generation 2 was used twice. | The store and every replica that knew it were lost. The runbook states this. | Schedules that lose the store force no voluntary recovery. |
+| A restored store let a replaced replica win, and the log forked. | That replica had never seen a newer register, which is a documented limit. | A restore is skipped while such a replica exists. |
+| Generation 2 was used twice. | The store and every replica that knew it were lost. The runbook states this. | The one fault that would destroy the last record of a generation is skipped. |
+| An attested node served reads after the recovery. | The schedule took a timeout of the request for a refusal, and started the node on its old disk. The recovery completed later. That breaks the attestation, which is a documented limit. | The node is wiped, as after an accepted request. The runbook warns of this. |
+| A recovery to generation 2 ended in generation 3. | The store was rebuilt after its first write, so it wrote again, one generation higher. Generation 2 committed nothing, and a plan names only the lowest generation. | The checker allows the successor of a register that a recovery replaces under a new store identity. |
 
-A third change was wrong and is undone. Catch-up did not end under a retention of 1 s, because storage had begun to use
+The first two exclusions were wider at first: no restore in a cluster with any move, and no voluntary recovery in a
+schedule that loses the store. They now test the state at the moment of the fault (`limits.rs`). The last two rows came
+from the combinations that this admits, which found no bug in the product.
+
+Another change was wrong and is undone. Catch-up did not end under a retention of 1 s, because storage had begun to use
 an eighth of the transfer rate on slow disks, and the drawn rate was raised from 128 KiB/s to 1 MiB/s to match. The second
 reading showed that this hid a product bug. A first fix used the full rate once retention had outrun a
 transfer. With the original rate restored, 4 of 75,000 seeds (26030, 36625, 62545, 63604) still missed the bound without any

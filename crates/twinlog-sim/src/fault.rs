@@ -182,10 +182,7 @@ impl Simulation {
                 node.flush_error_count += 1;
             }
             Fault::FlipBit { node_id, file_name_part } => self.flip_bit(node_id, file_name_part),
-            Fault::EmptyStore => {
-                let registers = vec![None; self.config.group_count as usize];
-                self.lose_store(StoreContents { registers, metadata_version: None });
-            }
+            Fault::EmptyStore => self.lose_store(StoreContents::new_empty(self.config.group_count)),
             Fault::RestoreStore => self.store.backup.clone().into_iter().for_each(|backup| self.lose_store(backup)),
             _ => {}
         }
@@ -271,6 +268,7 @@ impl Simulation {
         self.exit_process(node_id);
         let node = &mut self.nodes[node_id as usize];
         node.file_system.restore_image(image);
+        node.hard_states.clear();
         node.damaged_groups.extend(node.hosted_groups.iter());
     }
 

@@ -11,6 +11,7 @@ mod convergence;
 mod disk;
 mod event;
 mod fault;
+mod limits;
 mod link;
 mod network;
 mod node;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::Rng;
-use twinlog_consensus::{BootId, GroupId, MonotonicTime, NodeId, ProcessId, ReplicaId, Status, StorageId};
+use twinlog_consensus::{BootId, GroupId, HardState, MonotonicTime, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
 use twinlog_shard::{Input, Lane, Now, Output, Shard, ShardSetup};
 use twinlog_storage::{
@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub flush_error_count: u32,
     /// The groups of which the node has or had a replica.
     pub hosted_groups: BTreeSet<GroupId>,
+    /// For each replica that may be on the disk, the last hard state that is known to be durable.
+    pub hard_states: BTreeMap<GroupId, Option<HardState>>,
     /// Set once a bit of the disk was flipped. Any later start may find data missing.
     pub is_corrupted: bool,
     /// Set while a start without the restart marker needs the operator's word that the disk is old (R10).
@@ -71,6 +73,7 @@ impl Default for Node {
             loses_power_at_crash: false,
             flush_error_count: 0,
             hosted_groups: BTreeSet::new(),
+            hard_states: BTreeMap::new(),
             is_corrupted: false,
             is_undetectably_old: false,
             damaged_groups: BTreeSet::new(),
@@ -324,9 +327,16 @@ impl Simulation {
         let node = &mut self.nodes[key.node_id as usize];
         let Some(Process { shard, view, logged_statuses, .. }) = node.process.as_deref_mut() else { return Ok(()) };
         self.checker.observe_storage(NodeId(key.node_id), view, shard.get_storage(), shard.list_group_ids())?;
+        if shard.get_storage().get_durable_sequence() == shard.get_storage().get_last_sequence() {
+            node.hard_states.retain(|group_id, _| shard.get_replica(*group_id).is_some());
+        }
         for group_id in shard.list_group_ids() {
             let Some(replica) = shard.get_replica(group_id) else { continue };
             node.hosted_groups.insert(group_id);
+            let hard_state = node.hard_states.entry(group_id).or_default();
+            if !replica.has_pending_writes() {
+                *hard_state = Some(replica.get_hard_state().clone());
+            }
             replica.validate().map_err(|cause| violation!(Stability, "group {group_id} on {key:?}: {cause}"))?;
             if tracing::enabled!(tracing::Level::DEBUG) {
                 let status = replica.get_status();

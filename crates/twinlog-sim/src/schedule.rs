@@ -7,6 +7,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_consensus::BlockedReason;
 use twinlog_proto::v1::{NodeInfo, NodeState};
 
 use crate::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, config::choose, violation::violation};
@@ -118,10 +119,6 @@ fn draw_actions(random: &mut SmallRng) -> Vec<Action> {
     // A disk from before the loss of the store has no register to be checked against (R10.1).
     if actions.contains(&Action::LoseStore) {
         actions.retain(|action| *action != Action::Rollback);
-    }
-    // A generation repeats if the store and every replica that knew it are lost or attested to be.
-    if actions.contains(&Action::LoseStore) {
-        actions.retain(|action| *action != Action::Recover);
     }
     actions.push(Action::Cut);
     actions
@@ -254,13 +251,6 @@ impl Schedule {
                 self.simulation.back_up_store();
                 self.perform_action(Action::Cut)?;
                 self.simulation.run_for(self.time_scale * 4)?;
-                // A replica cannot detect a store that has returned to the state that it last saw, so a backup is
-                // safe only while no group is solo and no replaced replica can exist.
-                if !self.is_fully_paired()
-                    || self.simulation.get_metadata().groups.iter().any(|placement| placement.moved)
-                {
-                    return Ok(());
-                }
                 Fault::RestoreStore
             }
             Action::Move => {
@@ -269,7 +259,9 @@ impl Schedule {
             }
             Action::Recover => return self.recover_group(),
         };
-        self.simulation.inject_fault(fault, duration);
+        if !self.simulation.exceeds_limits(fault) {
+            self.simulation.inject_fault(fault, duration);
+        }
         Ok(())
     }
 
@@ -280,7 +272,8 @@ impl Schedule {
         let mut node_ids: Vec<u32> = simulation.get_metadata().groups[group as usize].list_node_ids().take(2).collect();
         node_ids.shuffle(&mut self.random);
         let (keep_node_id, other_node_id) = (node_ids[0], node_ids[1]);
-        if self.random.random() {
+        // An attested node counts as lost.
+        if self.random.random() || simulation.exceeds_limits(Fault::Wipe { node_id: other_node_id }) {
             return simulation.recover_group(group, keep_node_id, None).map(drop);
         }
         // The attested node returns on its old disk once the register excludes it, and otherwise on an empty one.
@@ -288,7 +281,11 @@ impl Schedule {
         let get_generation =
             |simulation: &Simulation| simulation.get_register(group).map(|register| register.generation);
         let old_generation = get_generation(simulation);
-        if simulation.recover_group(group, keep_node_id, Some(other_node_id))?
+        let is_accepted = simulation.recover_group(group, keep_node_id, Some(other_node_id))?;
+        // A recovery whose request has timed out can still complete.
+        let is_in_progress = (simulation.get_replica(keep_node_id, group))
+            .is_some_and(|replica| replica.get_status().blocked_reason == Some(BlockedReason::RecoveryInProgress));
+        if (is_accepted || is_in_progress)
             && !simulation
                 .try_run_until(self.time_scale, |simulation| Ok(get_generation(simulation) > old_generation))?
         {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinlog_consensus::{
-    NodeId, Register, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet, VersionedRegister,
+    Generation, NodeId, Register, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
 use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
@@ -20,6 +20,12 @@ pub(crate) struct StoreContents {
     /// Indexed by group ID.
     pub registers: Vec<Option<VersionedRegister>>,
     pub metadata_version: Option<u64>,
+}
+
+impl StoreContents {
+    pub fn new_empty(group_count: u32) -> Self {
+        Self { registers: vec![None; group_count as usize], metadata_version: None }
+    }
 }
 
 #[derive(Default)]
@@ -173,6 +179,13 @@ impl Simulation {
         tracing::debug!(time = ?self.now, group, ?register, "the store writes a register");
         if let Some(node_id) = get_lone_node(&register) {
             self.checker.record_fence(group, node_id, register.generation, register.last_epoch);
+            // A recovery that a rebuild of the store overtakes goes beyond the generation that it has already written.
+            if let Some(replaced) = self.get_register(group as u32)
+                && replaced.store_id != register.store_id
+                && self.operator.recovering_groups.contains(&(group as u32))
+            {
+                self.checker.allow_generation(group, Generation(replaced.generation.0 + 1));
+            }
         }
         let stored = self.store.assign_version(register);
         let version = stored.version.clone();

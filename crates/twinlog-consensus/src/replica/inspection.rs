@@ -2,8 +2,8 @@
 
 use super::{Replica, election::WitnessUse};
 use crate::{
-    BlockedReason, CommitMode, Epoch, Generation, GroupState, LogIndex, LogSummary, Pair, ReplicaId, Role, Status,
-    Subterm, Verification,
+    BlockedReason, CommitMode, Epoch, Generation, GroupState, HardState, LogIndex, LogSummary, Pair, ReplicaId, Role,
+    Status, Subterm, Verification,
 };
 
 impl Replica {
@@ -56,6 +56,11 @@ impl Replica {
     /// Returns the replica's generation.
     pub fn get_generation(&self) -> Generation {
         self.hard_state.generation
+    }
+
+    /// Returns the hard state, which is durable once `has_pending_writes` is false.
+    pub fn get_hard_state(&self) -> &HardState {
+        &self.hard_state
     }
 
     /// Returns the current term, with the subterm of the last entry if that entry is of this term.
