@@ -150,27 +150,17 @@ fn plan_group_recovery(
     })
 }
 
-/// Executes `plans`, and waits up to `timeout` until every group has a leader of its new generation.
+/// Executes the `plans` of `request`, and waits up to `timeout` until every group has a leader of its new generation.
+/// Returns the plans that took effect.
 pub async fn execute_recovery(
     admin: &AdminClient,
     metadata: &ClusterMetadata,
-    keep_node_id: u32,
-    plans: &[RecoveryPlan],
+    request: &RecoveryRequest,
+    mut plans: Vec<RecoveryPlan>,
     timeout: Duration,
-) -> Result<(), ClusterError> {
-    let get_address = |node_id| {
-        metadata.find_node(node_id).map(|node| &node.client_address).ok_or(ClusterError::UnknownNode { node_id })
-    };
-    for plan in plans {
-        for (node_id, request) in plan.list_retirements() {
-            admin
-                .change_node(get_address(node_id)?, |mut stub| async move { stub.retire_replica(request).await })
-                .await?;
-        }
-        let request = plan.create_recovery_request();
-        admin
-            .change_node(get_address(keep_node_id)?, |mut stub| async move { stub.recover_replica(request).await })
-            .await?;
+) -> Result<Vec<RecoveryPlan>, ClusterError> {
+    for plan in &plans {
+        start_recovery(admin, metadata, request.keep_node_id, plan).await?;
     }
     let deadline = Instant::now() + timeout;
     loop {
@@ -181,13 +171,59 @@ pub async fn execute_recovery(
             leader.is_some_and(|(_, leader)| leader.generation >= plan.new_generation)
         };
         match plans.iter().find(|plan| !is_recovered(plan)) {
-            None => return Ok(()),
+            None => return Ok(plans),
             Some(plan) if Instant::now() >= deadline => {
                 return Err(ClusterError::RecoveryTimeout { group: plan.group, timeout });
             }
-            Some(_) => sleep(POLL_INTERVAL).await,
+            Some(_) => {}
         }
+        for plan in &mut plans {
+            let replicas = &replicas_by_group[plan.group as usize];
+            if let Some(next_plan) = replan_empty_restart(metadata, &reports, request, plan, replicas) {
+                *plan = next_plan;
+                start_recovery(admin, metadata, request.keep_node_id, plan).await?;
+            }
+        }
+        sleep(POLL_INTERVAL).await;
     }
+}
+
+async fn start_recovery(
+    admin: &AdminClient,
+    metadata: &ClusterMetadata,
+    keep_node_id: u32,
+    plan: &RecoveryPlan,
+) -> Result<(), ClusterError> {
+    let get_address = |node_id| {
+        metadata.find_node(node_id).map(|node| &node.client_address).ok_or(ClusterError::UnknownNode { node_id })
+    };
+    for (node_id, request) in plan.list_retirements() {
+        admin.change_node(get_address(node_id)?, |mut stub| async move { stub.retire_replica(request).await }).await?;
+    }
+    let request = plan.create_recovery_request();
+    admin
+        .change_node(get_address(keep_node_id)?, |mut stub| async move { stub.recover_replica(request).await })
+        .await?;
+    Ok(())
+}
+
+/// Returns the successor of an empty restart whose generation the register shows to be taken. Nodes on empty disks know
+/// no earlier recovery until the kept one has read the register. A plan that keeps entries is never replaced, because
+/// the operator has accepted only its loss.
+fn replan_empty_restart(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    request: &RecoveryRequest,
+    plan: &RecoveryPlan,
+    replicas: &GroupReplicas,
+) -> Option<RecoveryPlan> {
+    let superseding_generation = replicas.get(&request.keep_node_id)?.superseding_generation;
+    if plan.kept_replica.is_some() || superseding_generation < plan.new_generation {
+        return None;
+    }
+    plan_group_recovery(metadata, reports, request, plan.group, replicas)
+        .ok()
+        .filter(|plan| plan.kept_replica.is_none())
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use support::{TestCluster, create_options};
 use twinlog_client::Client;
 use twinlog_cluster::ClusterStatus;
 use twinlog_harness::local::ClusterSetup;
-use twinlog_proto::v1::{AppendReply, AppendRequest, ErrorCode, NewRecord, ReadRequest};
+use twinlog_proto::v1::{AppendReply, AppendRequest, ErrorCode, NewRecord, ReadRequest, SubscribeRequest, TrimRequest};
 
 /// Runs `twinlog cluster` with the space-separated `arguments`. Returns its JSON output, or its error message.
 fn run_cluster_command(cluster: &TestCluster, arguments: &str) -> Result<Value, String> {
@@ -157,6 +157,37 @@ async fn forced_recovery_continues_from_the_stale_replica() {
     assert_eq!(client.read(stale_cursor).await.unwrap_err().code(), ErrorCode::GenerationMismatch);
     append_value(&client, 0, "after").await;
     assert_eq!(read_values(&client, 0).await, ["on both", "after"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_loss_of_both_disks_needs_one_recovery_and_fences_the_old_generation() {
+    let cluster = TestCluster::start(2, 1).await;
+    for generation in 1..=3 {
+        let client = cluster.connect_client().await;
+        assert_eq!(append_value(&client, 0, "lost").await.header.unwrap().generation, generation);
+        let mut subscription = client.subscribe(SubscribeRequest { generation, ..SubscribeRequest::default() });
+        assert_eq!(subscription.receive_records().await.unwrap().unwrap().records.len(), 1);
+
+        cluster.inject("wipe --target nodes").await;
+        cluster.heal_faults().await.unwrap();
+        cluster.wait_for_status("both nodes answer", |status| status.nodes.iter().all(|node| node.is_reachable)).await;
+        let result = run_cluster_command(&cluster, "recover --group 0 --keep-node 0 --accept-data-loss --timeout 60s");
+        assert_eq!(result.unwrap()["groups"][0]["new_generation"], generation + 1);
+        run_cluster_command(&cluster, "status --wait-paired 120s").unwrap();
+
+        let append = AppendRequest { group: Some(0), generation, ..AppendRequest::new([NewRecord::put("", "stale")]) };
+        let errors = [
+            client.append(append).await.unwrap_err(),
+            client.read(ReadRequest { generation, ..ReadRequest::default() }).await.unwrap_err(),
+            client.trim(TrimRequest { generation, ..TrimRequest::default() }).await.unwrap_err(),
+            subscription.receive_records().await.unwrap().unwrap_err(),
+        ];
+        for error in errors {
+            assert!(error.code() == ErrorCode::GenerationMismatch && error.is_not_applied(), "{error}");
+            assert_eq!(error.header.unwrap().generation, generation + 1);
+        }
+        assert_eq!(read_values(&client, 0).await, [""; 0]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -60,13 +60,17 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     groups.dedup();
     let request =
         RecoveryRequest { groups, keep_node_id, stopped_node_ids: arguments.stopped_nodes.into_iter().collect() };
-    let plans = plan_recovery(&metadata, &reports, &request)?;
+    let mut plans = plan_recovery(&metadata, &reports, &request)?;
     ensure!(!plans.is_empty(), "node {keep_node_id} has no replica of an unavailable group");
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
     if !arguments.dry_run {
-        execute_recovery(&admin, &metadata, keep_node_id, &plans, arguments.timeout).await?;
+        let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), arguments.timeout).await?;
+        if !output.json {
+            executed_plans.iter().filter(|plan| !plans.contains(plan)).try_for_each(print_plan)?;
+        }
+        plans = executed_plans;
     }
     if output.json {
         print_json(&json!({ "dry_run": arguments.dry_run, "groups": plans }))
