@@ -57,6 +57,25 @@ fn run_solo_period_with_damage(seed: u64) -> TestResult {
 }
 
 #[test]
+fn retention_gives_a_damaged_only_copy_a_second_one() {
+    for seed in 0..30 {
+        assert_eq!(run_only_copy_with_damage(seed), Ok(()), "seed {seed}");
+    }
+}
+
+/// The clients overwrite every key and no producer expires, so retention makes each block obsolete.
+fn run_only_copy_with_damage(seed: u64) -> TestResult {
+    let mut config = SimulationConfig { cold_key_count: 10, ..SimulationConfig::new(seed, 2, 1) };
+    config.retention.max_age_ms = 5000;
+    config.shard.maintenance_interval = SECOND / 5;
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+    simulation.run_for(SECOND * 3)?;
+    simulation.start_fault(Fault::FlipBit { node_id: NODE_A, file_name_part: ".data" });
+    simulation.finish()
+}
+
+#[test]
 fn key_reads_complete_although_checkpoints_outpace_their_queue() -> TestResult {
     let mut config = SimulationConfig { request_rate: 150.0, cold_key_count: 3000, ..SimulationConfig::new(1, 2, 1) };
     config.storage.checkpoint_bytes = 2 << 10;

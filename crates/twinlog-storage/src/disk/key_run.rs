@@ -10,6 +10,7 @@ use siphasher::sip128::SipHasher13;
 use twinlog_consensus::Entry;
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::pacer::Pacer;
 use super::{Disk, JobError, ReadError};
 use crate::codec::{DecodeError, compute_checksum};
 use crate::command::{Command, ProducerId, get_command};
@@ -30,6 +31,9 @@ pub(crate) struct KeyHash(u64, u64);
 pub(crate) struct Version(u64);
 
 impl Version {
+    /// The version in the row of an expired producer. It equals that of a record at offset 0.
+    pub const PRODUCER_EXPIRY: Self = Self(0);
+
     pub fn new(offset: u64, is_tombstone: bool) -> Self {
         Self(offset << 1 | u64::from(is_tombstone))
     }
@@ -79,7 +83,9 @@ impl KeyHasher {
                 .map(|(offset, record)| (self.hash_key(record.key), Version::new(offset, record.is_tombstone)))
                 .for_each(visit),
             Some(Command::ExpireProducers(producer_ids)) => {
-                producer_ids.map(|producer_id| (self.hash_producer(producer_id), Version(0))).for_each(visit);
+                producer_ids
+                    .map(|producer_id| (self.hash_producer(producer_id), Version::PRODUCER_EXPIRY))
+                    .for_each(visit);
             }
             _ => {}
         }
@@ -119,10 +125,14 @@ impl KeyRun {
         Ok(rows)
     }
 
-    /// Reads and verifies the whole run, and calls `after_read` with the size of each read.
-    pub fn verify(&self, reader: &ExtentReader, mut after_read: impl FnMut(u64)) -> Result<(), ReadError> {
+    /// Reads and verifies the whole run, and visits its rows in order.
+    pub fn scan_paced(&self, disk: &Disk, pacer: &mut Pacer, mut visit: impl FnMut(KeyRow)) -> Result<(), ReadError> {
+        let reader = ExtentReader::open(disk, self.extent)?;
         (0..self.get_page_count()).step_by(MERGE_READ_PAGE_COUNT as usize).try_for_each(|page| {
-            self.read_rows(reader, page, MERGE_READ_PAGE_COUNT).map(|rows| after_read((rows.len() * ROW_BYTES) as u64))
+            let rows = self.read_rows(&reader, page, MERGE_READ_PAGE_COUNT)?;
+            pacer.reserve_bytes(disk, (rows.len() * ROW_BYTES) as u64);
+            rows.into_iter().for_each(&mut visit);
+            Ok(())
         })
     }
 }

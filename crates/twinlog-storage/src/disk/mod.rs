@@ -1,6 +1,7 @@
 //! The files of a data directory other than the WAL. Everything here blocks on I/O, so it runs in jobs.
 
 mod atomic_file;
+pub(crate) mod damage;
 pub(crate) mod data_file;
 pub(crate) mod key_run;
 pub(crate) mod layout;

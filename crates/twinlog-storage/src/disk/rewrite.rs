@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use twinlog_consensus::{Entry, EntryPayload, LogIndex};
 
+use super::damage::{KeptDamage, drop_damage};
 use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
 use super::layout::{Layout, LayoutWriter};
 use super::pacer::Pacer;
@@ -22,6 +23,8 @@ pub(crate) enum Task {
     Compact { positions: Range<usize>, trim_offset: u64, tombstones: Tombstones },
     /// Adds the segments to the key index.
     IndexSegments(Range<usize>),
+    /// Compacts the log up to the damaged segments at `positions` without their damaged blocks, if those are obsolete.
+    DropDamage { positions: Vec<usize>, trim_offset: u64 },
 }
 
 /// What a task has written.
@@ -40,6 +43,8 @@ pub(crate) enum TaskOutput {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
+    /// Nothing was written.
+    DamageKept(KeptDamage),
 }
 
 /// How far a compaction went.
@@ -47,7 +52,7 @@ pub(crate) enum TaskOutput {
 pub(crate) struct CompactedRange {
     /// The last trimmed entry.
     pub last_index: LogIndex,
-    dropped_tombstone_index: LogIndex,
+    pub dropped_tombstone_index: LogIndex,
 }
 
 impl Task {
@@ -56,6 +61,9 @@ impl Task {
             Self::MergeRuns(positions) => layout.runs[positions.clone()].iter().map(|run| run.extent.length).sum(),
             Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
+            }
+            Self::DropDamage { positions, .. } => {
+                positions.iter().map(|position| layout.segments[*position].extent.length).sum()
             }
         }
     }
@@ -88,14 +96,12 @@ impl Task {
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
             Self::Compact { positions, trim_offset, tombstones } => {
-                let (segments, range) = compact_segments(
-                    layout,
-                    &layout.segments[positions.clone()],
-                    trim_offset,
-                    tombstones,
-                    writer,
-                    read_pacer,
-                )?;
+                let mut entries = Vec::new();
+                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
+                    entries.push(entry);
+                    Ok(())
+                })?;
+                let (segments, range) = compact_entries(layout, &entries, trim_offset, tombstones, writer)?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
@@ -111,6 +117,9 @@ impl Task {
                     .get(positions.end)
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
                 Ok(TaskOutput::Index { indexed_index, run: write_run(&mut writer.runs, rows)? })
+            }
+            Self::DropDamage { positions, trim_offset } => {
+                drop_damage(layout, &positions, trim_offset, writer, read_pacer)
             }
         }
     }
@@ -148,21 +157,15 @@ impl TaskOutput {
     }
 }
 
-/// Rewrites `inputs` as the retained records of their trimmed entries, followed by the other entries.
-fn compact_segments(
+/// Writes the retained records of the trimmed `entries`, followed by the other entries.
+pub(super) fn compact_entries(
     layout: &Layout,
-    inputs: &[Segment],
+    entries: &[Entry],
     trim_offset: u64,
     tombstones: Tombstones,
     writer: &mut LayoutWriter<'_>,
-    read_pacer: &mut Pacer,
 ) -> Result<(Vec<Segment>, CompactedRange), JobError> {
     let disk = writer.segments.disk;
-    let mut entries = Vec::new();
-    scan_paced::<JobError>(disk, read_pacer, inputs, |entry| {
-        entries.push(entry);
-        Ok(())
-    })?;
     let is_kept_whole = |entry: &Entry| {
         entry.index > layout.compacted_index
             && matches!(get_command(entry), Some(Command::Append { records, .. }) if records.get_offsets().end > trim_offset)

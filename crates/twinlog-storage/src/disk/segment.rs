@@ -1,6 +1,6 @@
 //! Segments: consecutive entries of one group in checksummed blocks, followed by a sparse index.
 
-use std::{io, ops::ControlFlow};
+use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,13 @@ struct Block {
     end_offset: u64,
     end_position: u64,
     checksum: u32,
+}
+
+impl Block {
+    fn verify(&self, bytes: &[u8]) -> Result<(), DecodeError> {
+        let is_intact = compute_checksum(bytes) == self.checksum;
+        if is_intact { Ok(()) } else { Err(DecodeError("the checksum of a block does not match")) }
+    }
 }
 
 /// Builds segments from entries in ascending order.
@@ -195,9 +202,7 @@ impl Scan {
             }
             let bytes = buffer.split_to((block.end_position - position) as usize);
             position = block.end_position;
-            if compute_checksum(&bytes) != block.checksum {
-                return Err(describe_damage(DecodeError("the checksum of a block does not match")).into());
-            }
+            block.verify(&bytes).map_err(describe_damage)?;
             for entry in decode_entries(&bytes) {
                 let entry = entry.map_err(describe_damage)?;
                 if !self.start.is_after(entry.index, u64::MAX) && visit(entry)?.is_break() {
@@ -231,6 +236,54 @@ pub(crate) fn scan_paced<E: From<ReadError>>(
         pacer.reserve_bytes(disk, unpaced_bytes);
     }
     Ok(())
+}
+
+/// A block that cannot be read, or a whole segment whose sparse index cannot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct DamagedRange {
+    /// Empty if the range has no records.
+    pub offsets: Range<u64>,
+    pub last_index: LogIndex,
+}
+
+/// Visits the entries of the intact blocks of `segment`, whose records start at `first_offset`, and returns the rest.
+pub(crate) fn scan_intact_blocks(
+    disk: &Disk,
+    pacer: &mut Pacer,
+    segment: &Segment,
+    first_offset: u64,
+    mut visit: impl FnMut(Entry),
+) -> Result<Vec<DamagedRange>, ReadError> {
+    let open_segment = || {
+        let reader = ExtentReader::open(disk, segment.extent)?;
+        read_index(&reader, segment).map(|blocks| (reader, blocks))
+    };
+    let (reader, blocks) = match open_segment() {
+        Err(ReadError { is_damage: true, .. }) => {
+            return Ok(vec![DamagedRange {
+                offsets: first_offset..segment.end_offset,
+                last_index: segment.last_index,
+            }]);
+        }
+        result => result?,
+    };
+    let (mut damaged_ranges, mut position, mut offset) = (Vec::new(), 0, first_offset);
+    for block in blocks {
+        let (length, end_offset) = (block.end_position - position, block.end_offset.max(offset));
+        let entries = reader.read_range(position, length).and_then(|bytes| {
+            let entries = block.verify(&bytes).and_then(|()| decode_entries(&bytes).collect::<Result<Vec<_>, _>>());
+            entries.map_err(|error| segment.extent.describe_damage(error))
+        });
+        match entries {
+            Err(ReadError { is_damage: true, .. }) => {
+                damaged_ranges.push(DamagedRange { offsets: offset..end_offset, last_index: block.last_index })
+            }
+            result => result?.into_iter().for_each(&mut visit),
+        }
+        pacer.reserve_bytes(disk, length);
+        (position, offset) = (block.end_position, end_offset);
+    }
+    Ok(damaged_ranges)
 }
 
 fn read_index(reader: &ExtentReader, segment: &Segment) -> Result<Vec<Block>, ReadError> {

@@ -131,6 +131,7 @@ impl Storage {
             task = task.or_else(|| plan_segment_merge(layout, config).filter(fits_on_disk));
             task = task.or_else(|| plan_move(layout, &state.sparse_file_ids, config).filter(|_| allows_move));
         }
+        let task = task.or_else(|| self.scrub.plan_damage_drop(group_id, layout, log.stored.checkpoint.start_offset));
         if let Some(task) = task {
             state.batch_bytes += task.get_input_bytes(layout);
             state.batch.push(PlannedTask { group_id, incarnation, layout: layout.clone(), task });
@@ -173,6 +174,9 @@ impl Storage {
             }
         };
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
+        if let Task::DropDamage { positions, trim_offset } = &planned.task {
+            return self.finish_damage_drop(group_id, &planned.layout, (positions.len(), *trim_offset), output);
+        }
         let TaskOutput::Segments { compaction: Some(CompactedRange { last_index: compacted_index, .. }), .. } = output
         else {
             self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));

@@ -7,6 +7,7 @@ use twinlog_consensus::{BootId, GroupId};
 use super::Storage;
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::rewrite::{Task, TaskOutput};
 use crate::disk::{Disk, ReadError, layout::Layout, segment::scan_paced};
 use crate::timer::Timer;
 use crate::{Event, Lane, StorageConfig};
@@ -23,6 +24,8 @@ pub(super) struct ScrubState {
     rotation: u64,
     /// The damaged segments that wait for a repair.
     pub damaged_extents: BTreeMap<GroupId, Vec<Extent>>,
+    /// The number of damaged segments and the trim offset with which a group's damage could not be dropped.
+    failed_drops: BTreeMap<GroupId, (usize, u64)>,
 }
 
 impl ScrubState {
@@ -36,7 +39,18 @@ impl ScrubState {
             is_running: false,
             rotation: boot_id.0,
             damaged_extents: BTreeMap::new(),
+            failed_drops: BTreeMap::new(),
         }
+    }
+
+    /// Returns the task that drops the group's damaged blocks. After a failure it waits for a further trim.
+    pub fn plan_damage_drop(&self, group_id: GroupId, layout: &Layout, trim_offset: u64) -> Option<Task> {
+        let extents = self.damaged_extents.get(&group_id).filter(|_| layout.is_indexed())?;
+        let positions: Vec<_> = (0..layout.segments.len())
+            .filter(|position| extents.contains(&layout.segments[*position].extent))
+            .collect();
+        let has_failed = self.failed_drops.get(&group_id) == Some(&(positions.len(), trim_offset));
+        (!positions.is_empty() && !has_failed).then_some(Task::DropDamage { positions, trim_offset })
     }
 }
 
@@ -90,7 +104,31 @@ impl Storage {
                 extents.push(error.extent);
                 self.counters.detected_damage += 1;
                 self.events.push_back(Event::RepairNeeded { group_id });
+                self.compaction.add_candidates([group_id]);
             }
+        }
+    }
+
+    /// Applies the output of a [`Task::DropDamage`] on `planned`. Unlike a compaction it does not wait for transfers,
+    /// which the damage keeps from ending. A receiver notices the changed prefix, and starts again.
+    pub(super) fn finish_damage_drop(
+        &mut self,
+        group_id: GroupId,
+        planned: &Layout,
+        attempt: (usize, u64),
+        output: TaskOutput,
+    ) {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        if let TaskOutput::DamageKept(reason) = output {
+            if self.scrub.damaged_extents.contains_key(&group_id) {
+                tracing::warn!(%group_id, %reason, "damaged blocks stay until they are repaired or obsolete");
+                self.scrub.failed_drops.insert(group_id, attempt);
+            }
+        } else if log.update_layout(|layout| output.apply(planned, layout)) {
+            tracing::warn!(%group_id, "dropped damaged blocks that a trim has made obsolete");
+            self.counters.rewrites += 1;
+            self.compaction.cancel_pass(group_id);
+            self.update_damaged_segments(group_id);
         }
     }
 
@@ -101,6 +139,7 @@ impl Storage {
         extents.retain(|extent| segments.iter().any(|segment| segment.extent == *extent));
         if extents.is_empty() {
             self.scrub.damaged_extents.remove(&group_id);
+            self.scrub.failed_drops.remove(&group_id);
             self.compaction.add_candidates([group_id]);
         } else {
             self.events.push_back(Event::RepairNeeded { group_id });
@@ -142,7 +181,7 @@ fn verify_extent(
     // A cached copy would hide damage on the device.
     reader.evict_cache();
     if let Some(run_position) = position.checked_sub(layout.segments.len()) {
-        return layout.runs[run_position].verify(&reader, |byte_count| pacer.reserve_bytes(disk, byte_count));
+        return layout.runs[run_position].scan_paced(disk, pacer, drop);
     }
     let result = scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
     // Old segments would push the key index out of the page cache.

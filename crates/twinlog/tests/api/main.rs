@@ -2,6 +2,7 @@
 
 mod calls;
 mod commands;
+mod damage;
 mod ledger;
 mod request_limits;
 mod retention;

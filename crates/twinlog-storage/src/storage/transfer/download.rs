@@ -126,8 +126,11 @@ impl Storage {
         let is_inside = |segment: &crate::disk::segment::Segment| {
             segment.first_index >= first_index && segment.last_index <= received.last_index
         };
-        if layout.compacted_index != compacted_index || !layout.segments[positions.clone()].iter().all(is_inside) {
-            // A rewrite that was already running has moved the boundaries.
+        if layout.compacted_index != compacted_index
+            || layout.dropped_tombstone_index > received.last_index
+            || !layout.segments[positions.clone()].iter().all(is_inside)
+        {
+            // A rewrite has moved the boundaries meanwhile, or has dropped the tombstone of a received record.
             return;
         }
         log.update_layout(|layout| {
