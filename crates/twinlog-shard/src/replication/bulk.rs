@@ -96,12 +96,17 @@ impl Group {
         if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
             return;
         }
+        let next_index = self.streams.find_stream(follower).map_or(LogIndex(1), |stream| stream.next_index);
+        // Segments that appeared while the stream was queued can put the transfer above its size limit.
+        if !self.needs_transfer(host, follower, next_index) {
+            self.streams.set_phase(follower, Phase::Behind);
+            return self.queue_catch_up(host, follower);
+        }
         let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
         match host.storage.start_transfer(self.id, follower.node_id, context) {
             Ok(()) => {
                 host.counters.bulk_transfers += 1;
                 host.catch_up.transferring_groups.insert(self.id);
-                let next_index = self.streams.find_stream(follower).map_or(LogIndex(1), |stream| stream.next_index);
                 let bytes = self.get_segment_bytes_from(host, next_index);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
                 self.streams.last_transfers.push(Transfer { follower, next_index, bytes });

@@ -36,6 +36,26 @@ fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult
 }
 
 #[test]
+fn transfer_that_grows_while_it_is_queued_is_replaced_by_entries() -> TestResult {
+    for seed in 0..8 {
+        let mut config = SimulationConfig::new(seed, 4, 1);
+        // The load takes about half of the transfer rate, so each follower falls back while the other has its turn.
+        (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 600, 3000);
+        config.storage.transfer_bytes_per_second = 128 << 10;
+        let mut simulation = start_cluster(config)?;
+        let cut = simulation.start_fault(RACK_CUT);
+        wait_until_solo(&mut simulation, NODE_A)?;
+        simulation.run_for(SECOND * 8)?;
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(cut);
+        wait_until_paired(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn survivor_repairs_trimmed_segments_from_a_peer_that_is_behind() {
     // The flipped bit must hit a segment that holds only latest records, so many positions are tried.
     for seed in 0..30 {
