@@ -1,15 +1,14 @@
 //! The `twinlog` binary: servers, data commands, operator commands and test tools.
 
+mod allocator;
 mod arguments;
 mod commands;
+mod cpu_affinity;
 mod output;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A two-copy replicated log with a compare-and-swap witness
 #[derive(Parser)]
@@ -20,6 +19,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::disable_purging();
+    // A sandbox may refuse this, which only costs latency.
+    let _refused = cpu_affinity::avoid_disk_interrupt_cpu();
     twinlog_harness::local::exit_with_parent_if_requested();
     match CommandLine::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,

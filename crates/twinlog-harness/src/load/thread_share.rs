@@ -25,7 +25,7 @@ impl ThreadShare {
         let load = &plan.workload.load;
         let peak_rate = load.steps.iter().map(|step| step.rate).fold(load.rate, f64::max);
         let needed_count = (peak_rate / f64::from(load.clients) / MAX_THREAD_RATE).ceil() as u32;
-        let affordable_count = core_count / 2 / load.clients.div_ceil(plan.machine_count);
+        let affordable_count = core_count.div_ceil(2) / load.clients.div_ceil(plan.machine_count);
         let thread_count = needed_count.min(affordable_count).clamp(1, MAX_THREADS_PER_CLIENT);
         (plan.machine_index..load.clients)
             .step_by(plan.machine_count as usize)
