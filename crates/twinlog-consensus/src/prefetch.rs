@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The most bytes that one hint loads.
-const MAX_PREFETCH_BYTES: usize = 1024;
+const MAX_PREFETCH_BYTES: usize = 1280;
 
 /// Starts to load the first kilobyte of `value`, without following its pointers.
 #[inline]

@@ -11,6 +11,7 @@ use twinlog_storage::{Event, Storage, WriteSequence};
 use crate::group_table::GroupTable;
 use crate::host::Host;
 use crate::maintenance::MaintenanceState;
+use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::shutdown::Lifecycle;
 use crate::{Input, Now, Output};
 
@@ -147,9 +148,13 @@ impl Shard {
     }
 
     fn advance_ready_groups(&mut self) {
-        while let Some(group_id) = self.host.ready_groups.pop_front() {
-            if let Some(group) = self.groups.get_mut(group_id) {
-                group.process_changes(&mut self.host);
+        while !self.host.ready_groups.is_empty() {
+            let batch_size = self.host.ready_groups.len().min(PREFETCH_BATCH_SIZE);
+            self.prefetch_replicas(self.host.ready_groups.range(..batch_size).copied());
+            for _ in 0..batch_size {
+                if let Some(group) = self.host.ready_groups.pop_front().and_then(|id| self.groups.get_mut(id)) {
+                    group.process_changes(&mut self.host);
+                }
             }
         }
     }
@@ -222,7 +227,13 @@ impl Shard {
     }
 
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
-        while let Some(write) = self.host.unflushed_writes.pop_front_if(|write| write.sequence <= sequence) {
+        let durable_count = self.host.unflushed_writes.partition_point(|write| write.sequence <= sequence);
+        for position in 0..durable_count {
+            if position % PREFETCH_BATCH_SIZE == 0 {
+                let batch = self.host.unflushed_writes.range(..PREFETCH_BATCH_SIZE.min(durable_count - position));
+                self.prefetch_replicas(batch.map(|write| write.handle.group_id));
+            }
+            let Some(write) = self.host.unflushed_writes.pop_front() else { break };
             if let Some(group) = self.groups.get_by_handle(write.handle) {
                 group.step_replica(&mut self.host, |replica, context| {
                     replica.handle_writes_durable(context, write.write_id)

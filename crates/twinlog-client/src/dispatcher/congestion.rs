@@ -94,7 +94,7 @@ impl Dispatcher {
     }
 
     fn shed_queued_calls(&mut self, group: u32, node_id: u32) {
-        while let Some(&call_id) = self.groups[group as usize].waiting_calls.front() {
+        while let Some(call_id) = self.groups[group as usize].waiting_calls.get_first() {
             let call = &self.calls[&call_id];
             let age_ms = call.get_age_ms(self.now_ms);
             if age_ms <= call.timeout_ms / QUEUE_TIMEOUT_DIVISOR || call.has_unknown_outcome() {
@@ -109,7 +109,7 @@ impl Dispatcher {
     /// would spend all capacity on results that come too late.
     pub(super) fn shed_late_call(&mut self, group: u32) -> bool {
         let waiting_calls = &self.groups[group as usize].waiting_calls;
-        let Some(&call_id) = waiting_calls.front().filter(|_| waiting_calls.len() > 1) else { return false };
+        let Some(call_id) = waiting_calls.get_first().filter(|_| waiting_calls.get_count() > 1) else { return false };
         let call = &self.calls[&call_id];
         let is_late = call.deadline_ms < self.now_ms + (call.timeout_ms / 10).min(MIN_REMAINING_MS);
         if is_late {

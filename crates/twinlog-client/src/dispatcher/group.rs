@@ -157,7 +157,7 @@ impl Dispatcher {
         }
         loop {
             let state = &self.groups[group as usize];
-            let Some(&call_id) = state.waiting_calls.front().filter(|_| state.can_send(self.now_ms)) else { return };
+            let Some(call_id) = state.waiting_calls.get_first().filter(|_| state.can_send(self.now_ms)) else { return };
             if !self.check_reachable(state.target_node_id) {
                 if !self.switch_to_next_replica(group) {
                     self.effects.needs_metadata = true;
@@ -253,7 +253,7 @@ impl Dispatcher {
         let state = &mut self.groups[group as usize];
         (state.target_node_id, state.uses_forwarding, state.blocking_node_id) = (node_id, false, None);
         state.round = state.round.wrapping_add(1);
-        for call_id in state.attempted_calls.clone() {
+        for call_id in state.attempted_calls.iterate_from(CallId(0)).collect::<Vec<_>>() {
             if let Some(call) = self.calls.get_mut(&call_id).filter(|call| call.can_resend()) {
                 state.requeue_call(call_id, call);
             }

@@ -41,12 +41,12 @@ impl Producer {
     /// Returns the highest sequence up to which no call is pending. Confirming it also stops a
     /// delayed attempt of a call that timed out from being applied.
     pub fn get_confirmed_sequence(&self) -> u64 {
-        self.pending.front().map_or(self.last_sequence, |(sequence, _)| sequence - 1)
+        self.pending.get_first().map_or(self.last_sequence, |(sequence, _)| sequence - 1)
     }
 
     /// Returns the pending call with the highest sequence below `sequence`.
     pub fn find_predecessor(&self, sequence: u64, call_id: CallId) -> Option<(u64, CallId)> {
-        self.pending.find_index((sequence, call_id)).checked_sub(1).map(|index| self.pending[index])
+        self.pending.find_predecessor((sequence, call_id))
     }
 }
 
@@ -70,8 +70,8 @@ impl Dispatcher {
     /// refused and sent again, and do not extend the chain of refusals.
     pub(super) fn mark_sequence_gap(&mut self, group: u32, failed_sequence: u64) {
         let pending = &self.groups[group as usize].producer.pending;
-        for (_, call_id) in pending.range(pending.find_index((failed_sequence + 1, CallId(0)))..) {
-            match self.calls.get_mut(call_id).and_then(|call| call.attempt.as_mut()) {
+        for (_, call_id) in pending.iterate_from((failed_sequence + 1, CallId(0))) {
+            match self.calls.get_mut(&call_id).and_then(|call| call.attempt.as_mut()) {
                 Some(attempt) if !attempt.follows_gap => attempt.follows_gap = true,
                 _ => break,
             }
@@ -82,10 +82,11 @@ impl Dispatcher {
     /// unknown outcome cannot move to the new producer, because it could be applied twice.
     pub(super) fn replace_expired_producer(&mut self, group: u32) {
         let pending = &self.groups[group as usize].producer.pending;
-        if pending.iter().rev().any(|(_, call_id)| self.calls[call_id].attempt.is_some()) {
+        let list_call_ids = || pending.iterate_from((0, CallId(0))).map(|(_, call_id)| call_id);
+        if list_call_ids().rev().any(|call_id| self.calls[&call_id].attempt.is_some()) {
             return;
         }
-        let call_ids: Vec<CallId> = pending.iter().map(|&(_, call_id)| call_id).collect();
+        let call_ids: Vec<CallId> = list_call_ids().collect();
         let mut producer = Producer::new(rand::Rng::random(&mut self.random));
         for call_id in call_ids {
             match self.calls.get_mut(&call_id).filter(|call| !call.has_unknown_outcome()) {

@@ -52,7 +52,8 @@ pub struct Replica {
     /// The index up to which the peer is known to hold this log. It can exceed `commit_index`.
     peer_index: LogIndex,
     disk: DiskState,
-    witness: WitnessState,
+    /// Boxed, so that the state that every write needs spans fewer cache lines.
+    witness: Box<WitnessState>,
     /// The end of the current back-off, which delays register calls and contested elections (R6).
     deadline: Option<MonotonicTime>,
     leadership: Option<Box<Leadership>>,
@@ -72,7 +73,7 @@ impl Replica {
             peer_index: LogIndex(0),
             disk: DiskState::new(log.get_last_index()),
             log,
-            witness: WitnessState::new(nonce),
+            witness: Box::new(WitnessState::new(nonce)),
             deadline: None,
             leadership: None,
             following: Following::default(),

@@ -7,6 +7,7 @@ use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use prost::Message;
 use slab::Slab;
 use tokio::sync::mpsc;
+use twinlog_consensus::prefetch_value;
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
     v1::{BatchReply, Call, CallReply, Error, call_reply},
@@ -155,6 +156,7 @@ impl BatchSession {
 
     fn handle_shard_replies(&mut self, replies: Vec<CallReply>) {
         let now = Instant::now();
+        replies.iter().filter_map(|reply| self.pending_calls.get(reply.id as usize)).for_each(prefetch_value);
         replies.into_iter().for_each(|reply| self.handle_shard_reply(reply, now));
     }
 

@@ -45,11 +45,13 @@ pub(crate) struct Memtable {
     end: LogEnd,
     frozen: Option<Arc<Vec<Slot>>>,
     active: Vec<Slot>,
+    /// The capacity that `active` takes with its next entry. Growing step by step would copy it several times.
+    expected_slot_count: usize,
 }
 
 impl Memtable {
     pub fn new(start: LogEnd) -> Self {
-        Self { start, end: start, frozen: None, active: Vec::new() }
+        Self { start, end: start, frozen: None, active: Vec::new(), expected_slot_count: 0 }
     }
 
     /// Starts to load the slot after `index`. If `index` is the last, that is the memory of the next entry.
@@ -116,6 +118,7 @@ impl Memtable {
             self.end.offset = records.get_offsets().end;
         }
         let entry = copy_entry(entry, arena);
+        self.active.reserve(std::mem::take(&mut self.expected_slot_count));
         self.active.push(Slot { entry, end_offset: self.end.offset, end_byte_count: self.end.byte_count });
     }
 
@@ -133,10 +136,7 @@ impl Memtable {
         let mut frozen = std::mem::take(&mut self.active);
         let unapplied = frozen.drain(frozen_count..);
         self.active = unapplied.map(|slot| Slot { entry: copy_entry(&slot.entry, arena), ..slot }).collect();
-        if !self.active.is_empty() {
-            // The group is busy, and growing its slots step by step would copy megabytes on the shard's thread.
-            self.active.reserve_exact(frozen_count);
-        }
+        self.expected_slot_count = frozen_count + frozen_count / 4;
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 

@@ -161,8 +161,12 @@ fn run_simulation(seed: u64) -> [usize; 3] {
         }
     }
     let (dispatcher, state) = (&client.dispatcher, &client.dispatcher.groups[0]);
-    let sizes =
-        [dispatcher.calls.len(), dispatcher.timers.len(), state.waiting_calls.len(), state.attempted_calls.len()];
+    let sizes = [
+        dispatcher.calls.len(),
+        dispatcher.timers.len(),
+        state.waiting_calls.get_count(),
+        state.attempted_calls.get_count(),
+    ];
     assert_eq!((sizes, state.in_flight_count), ([0; 4], 0), "seed {seed}: state has leaked");
     assert!(dispatcher.links.values().all(|link| link.congestion.outstanding_count == 0), "seed {seed}");
     counts
