@@ -16,8 +16,10 @@ pub struct StorageConfig {
     pub segment_bytes: u64,
     /// The unit of checksums and reads within a segment.
     pub block_bytes: u64,
-    /// The number of small segments of similar size that are merged into one.
+    /// Small segments of similar size are merged once there are between this many and twice as many, by group.
     pub segment_merge_count: usize,
+    /// How long a file must stay mostly unused before its extents are moved. It should exceed one round of retention.
+    pub move_delay: Duration,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
     pub min_free_disk_bytes: u64,
     /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
@@ -43,6 +45,7 @@ impl Default for StorageConfig {
             segment_bytes: 16 << 20,
             block_bytes: 8 << 10,
             segment_merge_count: 32,
+            move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
             compaction_bytes_per_second: 32 << 20,
             transfer_bytes_per_second: 512 << 20,
@@ -64,6 +67,7 @@ impl StorageConfig {
             segment_bytes: 8 << 10,
             block_bytes: 256,
             segment_merge_count: 3,
+            move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
             transfer_chunk_bytes: 1 << 10,
             scrub_interval: Duration::from_secs(2),

@@ -60,9 +60,10 @@ impl Layout {
         self.segments.partition_point(|segment| segment.last_index <= index)
     }
 
-    /// Returns the number of records that have outlived a trim.
-    pub fn count_retained_records(&self) -> u64 {
-        self.segments[..self.find_segment_after(self.compacted_index)].iter().map(|segment| segment.record_count).sum()
+    /// Returns the number of records that have outlived a trim, in the segments that end after `offset`.
+    pub fn count_retained_records(&self, offset: u64) -> u64 {
+        let segments = self.segments[..self.find_segment_after(self.compacted_index)].iter();
+        segments.filter(|segment| segment.end_offset > offset).map(|segment| segment.record_count).sum()
     }
 
     pub fn is_indexed(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{
 
 use twinlog_consensus::{GroupId, LogIndex};
 
-use super::{RETRY_DELAY, Storage};
+use super::{RETRY_DELAY, Storage, sparse_files::SparseFiles};
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacer::{Pace, Pacer};
@@ -23,6 +23,7 @@ const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
 const MIN_MERGED_RUN_COUNT: usize = 4;
 const MAX_MERGED_RUN_COUNT: usize = 64;
+const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
 /// Retention drops whole segments, so a merge must not mix records of very different ages.
 const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -51,9 +52,7 @@ pub(super) struct CompactionState {
     /// Candidates are examined in a cycle, so that a busy group does not starve the others.
     next_group_id: GroupId,
     passes: BTreeMap<GroupId, CompactionPass>,
-    sparse_file_ids: BTreeSet<u64>,
-    /// Examined only when there is no other work, since that work often empties the sparse files anyway.
-    sparse_group_ids: Vec<GroupId>,
+    pub sparse_files: SparseFiles,
     batch: Vec<PlannedTask>,
     batch_bytes: u64,
     /// Set while a job runs.
@@ -64,10 +63,6 @@ pub(super) struct CompactionState {
 impl CompactionState {
     pub fn add_candidates(&mut self, group_ids: impl IntoIterator<Item = GroupId>) {
         self.candidates.extend(group_ids);
-    }
-
-    pub fn set_sparse_files(&mut self, file_ids: BTreeSet<u64>, group_ids: Vec<GroupId>) {
-        (self.sparse_file_ids, self.sparse_group_ids) = (file_ids, group_ids);
     }
 
     pub fn cancel_pass(&mut self, group_id: GroupId) {
@@ -83,6 +78,7 @@ impl CompactionState {
 
 impl Storage {
     pub(super) fn poll_compaction(&mut self) {
+        self.compaction.sparse_files.poll_timer(self.now);
         if !self.compaction.retry_timer.poll_ready(self.now) || self.compaction.first_file_id.is_some() {
             return;
         }
@@ -91,7 +87,9 @@ impl Storage {
             let is_full =
                 state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= 2 * self.disk.config.segment_bytes;
             let allows_move = state.candidates.is_empty();
-            let group_id = if is_full { None } else { state.take_candidate().or_else(|| state.sparse_group_ids.pop()) };
+            // Moves come last, since the other work often empties the sparse files anyway.
+            let group_id =
+                if is_full { None } else { state.take_candidate().or_else(|| state.sparse_files.take_due_group()) };
             match group_id {
                 Some(group_id) => self.examine_group(group_id, allows_move),
                 None if state.batch.is_empty() => return,
@@ -128,8 +126,9 @@ impl Storage {
                 task = pass.map(|pass| plan_compaction_step(layout, pass, config));
                 state.passes.extend(pass.map(|pass| (group_id, pass)));
             }
-            task = task.or_else(|| plan_segment_merge(layout, config).filter(fits_on_disk));
-            task = task.or_else(|| plan_move(layout, &state.sparse_file_ids, config).filter(|_| allows_move));
+            task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
+            task = task
+                .or_else(|| plan_move(layout, state.sparse_files.get_due_file_ids(), config).filter(|_| allows_move));
         }
         let task = task.or_else(|| self.scrub.plan_damage_drop(group_id, layout, log.stored.checkpoint.start_offset));
         if let Some(task) = task {
@@ -253,15 +252,27 @@ fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bo
 fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSequence) -> Option<CompactionPass> {
     let position = layout.find_segment_after(layout.compacted_index);
     // Segments without records are compacted only on the way to trimmed records.
-    let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0)?;
-    if trim_offset <= layout.compaction_offset || !is_worth_compacting(layout, first_with_records, trim_offset) {
-        return None;
+    let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0);
+    let has_trimmed_records = trim_offset > layout.compaction_offset
+        && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
+    let create_pass = |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones };
+    if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_records(0) > 0) {
+        return Some(create_pass(LogIndex(0), Tombstones::Drop));
     }
-    // A pass over the retained records costs at most two rewritten records for each trimmed one.
-    let is_full = trim_offset.saturating_sub(layout.full_compaction_offset) >= layout.count_retained_records() / 2;
-    let (done_index, tombstones) =
-        if is_full { (LogIndex(0), Tombstones::Drop) } else { (layout.compacted_index, Tombstones::Keep) };
-    Some(CompactionPass { incarnation, done_index, trim_offset, tombstones })
+    has_trimmed_records.then(|| create_pass(layout.compacted_index, Tombstones::Keep))
+}
+
+/// Returns whether to rewrite the records that outlived earlier trims, some of which are replaced or deleted by now.
+///
+/// That happens once they have grown by half, tombstones included, which bounds the unused space. If they do not grow,
+/// it happens rarely enough to cost a fraction of the trimmed records (`journal/retention-cost.md`).
+fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
+    let trimmed_count = trim_offset.saturating_sub(layout.full_compaction_offset);
+    let retained_count = layout.count_retained_records(0);
+    // A merged segment counts as added as a whole, so this can be too high.
+    let added_count = layout.count_retained_records(layout.full_compaction_offset).min(trimmed_count);
+    trimmed_count > 0
+        && (3 * added_count >= retained_count || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
 }
 
 fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
@@ -279,7 +290,10 @@ fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {
 }
 
 /// Merges adjacent small segments once they fill half a segment, or are many and at least double the first.
-fn plan_segment_merge(layout: &Layout, config: &StorageConfig) -> Option<Task> {
+fn plan_segment_merge(layout: &Layout, group_id: GroupId, config: &StorageConfig) -> Option<Task> {
+    // Each checkpoint adds a segment to every group, so with one threshold all groups would be rewritten at once.
+    let jitter = xxhash_rust::xxh3::xxh3_64(&group_id.0.to_le_bytes()) as usize % config.segment_merge_count;
+    let merge_count = config.segment_merge_count + jitter;
     let segments = &layout.segments;
     let is_small = |position: usize| segments[position].extent.length < config.get_large_segment_bytes();
     (0..segments.len()).filter(|start| is_small(*start)).find_map(|start| {
@@ -288,7 +302,7 @@ fn plan_segment_merge(layout: &Layout, config: &StorageConfig) -> Option<Task> {
         });
         let (segment_count, task) = (positions.len(), Task::MergeSegments(positions));
         let byte_count = task.get_input_bytes(layout);
-        let are_many = segment_count >= config.segment_merge_count && byte_count >= 2 * segments[start].extent.length;
+        let are_many = segment_count >= merge_count && byte_count >= 2 * segments[start].extent.length;
         (are_many || byte_count >= config.segment_bytes / 2).then_some(task)
     })
 }

@@ -8,6 +8,7 @@ mod open;
 mod publish;
 mod reads;
 mod scrub;
+mod sparse_files;
 mod transfer;
 mod wal_queue;
 
@@ -166,7 +167,9 @@ impl Storage {
             &self.checkpoint.delay_timer,
             &self.checkpoint.retry_timer,
             &self.compaction.retry_timer,
+            &self.compaction.sparse_files.timer,
             &self.scrub.timer,
+            &self.publisher.rewrite_timer,
             &self.publisher.interval_timer,
             &self.publisher.space_check_timer,
             &self.transfers.tick_timer,

@@ -24,6 +24,8 @@ pub(super) struct Publisher {
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
     pub interval_timer: Timer,
+    /// A longer interval, for a manifest that frees no WAL file while the disk has room.
+    pub rewrite_timer: Timer,
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
@@ -55,9 +57,11 @@ impl Publisher {
 
 impl Storage {
     pub(super) fn poll_publisher(&mut self) {
-        let publisher = &self.publisher;
+        let publisher = &mut self.publisher;
         let is_idle = !publisher.is_writing && publisher.waiting.is_none();
-        if self.publisher.interval_timer.poll_ready(self.now) && is_idle && std::mem::take(&mut self.publisher.is_dirty)
+        let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence || publisher.is_disk_full;
+        let is_due = publisher.rewrite_timer.poll_ready(self.now) || is_urgent;
+        if publisher.interval_timer.poll_ready(self.now) && is_due && is_idle && std::mem::take(&mut publisher.is_dirty)
         {
             let writers = [
                 self.checkpoint.first_file_id,
@@ -104,11 +108,14 @@ impl Storage {
             match result {
                 Ok(usage) => {
                     // The manifest of many thousand groups is large, and must not take much of the disk's time.
-                    publisher
-                        .interval_timer
-                        .charge_bytes(usage.manifest_bytes, storage.disk.config.compaction_bytes_per_second / 2);
+                    let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
+                    publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
+                    publisher.rewrite_timer = Timer::Stopped;
+                    publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
                     (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
-                    storage.compaction.set_sparse_files(usage.sparse_file_ids, usage.sparse_group_ids);
+                    let (sparse_files, move_delay) =
+                        (&mut storage.compaction.sparse_files, storage.disk.config.move_delay);
+                    sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
                 }
                 Err(error) => {
                     publisher.is_dirty = true;

@@ -94,7 +94,7 @@ impl Storage {
 
     fn describe_prefix(&self, layout: &Layout) -> Prefix {
         let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
-        let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records());
+        let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records(0));
         Prefix {
             id: xxhash_rust::xxh3::xxh3_64(&encode_value(&contents)),
             compacted_index,
