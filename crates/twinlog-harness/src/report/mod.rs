@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::Serialize;
 
 pub use self::latency::{LatencyRecorder, LatencySummary};
-use self::totals::{KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
+use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
 use crate::{
     bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth},
     checker::Verdict,
@@ -48,6 +48,7 @@ pub struct Report {
     pub max_term_growth: u64,
     pub operations: BTreeMap<&'static str, LatencySummary>,
     pub phases: BTreeMap<&'static str, LatencySummary>,
+    pub appends_by_group: BTreeMap<&'static str, LatencySummary>,
     pub send_delay_p99_ms: f64,
     pub max_clock_error_ms: f64,
     pub direct_calls: u64,
@@ -172,6 +173,10 @@ impl Report {
             max_term_growth: measurements.term_growth.iter().copied().max().unwrap_or(0),
             operations,
             phases: phases.filter(|(_, summary)| summary.offered > 0).collect(),
+            appends_by_group: GROUP_CLASS_NAMES
+                .into_iter()
+                .zip(totals.group_classes.iter().map(LatencyRecorder::build_summary))
+                .collect(),
             send_delay_p99_ms: totals.send_delay.build_summary().p99_ms,
             max_clock_error_ms: history.streams.iter().map(|stream| stream.clock_error_us).max().unwrap_or(0) as f64
                 / 1e3,

@@ -37,6 +37,16 @@ fn latency_runs_from_the_scheduled_time_and_excludes_the_warm_up() {
 }
 
 #[test]
+fn busiest_group_is_reported_apart_from_the_others() {
+    let create_append = |(group, end_ms)| Operation {
+        group,
+        ..create_operation(OperationKind::Append, Outcome::Succeeded, 2000, 2000, end_ms)
+    };
+    let report = build_demo_report([(1, 2003), (5, 2020), (5, 2030), (9, 2004)].map(create_append).into());
+    assert_eq!(GROUP_CLASS_NAMES.map(|name| report.appends_by_group[name].max_ms), [30.0, 4.0]);
+}
+
+#[test]
 fn miss_counts_as_the_whole_timeout() {
     for outcome in [Outcome::NotApplied, Outcome::Unknown] {
         let report = build_demo_report(vec![create_operation(OperationKind::Append, outcome, 4000, 4000, 4001)]);

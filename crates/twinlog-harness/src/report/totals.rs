@@ -12,6 +12,9 @@ pub(super) const KIND_NAMES: [&str; 4] = ["append", "transfer", "get", "read"];
 /// The phases, in the order of [`Totals::phases`]. Where faults overlap, the last one applies.
 pub(super) const PHASE_NAMES: [&str; 4] = ["healthy", "catching_up", "solo", "failover"];
 
+/// The classes of groups, in the order of [`Totals::group_classes`].
+pub(super) const GROUP_CLASS_NAMES: [&str; 2] = ["busiest", "others"];
+
 /// One operation of the mix: a call, or both calls of a transfer.
 struct Sample {
     kind_index: usize,
@@ -39,6 +42,8 @@ pub(super) struct Totals {
     pub kinds: [LatencyRecorder; 4],
     /// The latency of appends.
     pub phases: [LatencyRecorder; 4],
+    /// The latency of appends to the busiest group, and to all others.
+    pub group_classes: [LatencyRecorder; 2],
     pub seconds: Vec<SecondTotals>,
     /// The time from the scheduled time to the send.
     pub send_delay: LatencyRecorder,
@@ -94,16 +99,33 @@ fn list_phase_intervals(history: &History, stalls: &[Stall]) -> Vec<(usize, Rang
     history.faults.iter().zip(stalls).flat_map(list_intervals).collect()
 }
 
+/// Returns the group with the most appends.
+fn find_busiest_group(history: &History) -> Option<u32> {
+    let mut counts = Vec::<u64>::new();
+    let load_streams = history.streams.iter().filter(|stream| stream.role == StreamRole::Load);
+    for operation in load_streams.flat_map(|stream| &stream.operations) {
+        counts.resize(counts.len().max(operation.group as usize + 1), 0);
+        counts[operation.group as usize] += u64::from(operation.kind == OperationKind::Append);
+    }
+    counts.into_iter().zip(0..).max().map(|(_, group)| group)
+}
+
 impl Totals {
     /// `stalls` has the result of [`find_longest_stall`] for each fault.
     pub fn sum_streams(history: &History, stalls: &[Stall]) -> Self {
         let phase_intervals = list_phase_intervals(history, stalls);
+        let busiest_group = find_busiest_group(history);
         get_load_streams(history)
-            .map(|stream| Self::sum_stream(history, stream, &phase_intervals))
+            .map(|stream| Self::sum_stream(history, stream, &phase_intervals, busiest_group))
             .reduce(Self::default, Self::merge_with)
     }
 
-    fn sum_stream(history: &History, stream: &Stream, phase_intervals: &[(usize, Range<u64>)]) -> Self {
+    fn sum_stream(
+        history: &History,
+        stream: &Stream,
+        phase_intervals: &[(usize, Range<u64>)],
+        busiest_group: Option<u32>,
+    ) -> Self {
         let workload = &history.workload;
         let measured_us = workload.get_time_us(0.0)..workload.get_time_us(workload.duration_s);
         let find_second =
@@ -131,14 +153,18 @@ impl Totals {
                 let phases = phase_intervals.iter().filter(|(_, interval)| interval.contains(&sample.scheduled_us));
                 let phase_index = phases.map(|(index, _)| *index).max().unwrap_or(0);
                 totals.phases[phase_index].record_latency(sample.outcome, sample.latency_us);
+                let class_index = usize::from(Some(operation.group) != busiest_group);
+                totals.group_classes[class_index].record_latency(sample.outcome, sample.latency_us);
             }
         }
         totals
     }
 
     fn merge_with(mut self, other: Self) -> Self {
-        let own_recorders = self.kinds.iter_mut().chain(&mut self.phases).chain([&mut self.send_delay]);
-        let other_recorders = other.kinds.iter().chain(&other.phases).chain([&other.send_delay]);
+        let own_recorders =
+            self.kinds.iter_mut().chain(&mut self.phases).chain(&mut self.group_classes).chain([&mut self.send_delay]);
+        let other_recorders =
+            other.kinds.iter().chain(&other.phases).chain(&other.group_classes).chain([&other.send_delay]);
         own_recorders.zip(other_recorders).for_each(|(recorder, other_recorder)| recorder.merge_from(other_recorder));
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), SecondTotals::default);
         for (second, other_second) in self.seconds.iter_mut().zip(other.seconds) {
