@@ -16,10 +16,10 @@ use crate::group::Group;
 use crate::host::Host;
 use crate::peers::Peer;
 
-/// The paced bytes of one round. They prolong one flush of the peer.
-const ROUND_BYTES: usize = 128 << 10;
+/// The paced bytes of one round. They prolong one loop iteration and one flush of the peer.
+const ROUND_BYTES: usize = 32 << 10;
 /// A round that is not flushed after this long no longer holds up the next, so a long round trip leaves 8 MiB/s.
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(16);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(4);
 /// Rounds overlap only while the link has fewer bytes than this in flight. Commits queue behind them.
 const MAX_OVERLAP_BYTES: u64 = 2 << 20;
 /// The most bytes that new writes add to one round.
