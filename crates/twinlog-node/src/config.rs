@@ -13,6 +13,9 @@ use crate::NodeError;
 
 const MEBIBYTE: u64 = 1 << 20;
 const MAX_RACK_BYTES: usize = 64;
+/// The shard, its WAL, its background jobs and the client thread can then all run at once.
+const MIN_CPUS_FOR_CLIENT_THREAD: usize = 4;
+
 /// A stream gets half of this, which must hold a message, its calls and the budget's headroom.
 const MIN_BUFFER_PER_ADDRESS_MB: u32 = 24;
 
@@ -50,9 +53,8 @@ pub struct NodeConfig {
     pub metadata_poll_interval: Duration,
     /// The threads that serve clients. With 0, the shard's thread does.
     ///
-    /// One thread gave 8% more throughput under overload, and a p50 of 2.5 ms instead of 3.4 ms for a group with
-    /// 200,000 writes/s. It is off because the hand-offs cost 30% to 45% more CPU and gain nothing at ordinary load.
-    /// Turn it on for a node that has spare cores and leads a very busy group (journal/node-speed.md).
+    /// One thread lowers p99 by a tenth, and raises the rate that holds 10 ms by a third or more. Its hand-offs cost
+    /// about 40% more CPU, so the default is 0 on a machine with few CPUs (journal/node-speed.md).
     pub client_threads: u8,
     pub witness: WitnessConfig,
     pub shard: ShardConfig,
@@ -79,7 +81,9 @@ impl Default for NodeConfig {
             insecure: false,
             is_old_disk: false,
             metadata_poll_interval: Duration::from_secs(10),
-            client_threads: 0,
+            client_threads: std::thread::available_parallelism()
+                .is_ok_and(|count| count.get() >= MIN_CPUS_FOR_CLIENT_THREAD)
+                .into(),
             witness: WitnessConfig::default(),
             shard: ShardConfig::default(),
             storage: StorageSettings::default(),
