@@ -29,8 +29,6 @@ use crate::{
 
 /// The most events that the shard handles before its outputs are performed.
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
-/// How long a busy event loop polls for input before it sleeps.
-const POLL_DURATION: Duration = Duration::from_micros(300);
 
 /// Converts between Tokio's clock and the shard's.
 #[derive(Clone, Copy)]
@@ -90,12 +88,7 @@ impl EventLoop {
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(sleep(Duration::ZERO));
         let mut is_due = true;
-        let mut is_polling = false;
         loop {
-            let wait_start = Instant::now();
-            while is_polling && !is_due && receiver.is_empty() && wait_start.elapsed() < POLL_DURATION {
-                tokio::task::yield_now().await;
-            }
             // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
             tokio::select! {
                 biased;
@@ -103,7 +96,6 @@ impl EventLoop {
                 () = std::future::ready(()), if is_due => {}
                 () = &mut timer => {}
             }
-            is_polling = wait_start.elapsed() < POLL_DURATION * 3;
             let now = self.clock.read_time();
             for event in events.drain(..) {
                 if let Some(input) = self.convert_event(event) {
