@@ -48,7 +48,8 @@ third more throughput. But every call and reply then crosses cores, and is freed
 | hot-group.toml (the right one without huge pages) | p50 3.4 ms, p99 18.4 ms, 23 µs | p50 2.4 ms, p99 5.9 ms, 32 µs |
 | hot-group.toml, on another machine | p50 3.1, 3.4 and 242 ms; p99 30, 71 and 914 ms | p50 2.6 ms, p99 56 ms |
 
-The p99 of 5.9 ms did not repeat. The thread is a switch, off by default: the user's nodes have 250 writes/s and may have one core.
+The p99 of 5.9 ms did not repeat. The thread was first a switch that was off by default. Once its tail was explained (`tail-latency.md`), it became the default
+from 4 CPUs on. At 400,000 writes/s on peak.toml it had a p99 of 11.8, 8.7 and 48.6 ms, against 1,082, 232 and 210 without it.
 
 ## Overload
 
@@ -77,7 +78,28 @@ four nodes had a quarter of the others' iterations and most of the refusals, and
 a shard that is slower than the others for seconds, not to a stall. A hyperthread that it shares with a load thread would explain
 that, but this was not tested. With 8 nodes, 600,000 writes/s had a p50 of 6 ms and a p99 of 170 ms.
 
-## Next
+## The cost of a cache miss
 
-One thread per node cannot reach 750,000 writes/s at a low p99 on four nodes. That needs several shards per node, each with a
-share of the groups and its own peer links, over one WAL. The machine was half idle in the runs with four nodes.
+On these machines a dependent load takes 64 ns within 2 MB, 171 ns within 8 MB and 325 to 360 ns beyond, and independent
+loads take 7 to 12 ns each. The L3 cache, which other tenants share, hardly helps. So 5 µs per replica write are about 20
+serial misses, and the lever is to overlap them.
+
+| Change | Result |
+|---|---|
+| Prefetch the groups of a completed flush, and the ready groups | Overloaded at 600,000/s: 581,000 and 577,000 against 596,000 and 545,000. Nothing by itself. |
+| And: a group had 1,368 bytes, of which the prefetch covered 1,024, so its witness state moved to a box; slots are reserved once per checkpoint; the client keeps a group's only call inline (kept) | Overloaded at 700,000/s: 705,000 and 631,000 against 642,000 and 597,000. Two pairs on a shared machine, and the parts were not measured separately. |
+| Huge pages, without purging | Loads beyond 32 MB take 200 ns. p50 at 450,000/s was 61 and 13 ms against 128 and 75, but a fault takes 6 ms. Not used. |
+
+## Several shards per node
+
+Several shards over one WAL can at best behave like several nodes, so more nodes give the upper bound without building it:
+
+| peak.toml, without purging, beside a build on 6 CPUs | p50 (ms) | p99 (ms) |
+|---|---|---|
+| 8 nodes, 500,000 writes/s | 4.3 | 50 |
+| 8 nodes, 750,000 writes/s | 27 | 423 |
+| 12 nodes, 750,000 writes/s | 20 | 259 |
+
+The nodes then take 10 to 12 CPUs, the clients 10 to 16, and the disk writes 1.2 GB/s of its 1.4. These runs predate the
+fix for the interrupt CPU, so the bound is not tight. It was not built: it would multiply the packets and wake-ups that
+make up the latency at 150,000 writes/s, and the user's nodes have 250 writes/s.

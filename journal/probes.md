@@ -30,6 +30,7 @@ The first row has four runs, and the others one each.
 
 - The median is the store's distance plus 1 to 3 ms, so there is little left to gain there. The default's p99 at 8 nodes and
   1 ms is 1 to 9 ms above that with a grace. Where that tail comes from was not found: a probe alone has a p99 of 0.4 ms.
+  It was found later, and had nothing to do with probes (`tail-latency.md`).
 - The cut of these runs lasts 6 s, and the 600-node p99 includes the end of the storm. In three runs with a 10 s cut, each
   second after the storm had a p99 of 8 or 9 ms with the default at 1 ms. The 6 ms spacing accounts for most of that.
 - At 600 nodes each node has 8 writes/s, so nearly every write needs its own probe, and the budget is far from used.

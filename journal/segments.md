@@ -42,4 +42,4 @@ records than the seeds produce, and now has a test of its own.
 One node of `storage_bench flush --retained-records 1000` ran for 6 minutes at 37,500 appends/s. From the second minute
 on, its directory stayed at 603 to 619 MB and its memory at 145 to 168 MB. It wrote 56 MB/s, which is 4.7 times the
 keys and values. A pass over the retained records can cost two rewritten records for each trimmed one, and is the
-first thing to make cheaper.
+first thing to make cheaper. [retention-cost.md](retention-cost.md) does that, and changes the rule for such a pass.

@@ -37,3 +37,8 @@ core, the rejoin delay or the pacing holds that group back.
 
 With `probe_budget = 20000`, which three witness machines of this kind can take, each node probes every 30 ms. That is
 why the solo median is 23.5 ms against 6.0 ms healthy. At 20 and 60 nodes, with the default budget, it did not rise.
+
+A later run with 8 one-core nodes gave one group the same 4,500 writes/s, with the same probe spacing and a cut of 20 s. Its
+37 MB went in one bulk transfer, and it was paired 4.4 s after the heal. Its node was a fifth busy, and it had a p99 of about
+50 ms even when healthy. So pacing alone does not explain the 600-machine run. Both ends of the transfer falsely suspected each other once, 200 ms
+after they had connected.
