@@ -9,7 +9,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// The most bytes that one hint loads.
 const MAX_PREFETCH_BYTES: usize = 1280;
 
-/// Starts to load the first kilobyte of `value`, without following its pointers.
+/// Starts to load up to `MAX_PREFETCH_BYTES` of `value`, without following its pointers.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));

@@ -7,6 +7,8 @@ use twinlog_consensus::prefetch_value;
 #[derive(Debug, Default)]
 pub(crate) struct Arena {
     chunk: BytesMut,
+    /// Counts the checkpoints that have started, and wraps around.
+    pub checkpoint_number: u32,
 }
 
 impl Arena {

@@ -46,12 +46,14 @@ pub(crate) struct Memtable {
     frozen: Option<Arc<Vec<Slot>>>,
     active: Vec<Slot>,
     /// The capacity that `active` takes with its next entry. Growing step by step would copy it several times.
-    expected_slot_count: usize,
+    expected_slot_count: u32,
+    /// The checkpoint that set `expected_slot_count`. Only the counts of one checkpoint fit the memory budget together.
+    checkpoint_number: u32,
 }
 
 impl Memtable {
     pub fn new(start: LogEnd) -> Self {
-        Self { start, end: start, frozen: None, active: Vec::new(), expected_slot_count: 0 }
+        Self { start, end: start, frozen: None, active: Vec::new(), expected_slot_count: 0, checkpoint_number: 0 }
     }
 
     /// Starts to load the slot after `index`. If `index` is the last, that is the memory of the next entry.
@@ -118,7 +120,9 @@ impl Memtable {
             self.end.offset = records.get_offsets().end;
         }
         let entry = copy_entry(entry, arena);
-        self.active.reserve(std::mem::take(&mut self.expected_slot_count));
+        if self.checkpoint_number == arena.checkpoint_number {
+            self.active.reserve(std::mem::take(&mut self.expected_slot_count) as usize);
+        }
         self.active.push(Slot { entry, end_offset: self.end.offset, end_byte_count: self.end.byte_count });
     }
 
@@ -136,7 +140,8 @@ impl Memtable {
         let mut frozen = std::mem::take(&mut self.active);
         let unapplied = frozen.drain(frozen_count..);
         self.active = unapplied.map(|slot| Slot { entry: copy_entry(&slot.entry, arena), ..slot }).collect();
-        self.expected_slot_count = frozen_count + frozen_count / 4;
+        self.expected_slot_count = u32::try_from(frozen_count + frozen_count / 4).unwrap_or(u32::MAX);
+        self.checkpoint_number = arena.checkpoint_number;
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 
@@ -153,4 +158,30 @@ fn copy_entry(entry: &Entry, arena: &mut Arena) -> Entry {
         start @ EntryPayload::EpochStart(_) => start.clone(),
     };
     Entry { index: entry.index, epoch: entry.epoch, payload }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::Epoch;
+
+    use super::*;
+    use crate::CommandEncoder;
+
+    #[test]
+    fn only_the_latest_checkpoint_sizes_the_next_slots() {
+        let payload = EntryPayload::Command(CommandEncoder::default().encode_trim(0));
+        let create_entry = |index| Entry { index: LogIndex(index), epoch: Epoch::default(), payload: payload.clone() };
+        for (idle_checkpoint_count, expected_capacities) in [(0, 1000..2000), (1, 1..10)] {
+            let (mut memtable, mut arena) = (Memtable::new(LogEnd::default()), Arena::default());
+            (1..=1000).for_each(|index| memtable.push_entry(&create_entry(index), &mut arena));
+            memtable.freeze(LogIndex(1000), &mut arena);
+            memtable.release_frozen();
+            arena.checkpoint_number += idle_checkpoint_count;
+            assert_eq!(memtable.active.capacity(), 0);
+
+            memtable.push_entry(&create_entry(1001), &mut arena);
+            let capacity = memtable.active.capacity();
+            assert!(expected_capacities.contains(&capacity), "capacity {capacity} is not in {expected_capacities:?}");
+        }
+    }
 }

@@ -21,7 +21,7 @@ pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub archived: Vec<Arc<ArchivedReplica>>,
     /// The groups that the next checkpoint must capture. A removed group can remain.
-    pub dirty_group_ids: Vec<GroupId>,
+    dirty_group_ids: Vec<GroupId>,
     pub garbage: Garbage,
     pub memtable_bytes: u64,
     pub cache_bytes: u64,
@@ -166,6 +166,12 @@ impl ReplicaTable {
         self.applied_bytes += applied_bytes;
         self.has_new_trim |= new_start_offset != start_offset;
         Ok(())
+    }
+
+    /// Starts a checkpoint, and returns the groups that it must capture.
+    pub fn start_checkpoint(&mut self) -> Vec<GroupId> {
+        self.arena.checkpoint_number = self.arena.checkpoint_number.wrapping_add(1);
+        std::mem::take(&mut self.dirty_group_ids)
     }
 
     /// Freezes a replica's applied entries after the write `sequence`, unless it is gone or unchanged.

@@ -125,7 +125,7 @@ impl Storage {
         state.jitter = xxhash_rust::xxh3::xxh3_64(&state.jitter.to_le_bytes());
         self.replicas.applied_bytes = 0;
         self.needs_poll = true;
-        let mut group_ids = std::mem::take(&mut self.replicas.dirty_group_ids);
+        let mut group_ids = self.replicas.start_checkpoint();
         // A group whose replica was replaced can be listed twice, but must be frozen only once.
         group_ids.sort_unstable();
         group_ids.dedup();

@@ -17,6 +17,8 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Publisher {
     /// True if the next manifest would differ from the last.
     pub is_dirty: bool,
+    /// True if a repair is in no manifest yet. A crash would undo it, and only a read or the scrub would notice.
+    pub has_new_repair: bool,
     wal_start: WalStart,
     durable_wal_start: WalStart,
     /// A manifest that waits for the WAL, and its first protected file ID. It reflects writes that
@@ -24,7 +26,7 @@ pub(super) struct Publisher {
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
     pub interval_timer: Timer,
-    /// A longer interval, for a manifest that frees no WAL file while the disk has room.
+    /// A longer interval, for a manifest that frees no WAL file and holds no repair, while the disk has room.
     pub rewrite_timer: Timer,
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
@@ -59,10 +61,14 @@ impl Storage {
     pub(super) fn poll_publisher(&mut self) {
         let publisher = &mut self.publisher;
         let is_idle = !publisher.is_writing && publisher.waiting.is_none();
-        let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence || publisher.is_disk_full;
+        let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
+            || publisher.is_disk_full
+            || publisher.has_new_repair;
         let is_due = publisher.rewrite_timer.poll_ready(self.now) || is_urgent;
         if publisher.interval_timer.poll_ready(self.now) && is_due && is_idle && std::mem::take(&mut publisher.is_dirty)
         {
+            // If this manifest fails, its successor must not wait for the longer interval either.
+            (publisher.has_new_repair, publisher.rewrite_timer) = (false, Timer::Stopped);
             let writers = [
                 self.checkpoint.first_file_id,
                 self.compaction.first_file_id,
@@ -110,7 +116,6 @@ impl Storage {
                     // The manifest of many thousand groups is large, and must not take much of the disk's time.
                     let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
                     publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
-                    publisher.rewrite_timer = Timer::Stopped;
                     publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
                     (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
                     let (sparse_files, move_delay) =

@@ -235,6 +235,22 @@ fn scrub_finds_damage_that_the_peer_repairs() {
 }
 
 #[test]
+fn repair_becomes_durable_without_waiting_for_the_rewrite_interval() {
+    // At this rate, a manifest of 8 KiB has intervals of 1 s and 16 s, as a large one has at the default rate.
+    let config = StorageConfig { compaction_bytes_per_second: 16 << 10, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(300, config);
+    pair.transfer_snapshot();
+    pair.nodes[0].run_for(Duration::from_secs(300));
+    // This checkpoint's manifest starts both intervals.
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, [300]);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(150);
+    assert_eq!(["repairs", "damaged_groups"].map(|name| pair.nodes[0].get_metric(name)), [1, 0]);
+    pair.disks[0].lose_power(0);
+    TestNode::open(&pair.disks[0]).verify_group(GROUP, &pair.log);
+}
+
+#[test]
 fn peer_that_is_behind_repairs_the_records_that_it_has() {
     let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
     pair.transfer_snapshot();

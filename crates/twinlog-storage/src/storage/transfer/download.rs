@@ -148,6 +148,7 @@ impl Storage {
         });
         tracing::info!(%group_id, %first_index, last_index = %received.last_index, "repaired entries from the peer");
         self.counters.repairs += 1;
+        self.publisher.has_new_repair = true;
         self.compaction.cancel_pass(group_id);
         self.update_damaged_segments(group_id);
     }
