@@ -75,6 +75,15 @@ finished, and ran none of them.
 | Benchmark: only a running process is adopted as restarted. | Yes | It changes no check. |
 | `full_disks_refuse_writes_and_recover` waits until every group is paired and commits, instead of asserting `copies = 2` for one append. | Nearly | It checks every group, and under load. It no longer read `copies` in a reply. It now also asserts `copies = 2` for the first append to each group after the load. |
 
+Another reader, who wrote none of them, read the later changes and the recovery code that they concern.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| Simulation: an attested node is wiped after a recovery request that timed out. | Yes | Starting it on its old disk breaks the attestation, which is a documented limit. It is wiped only if the kept replica is still recovering and the register has not excluded the node in time. A request that is still in flight gets no such allowance, so that case can only fail a seed. |
+| Simulation: a recovery may skip a generation when the store is rebuilt during it. | Nearly | Going beyond any stored generation is what keeps one from repeating, and a plan names only the lowest. Order, fences and histories are still checked. The allowance applies to any solo write over a register of another store identity in a group that was ever recovered, so one unrequested generation there would pass. |
+| Simulation: the exclusions of `limits.rs`. | Yes | Each is a limit in `docs/guarantees.md`, and narrower than the rule that it replaces. Members of a paired group get no exclusion, which is stricter than the limit. Any other replica that has not seen the newer register skips a restore, even one that cannot campaign. |
+| `full_disks_refuse_writes_and_recover` asserts `copies = 2` after the load. | Yes | It only adds an assertion, for every group and without a retry. |
+
 ## Result on the final code
 
 Commit `db83cb3`, on one machine with the data on tmpfs: seeds 3000 to 3079, with 10 scenarios each, had no violation.
