@@ -3,7 +3,7 @@
 ## Problem
 
 Ten minutes of long-retention.toml had a p99 of 28 ms. A block trace showed 290 MB/s of background writes and 220 MB/s of
-discards beside 100 MB/s of WAL, on a disk that handles one request at a time. Logging the input of each rewrite by kind
+discards beside 100 MB/s of WAL, on a disk with one queue. Logging the input of each rewrite by kind
 gave the first column. Both columns are sums over 8 nodes at 150,000 writes/s with `--retention-age 60s`, one run each.
 
 | Input (MB/s), 100 to 120 s into the run | Before | After | Cause, and change |
@@ -15,7 +15,7 @@ gave the first column. Both columns are sums over 8 nodes at 150,000 writes/s wi
 | Manifests (written, from the block trace) | 65 | about 25, computed | 3.7 MB after every batch of rewrites. One that frees no WAL file now gets a sixteenth of that rate. |
 
 Background writes fell from 230 MB/s over 137 s to 160 MB/s over 177 s, of which checkpoints are 110. The directories held 15 GB before
-and 11 GB after, because compaction had been falling behind. The effect of each change on p99 was not measured by itself.
+and 11 GB after, so compaction had apparently been falling behind. The effect of each change on p99 was not measured by itself.
 
 ## Wrong first version
 

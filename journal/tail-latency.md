@@ -26,7 +26,7 @@ after a second, on whichever thread allocates next, and a checkpoint frees 60 MB
 | No purging (chosen) | 4.8, 4.1, 3.6 | 6.6, 13.1, 6.7 | 208 to 233 |
 
 The price is that a node's memory stays at its peak. `node-speed.md` and `huge-pages.md` had both tried this setting
-and rejected it, from a few runs of p99 in which the second cause dominated.
+and rejected it, from a few runs of p99, in which the second cause presumably hid the gain.
 
 ## Cause 2: a shard on the CPU of the disk's interrupts
 
