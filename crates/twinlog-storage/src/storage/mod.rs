@@ -7,6 +7,7 @@ mod metrics;
 mod open;
 mod publish;
 mod reads;
+mod rewrite_plans;
 mod scrub;
 mod sparse_files;
 mod transfer;

@@ -1,0 +1,133 @@
+//! Decides which rewrite of [`crate::disk::rewrite`] the layout of one group needs.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use twinlog_consensus::{GroupId, LogIndex};
+
+use crate::disk::key_run::{KeyRun, Tombstones};
+use crate::disk::layout::Layout;
+use crate::disk::rewrite::Task;
+use crate::disk::segment::Segment;
+use crate::{StorageConfig, WriteSequence};
+
+const MIN_MERGED_RUN_COUNT: usize = 4;
+const MAX_MERGED_RUN_COUNT: usize = 64;
+const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
+/// Retention drops whole segments, so a merge must not mix records of very different ages.
+const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A compaction of one group, which takes several tasks if the trimmed range is large.
+#[derive(Clone, Copy)]
+pub(super) struct CompactionPass {
+    pub incarnation: WriteSequence,
+    /// The entries up to this index are done.
+    pub done_index: LogIndex,
+    pub trim_offset: u64,
+    /// A pass from the start of the log also drops the older records of a deleted key, so it can drop the tombstone.
+    pub tombstones: Tombstones,
+}
+
+/// Merges the newest runs once they outweigh an older one, which keeps the number of runs logarithmic.
+pub(super) fn plan_run_merge(runs: &[KeyRun]) -> Option<Task> {
+    let mut later_row_count: u64 = runs.iter().map(|run| run.row_count).sum();
+    let start = runs[..(runs.len() + 1).saturating_sub(MIN_MERGED_RUN_COUNT)].iter().position(|run| {
+        later_row_count -= run.row_count;
+        run.row_count <= later_row_count
+    })?;
+    Some(Task::MergeRuns(start.max(runs.len().saturating_sub(MAX_MERGED_RUN_COUNT))..runs.len()))
+}
+
+/// Returns the segments from `start` that `accepts`, up to about one segment size.
+pub(super) fn select_step(
+    layout: &Layout,
+    start: usize,
+    config: &StorageConfig,
+    accepts: impl Fn(usize) -> bool,
+) -> Range<usize> {
+    let mut byte_count = 0;
+    let selected = (start..layout.segments.len()).take_while(|position| {
+        byte_count += layout.segments[*position].extent.length;
+        *position == start || (byte_count <= config.segment_bytes && accepts(*position))
+    });
+    start..start + selected.count()
+}
+
+/// Returns whether the segment at `position` holds only retained records, or is at least half trimmed.
+pub(super) fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bool {
+    layout.segments.get(position).is_some_and(|segment| {
+        segment.last_index <= layout.compacted_index || segment.end_offset <= trim_offset + segment.record_count / 2
+    })
+}
+
+pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSequence) -> Option<CompactionPass> {
+    let position = layout.find_segment_after(layout.compacted_index);
+    // Segments without records are compacted only on the way to trimmed records.
+    let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0);
+    let has_trimmed_records = trim_offset > layout.compaction_offset
+        && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
+    let create_pass = |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones };
+    if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_records(0) > 0) {
+        return Some(create_pass(LogIndex(0), Tombstones::Drop));
+    }
+    has_trimmed_records.then(|| create_pass(layout.compacted_index, Tombstones::Keep))
+}
+
+/// Returns whether to rewrite the records that outlived earlier trims, some of which are replaced or deleted by now.
+///
+/// That happens once they have grown by half, tombstones included, which bounds the unused space. If they do not grow,
+/// it happens rarely enough to cost a fraction of the trimmed records (`journal/retention-cost.md`).
+fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
+    let trimmed_count = trim_offset.saturating_sub(layout.full_compaction_offset);
+    let retained_count = layout.count_retained_records(0);
+    // A merged segment counts as added as a whole, so this can be too high.
+    let added_count = layout.count_retained_records(layout.full_compaction_offset).min(trimmed_count);
+    trimmed_count > 0
+        && (3 * added_count >= retained_count || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
+}
+
+pub(super) fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
+    let start = layout.find_segment_after(pass.done_index);
+    let positions =
+        select_step(layout, start, config, |position| is_worth_compacting(layout, position, pass.trim_offset));
+    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones: pass.tombstones }
+}
+
+fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {
+    let is_compacted = |segment: &Segment| segment.last_index <= layout.compacted_index;
+    let time_span_ms =
+        first.timestamps_ms.zip(last.timestamps_ms).map_or(0, |((start, _), (_, end))| end.saturating_sub(start));
+    is_compacted(first) == is_compacted(last) && (is_compacted(first) || time_span_ms <= MAX_MERGED_TIME_SPAN_MS)
+}
+
+/// Merges adjacent small segments once they fill half a segment, or are many and at least double the first.
+pub(super) fn plan_segment_merge(layout: &Layout, group_id: GroupId, config: &StorageConfig) -> Option<Task> {
+    // Each checkpoint adds a segment to every group, so with one threshold all groups would be rewritten at once.
+    let jitter = xxhash_rust::xxh3::xxh3_64(&group_id.0.to_le_bytes()) as usize % config.segment_merge_count;
+    let merge_count = config.segment_merge_count + jitter;
+    let segments = &layout.segments;
+    let is_small = |position: usize| segments[position].extent.length < config.get_large_segment_bytes();
+    (0..segments.len()).filter(|start| is_small(*start)).find_map(|start| {
+        let positions = select_step(layout, start, config, |position| {
+            is_small(position) && can_merge(layout, &segments[start], &segments[position])
+        });
+        let (segment_count, task) = (positions.len(), Task::MergeSegments(positions));
+        let byte_count = task.get_input_bytes(layout);
+        let are_many = segment_count >= merge_count && byte_count >= 2 * segments[start].extent.length;
+        (are_many || byte_count >= config.segment_bytes / 2).then_some(task)
+    })
+}
+
+/// Moves extents out of mostly unused files, so that those can be deleted.
+pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config: &StorageConfig) -> Option<Task> {
+    if sparse_file_ids.is_empty() {
+        return None;
+    }
+    let segments = &layout.segments;
+    let is_sparse = |position: usize| sparse_file_ids.contains(&segments[position].extent.file_id);
+    if let Some(start) = (0..segments.len()).find(|position| is_sparse(*position)) {
+        let accepts = |position| is_sparse(position) && can_merge(layout, &segments[start], &segments[position]);
+        return Some(Task::MergeSegments(select_step(layout, start, config, accepts)));
+    }
+    let position = layout.runs.iter().position(|run| sparse_file_ids.contains(&run.extent.file_id))?;
+    Some(Task::MergeRuns(position..position + 1))
+}
