@@ -113,12 +113,14 @@ pub struct StorageSettings {
 }
 
 impl StorageSettings {
-    pub(crate) fn create_storage_config(&self) -> StorageConfig {
+    /// Returns the settings with their defaults filled in.
+    pub fn create_storage_config(&self) -> StorageConfig {
         let mut config = StorageConfig::default();
         if self.small_files {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
             (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
             config.transfer_chunk_bytes = 16 << 10;
+            config.move_delay = Duration::from_millis(200);
         }
         for (setting, field) in [
             (self.memory_budget_mb, &mut config.memory_budget_bytes),

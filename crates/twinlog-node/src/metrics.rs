@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     time::{Duration, SystemTime},
 };
 
@@ -146,11 +145,8 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
 pub(crate) fn add_process_metrics(status: &mut NodeStatus) {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     status.counters.insert("process_cpu_us".into(), cpu_time.as_micros() as u64);
-    let process_status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    for (name, key) in [("process_rss_bytes", "VmRSS:"), ("process_peak_rss_bytes", "VmHWM:")] {
-        let value = process_status.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next());
-        if let Some(kibibytes) = value.and_then(|value| value.parse::<u64>().ok()) {
-            status.gauges.insert(name.into(), kibibytes * 1024);
-        }
+    if let Some(usage) = crate::read_memory_usage() {
+        status.gauges.insert("process_rss_bytes".into(), usage.resident_bytes);
+        status.gauges.insert("process_peak_rss_bytes".into(), usage.peak_resident_bytes);
     }
 }

@@ -1,28 +1,65 @@
-//! The memory allocator and its settings.
+//! The memory allocator, and when it returns freed memory to the kernel.
+//!
+//! By default, whichever thread allocates next does that after a second, which stalls the shard for 10 ms after each
+//! checkpoint (`journal/tail-latency.md`).
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use std::{ffi::c_long, io, thread, time::Duration};
+
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use twinlog_node::read_memory_usage;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
+/// 24 days. The value for "never" would also turn off [`purge_above`].
+const PURGE_DELAY_MS: c_long = i32::MAX as c_long;
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Keeps freed memory for reuse. By default, whichever thread allocates next returns it to the kernel, which stalls
-/// the shard for 10 ms after each checkpoint (`journal/tail-latency.md`). Call this before a second thread starts.
+/// Keeps freed memory for reuse. Call this before a second thread starts.
 #[allow(unsafe_code, reason = "the mimalloc crate has no safe setter for options")]
-pub fn disable_purging() {
+pub fn defer_purging() {
     // SAFETY: the option exists, and no other thread reads it yet.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) }
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+}
+
+/// Starts a thread that returns freed memory whenever the process holds more than two thirds of `budget_bytes`.
+pub fn start_purging(budget_bytes: u64) -> io::Result<()> {
+    let run = move || {
+        loop {
+            thread::sleep(CHECK_INTERVAL);
+            purge_above(budget_bytes / 3 * 2);
+        }
+    };
+    thread::Builder::new().name("purge".into()).spawn(run).map(drop)
+}
+
+#[allow(unsafe_code, reason = "the mimalloc crate has no safe call for a purge")]
+fn purge_above(limit_bytes: u64) {
+    if read_memory_usage().is_some_and(|usage| usage.resident_bytes > limit_bytes) {
+        // SAFETY: any thread may call this at any time.
+        unsafe { mi_collect(true) }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
     #[test]
     #[allow(unsafe_code, reason = "the mimalloc crate has no safe getter for options")]
-    fn option_number_is_that_of_the_purge_delay() {
-        // SAFETY: no test sets an option.
-        let default_delay_ms = unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) };
-        assert_eq!(default_delay_ms, 1000);
+    fn freed_memory_is_returned_only_above_the_limit() {
+        // SAFETY: only this test sets an option.
+        let default_delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        assert_eq!(default_delay_ms, 1000, "option {PURGE_DELAY_OPTION} is not the purge delay");
+        defer_purging();
+        drop(std::hint::black_box(vec![vec![1_u8; 32 << 10]; 8 << 10]));
+
+        for (limit_mb, expected_mb) in [(1024, 256..1024), (128, 0..128)] {
+            thread::spawn(move || purge_above(limit_mb << 20)).join().unwrap();
+            let resident_mb = read_memory_usage().unwrap().resident_bytes >> 20;
+            assert!(expected_mb.contains(&resident_mb), "{resident_mb} MiB are resident with limit_mb {limit_mb}");
+        }
     }
 }

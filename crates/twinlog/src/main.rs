@@ -19,7 +19,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    allocator::disable_purging();
+    allocator::defer_purging();
     // A sandbox may refuse this, which only costs latency.
     let _refused = cpu_affinity::avoid_disk_interrupt_cpu();
     twinlog_harness::local::exit_with_parent_if_requested();
