@@ -80,7 +80,7 @@ Another reader, who wrote none of them, read the later changes and the recovery 
 | Change | As strict? | Reason |
 |---|---|---|
 | Simulation: an attested node is wiped after a recovery request that timed out. | Yes | Starting it on its old disk breaks the attestation, which is a documented limit. It is wiped only if the kept replica is still recovering and the register has not excluded the node in time. A request that is still in flight gets no such allowance, so that case can only fail a seed. |
-| Simulation: a recovery may skip a generation when the store is rebuilt during it. | Nearly | Going beyond any stored generation is what keeps one from repeating, and a plan names only the lowest. Order, fences and histories are still checked. The allowance applies to any solo write over a register of another store identity in a group that was ever recovered, so one unrequested generation there would pass. |
+| Simulation: a recovery may skip a generation when the store is rebuilt during it. | Nearly | Going beyond any stored generation is what keeps one from repeating, and a plan names only the lowest. Order, fences and histories are still checked. The allowance applies to any solo write over a register of another store identity in a group that was ever recovered, so one unrequested generation there would pass. It now also requires that no running replica has reached the replaced generation. |
 | Simulation: the exclusions of `limits.rs`. | Yes | Each is a limit in `docs/guarantees.md`, and narrower than the rule that it replaces. Members of a paired group get no exclusion, which is stricter than the limit. Any other replica that has not seen the newer register skips a restore, even one that cannot campaign. |
 | `full_disks_refuse_writes_and_recover` asserts `copies = 2` after the load. | Yes | It only adds an assertion, for every group and without a retry. |
 

@@ -67,7 +67,7 @@ impl Simulation {
         self.get_process(node_id)?.shard.get_replica(GroupId(group))
     }
 
-    fn list_replicas(&self, group: u32) -> impl Iterator<Item = (u32, &Replica)> {
+    pub(crate) fn list_replicas(&self, group: u32) -> impl Iterator<Item = (u32, &Replica)> {
         self.get_metadata()
             .nodes
             .iter()

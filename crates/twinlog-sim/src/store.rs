@@ -183,6 +183,7 @@ impl Simulation {
             if let Some(replaced) = self.get_register(group as u32)
                 && replaced.store_id != register.store_id
                 && self.operator.recovering_groups.contains(&(group as u32))
+                && self.list_replicas(group as u32).all(|(_, replica)| replica.get_generation() < replaced.generation)
             {
                 self.checker.allow_generation(group, Generation(replaced.generation.0 + 1));
             }
