@@ -59,6 +59,7 @@ fn create_message(term: u64, body: MessageBody) -> Message {
 struct Driver {
     replica: Replica,
     now: MonotonicTime,
+    witness_round_trip: Duration,
 }
 
 impl Driver {
@@ -72,7 +73,7 @@ impl Driver {
         let state = RecoveredState { hard_state, log, commit_index, disk_verification: Verification::Verified };
         let (now, config) = (MonotonicTime(0), ReplicaConfig { process_id: LOCAL, store_id: STORE_ID });
         let context = &mut Context { now, witness_round_trip: ROUND_TRIP, random: 0, outputs: &mut Vec::new() };
-        Self { replica: Replica::recover(context, config, state), now }
+        Self { replica: Replica::recover(context, config, state), now, witness_round_trip: ROUND_TRIP }
     }
 
     /// Returns the leader of term 2, with a log of terms 1, 1 and 2 and an unanswered `Synchronize`.
@@ -89,8 +90,12 @@ impl Driver {
     fn run(&mut self, call: impl FnOnce(&mut Replica, &mut Context)) -> Vec<Output> {
         let mut outputs = Vec::new();
         // This jitter is half of the delay.
-        let context =
-            &mut Context { now: self.now, witness_round_trip: ROUND_TRIP, random: 512, outputs: &mut outputs };
+        let context = &mut Context {
+            now: self.now,
+            witness_round_trip: self.witness_round_trip,
+            random: 512,
+            outputs: &mut outputs,
+        };
         call(&mut self.replica, context);
         while self.replica.has_pending_writes() {
             self.replica.handle_writes_durable(context, WriteId(u64::MAX));
@@ -167,6 +172,22 @@ fn rival_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
     let (delay, outputs) = driver.wait_for_deadline(&outputs);
     assert_eq!((delay.as_micros().div_ceil(1000), driver.replica.get_epoch().term), (180, Term(2)));
     assert!(matches!(outputs[..], [Output::CallRegister { request: RegisterRequest::Read, .. }]));
+}
+
+#[test]
+fn outage_of_the_store_does_not_prolong_the_wait_for_a_rival() {
+    let create_driver = || Driver { witness_round_trip: Duration::from_secs(60), ..Driver::recover(&[1]) };
+    let mut driver = create_driver();
+    driver.run(|replica, context| replica.campaign(context, PeerHealth::Healthy));
+    let outputs = driver.receive(create_message(1, MessageBody::PreVoteReply { decision: VoteDecision::Contested }));
+    assert_eq!(driver.wait_for_deadline(&outputs).0.as_micros().div_ceil(1000), 750);
+
+    let mut driver = create_driver();
+    let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let register =
+        Register { term: Term(2), voted_for: Some(REMOTE.into()), ..Register::new_initial(STORE_ID, create_pair()) };
+    let outputs = driver.answer_call(&outputs, create_value_reply(register));
+    assert_eq!(driver.wait_for_deadline(&outputs).0.as_micros().div_ceil(1000), 13_500);
 }
 
 #[test]

@@ -10,6 +10,10 @@ use crate::{
 /// A rival needs a vote, a flush and a fence before the register shows that it has won.
 const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
 const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
+/// The first reply after an outage of the store measures that outage, and not a round trip.
+const MAX_RIVAL_DELAY: Duration = Duration::from_secs(9);
+/// A peer that has answered, and has no vote in the register, does not depend on the store's latency.
+const MAX_PEER_RIVAL_DELAY: Duration = Duration::from_millis(500);
 /// How often a refused candidate reads the register while a fence of its own may still land.
 const LATE_FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The back-off of a contested campaign doubles this many times at most.
@@ -182,18 +186,18 @@ impl Replica {
     fn handle_refusal(&mut self, context: &mut Context, decision: VoteDecision) {
         match decision {
             VoteDecision::Leading => {}
-            VoteDecision::Contested => self.yield_to_rival(context),
+            VoteDecision::Contested => self.yield_to_rival(context, get_rival_delay(context).min(MAX_PEER_RIVAL_DELAY)),
             // A granted vote gets here if R10.3 forbids its use.
             VoteDecision::Unable | VoteDecision::Granted => self.enable_witness_vote(),
         }
     }
 
-    fn yield_to_rival(&mut self, context: &mut Context) {
+    fn yield_to_rival(&mut self, context: &mut Context, rival_delay: Duration) {
         let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.phase != Phase::Contested) else {
             return;
         };
         campaign.phase = Phase::Contested;
-        let delay = get_rival_delay(context).max(MIN_RIVAL_DELAY * (1 << campaign.contest_count));
+        let delay = rival_delay.max(MIN_RIVAL_DELAY * (1 << campaign.contest_count));
         campaign.contest_count = MAX_CONTEST_DOUBLINGS.min(campaign.contest_count + 1);
         self.back_off(context, delay);
     }
@@ -258,7 +262,7 @@ impl Replica {
         } else if phase != Phase::Vote {
             self.start_election(context);
         } else if register.term == self.hard_state.term && register.voted_for.is_some() {
-            self.yield_to_rival(context);
+            self.yield_to_rival(context, get_rival_delay(context));
         } else if self.disk.is_hard_state_durable() {
             let voted = Register { term: self.hard_state.term, voted_for: Some(self.get_own_vote()), ..*register };
             self.write_register(context, voted, false);
@@ -303,5 +307,5 @@ impl Replica {
 }
 
 fn get_rival_delay(context: &Context) -> Duration {
-    context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).max(MIN_RIVAL_DELAY)
+    context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).clamp(MIN_RIVAL_DELAY, MAX_RIVAL_DELAY)
 }
