@@ -15,7 +15,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// 24 days. The value for "never" would also turn off [`purge_above`].
 const PURGE_DELAY_MS: c_long = i32::MAX as c_long;
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Faster than a node can fill memory. A node that is far from its limit need not check often.
+const MAX_GROWTH_BYTES_PER_MS: u64 = 500_000;
 
 /// Keeps freed memory for reuse. Call this before a second thread starts.
 #[allow(unsafe_code, reason = "the mimalloc crate has no safe setter for options")]
@@ -28,19 +30,22 @@ pub fn defer_purging() {
 pub fn start_purging(budget_bytes: u64) -> io::Result<()> {
     let run = move || {
         loop {
-            thread::sleep(CHECK_INTERVAL);
-            purge_above(budget_bytes / 3 * 2);
+            let spare_bytes = purge_above(budget_bytes / 3 * 2);
+            thread::sleep(Duration::from_millis(spare_bytes / MAX_GROWTH_BYTES_PER_MS).max(MIN_CHECK_INTERVAL));
         }
     };
     thread::Builder::new().name("purge".into()).spawn(run).map(drop)
 }
 
+/// Purges if the process holds more than `limit_bytes`. Returns by how much it was below that limit.
 #[allow(unsafe_code, reason = "the mimalloc crate has no safe call for a purge")]
-fn purge_above(limit_bytes: u64) {
-    if read_memory_usage().is_some_and(|usage| usage.resident_bytes > limit_bytes) {
+fn purge_above(limit_bytes: u64) -> u64 {
+    let resident_bytes = read_memory_usage().map_or(0, |usage| usage.resident_bytes);
+    if resident_bytes > limit_bytes {
         // SAFETY: any thread may call this at any time.
         unsafe { mi_collect(true) }
     }
+    limit_bytes.saturating_sub(resident_bytes)
 }
 
 #[cfg(test)]
