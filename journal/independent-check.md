@@ -86,18 +86,36 @@ Another reader, who wrote none of them, read the later changes and the recovery 
 
 ## Result on the final code
 
-Commit `db83cb3`, on one machine with the data on tmpfs: seeds 3000 to 3079, with 10 scenarios each, had no violation.
+Commit `f46b97f`, on one machine with the data on tmpfs: seeds 4000 to 4079, with 10 scenarios each, had no violation.
 
 ```sh
-twinlog-audit local --program target/release/twinlog --seed 3000 --seed-count 80 --recovery-timeout-s 30
+twinlog-audit local --program target/release/twinlog --seed 4000 --seed-count 80 --recovery-timeout-s 30
 ```
 
-They ran as 20 processes of 4 seeds, and recorded 5.9 million replies. Among them were 571,018 acknowledgements with two
-copies, 284,848 with one, and 109,497 deduplicated ones. The scenarios forced 77 recoveries. Seeds 2000 to 2099 had no
-violation on the commit before it, `4bce865`.
+They ran as 20 processes of 4 seeds, and recorded 6.1 million replies, errors and timeouts included. Among them were
+609,595 acknowledgements with two copies, 288,445 with one, and 104,475 deduplicated ones. The scenarios forced 113
+recoveries. Earlier, seeds 3000 to 3079 had no violation on `db83cb3`, and seeds 2000 to 2099 had none on `4bce865`.
 
 ## On separate machines
 
-`twinlog-audit remote` ran for about 95 s on 20 nodes (`ff48ae3`) and on 8 nodes (`4bce865`), each node a machine of its
-own. Each run had five power losses that dropped unflushed writes and the restart marker: of one rack while paired, of
-both racks during a cut, of all nodes and the witness, and of one rack followed by its solo survivors. Neither had a violation.
+Commit `f46b97f` had no violation on 8 nodes with 4 cores each, in two racks. Each node, each of the three witness
+processes and the load had a machine of its own.
+
+```sh
+twinlog-audit remote --endpoints "$ENDPOINTS" --duration-s 92 --groups 48 --rate 1500 --recovery-timeout-s 40 \
+  --exclusive --history audit.jsonl
+```
+
+Each power loss dropped the unflushed writes and the restart marker. Times are seconds since the start of the load.
+
+| Fault | Times | Acknowledgements of new writes |
+|---|---|---|
+| Power loss of rack A while paired | Loss at 6, restart at 9 | One copy, then two after the restart |
+| Rack cut, with a power loss of both racks during it | Cut at 18, loss at 22, restart at 24, heal at 29 | One copy, also between the restart and the heal |
+| Power loss of all nodes and the witness | Loss at 37, restart at 41 | None, then two copies after the restart |
+| Power loss of rack B, then of its solo survivors in rack A | Losses at 52 and 57, restart of B at 59 and of A at 62 | One copy until 57, and none while only the stale rack ran |
+| All nodes cut off from the witness, with a power loss of rack A during the cut | Cut at 73, loss at 74, restart at 76, heal at 79 | None from the loss until the heal, then two copies |
+
+The run recorded 303,668 replies, errors and timeouts included. Among them were 31,895 acknowledgements with two copies,
+6,679 with one, and 5,324 deduplicated ones. All 48 groups were paired at the end, without a forced recovery. Earlier runs
+with the first four faults, on 20 nodes (`ff48ae3`) and on 8 nodes (`4bce865`), had no violation either.
