@@ -228,8 +228,12 @@ fn damaged_key_index_is_rebuilt_from_the_log() {
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..200);
     node.trim_group(GROUP, &mut log, 100);
-    let is_index_file =
-        |name: &str, contents: &[u8]| name.ends_with("data") && !contents.windows(6).any(|window| window == b"value-");
+    // A segment has values, or is the only entry of its checkpoint: the trim, in a file of 35 bytes and padding.
+    let is_index_file = |name: &str, contents: &[u8]| {
+        name.ends_with("data")
+            && !contents.windows(6).any(|window| window == b"value-")
+            && contents[35..].iter().any(|byte| *byte != 0)
+    };
     disk.save_image()
         .0
         .iter()
