@@ -8,3 +8,4 @@
 | `rebuild-store` on a healthy store discarded the registers of solo groups (audit). | Every run drew a new identity. | It needs an empty or outdated store, or `--restored-from-backup`. | `store_is_lost_only_if_it_is_empty_outdated_or_declared_restored` |
 | On an overloaded machine, the status showed 0 of 600 live nodes (600 local processes, load average 100). | One fixed timeout of 1.2 s covered the command's own 600 connection attempts. | The wait extends until the first answer, and while answers keep arriving. | None: it depends on timing. |
 | After the loss of both disks of a group that had been recovered before, `recover` timed out, and only a second run succeeded (review). | Empty nodes know no generation, so the plan chose 2. The kept replica read a register of that generation, and stopped as superseded. | The command plans an empty restart again with the generation that the replica reports. A plan that keeps entries is never replaced. | `each_loss_of_both_disks_needs_one_recovery_and_fences_the_old_generation` |
+| `status --wait-paired --safe-to-stop` failed right after a rebuild of the store (the tests on 2 cores). The loop of a rolling upgrade could have stopped in the same way. | It waited only for the groups. Presumably the other node had not polled the new store yet. | It waits for both conditions. | `rebuilt_store_lets_groups_fail_over_again`, when it loses that race |

@@ -16,4 +16,7 @@
 
 Coverage-guided fuzzing found nothing: 3.9 million inputs for the WAL decoder and replay, and 25.9 million for the peer
 frame decoder, 5 minutes each, with allocations limited to 64 MB.
-| CI, in the test and not the product: for 8 of 300 boot IDs, the trim of `damaged_key_index_is_rebuilt_from_the_log` was alone in a segment file. The test took that file for an index and damaged it too, so the rebuild rightly failed. | The test leaves that file alone. It passes for 600 boot IDs. | The same |
+
+One failure was the test's own. For 8 of 300 boot IDs, the trim of `damaged_key_index_is_rebuilt_from_the_log` was alone in
+a segment file. The test took that file for an index and damaged it too, so the rebuild rightly failed. It now leaves that
+file alone, and passes for 600 boot IDs. A second reader found it as strict as before.

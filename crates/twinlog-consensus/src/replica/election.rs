@@ -12,7 +12,7 @@ const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
 const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
 /// The first reply after an outage of the store measures that outage, and not a round trip.
 const MAX_RIVAL_DELAY: Duration = Duration::from_secs(9);
-/// A peer that has answered, and has no vote in the register, does not depend on the store's latency.
+/// A peer that answers needs no store to win. If it does vote there, the next read prolongs the wait.
 const MAX_PEER_RIVAL_DELAY: Duration = Duration::from_millis(500);
 /// How often a refused candidate reads the register while a fence of its own may still land.
 const LATE_FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);

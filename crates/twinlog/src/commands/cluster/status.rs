@@ -23,7 +23,7 @@ pub struct Arguments {
     /// Fail unless every group stays available while this node is stopped
     #[arg(long, value_name = "NODE")]
     safe_to_stop: Option<u32>,
-    /// Wait until every group is paired, and fail if that takes longer than this
+    /// Wait until every group is paired and the node of --safe-to-stop is safe, and fail if that takes longer than this
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     wait_paired: Option<Duration>,
     #[command(flatten)]
@@ -34,11 +34,14 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let start_time = Instant::now();
+    // A node learns only at its next poll that the store is back, which can be after its groups are paired.
+    let is_ready = |status: &ClusterStatus| {
+        status.is_fully_paired()
+            && status.nodes.iter().all(|node| node.is_safe_to_stop || Some(node.node_id) != arguments.safe_to_stop)
+    };
     let status = loop {
         let result = admin.get_cluster_status(&endpoints).await;
-        if result.as_ref().is_ok_and(ClusterStatus::is_fully_paired)
-            || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default()
-        {
+        if result.as_ref().is_ok_and(is_ready) || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default() {
             break result?;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
