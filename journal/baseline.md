@@ -26,3 +26,18 @@ fenced peers whose shared disk stalled. Figures from a busy machine say nothing 
 
 Alternating with the baseline, `802fae0` had a p99 of 6.6, 5.3 and 7.0 ms on payments.toml against 7.8, 5.0 and 12.2. That
 is within the baseline's range, so no gain in healthy latency is shown. `node-speed.md` has the gain in throughput.
+
+After the work in `tail-latency.md`, the two alternated again, unfortunately on a contended host. In the six runs, the
+virtual CPUs waited 286, 644, 137, 77, 68 and 98 s for it.
+
+| | Baseline | Later code |
+|---|---|---|
+| payments.toml, p99 (ms) | 26.3, 20.9, 15.2 | 20.0, 8.7, 10.6 |
+| On one copy, p99 (ms) | 15.1, 14.9, 14.2 | 14.9, 7.4, 6.8 |
+| Catching up, p99 (ms) | 26.4, 55.3, 43.9 | 45.2, 29.3, 21.3 |
+| peak.toml, overloaded (writes/s) | 202,000, 191,000, 212,000 | 335,000, 490,000, 635,000 |
+| Node CPU per write on payments.toml (µs) | 61, 62, 64 | 71, 83, 81 |
+
+The medians of p99 fell by a third to a half, but the ranges overlap. In that set the later code was also overloaded at
+300,000 writes/s, took 3.5 to 5.6 s to pair, and had a p99 of 10 and 15 ms on the hot group, which was overloaded in the first run.
+`docs/performance.md` has the next set, from a quiet host, where the baseline was not run.

@@ -28,3 +28,7 @@ instead of 50% as the threshold.
 
 Overwriting unused data files instead of deleting them would avoid the discards. But a read that still has an older
 layout could then find a valid index page of another run at its position, where today it finds the end of the file.
+
+## Result
+
+Together with `tail-latency.md`, the ten minutes have a p99 of 6.8 ms, and 19 instead of 549 seconds above 10 ms.

@@ -25,7 +25,8 @@ after a second, on whichever thread allocates next, and a checkpoint frees 60 MB
 | Purging | 7.8 (host contended), 4.6, 4.6 | 13.8, 9.9, 9.7 | 178 to 194 |
 | No purging (chosen) | 4.8, 4.1, 3.6 | 6.6, 13.1, 6.7 | 208 to 233 |
 
-The price is that a node's memory stays at its peak. `node-speed.md` and `huge-pages.md` had both tried this setting
+Without any purge, ten minutes of long-bursts.toml reached 980 MB of the 1 GB budget, against 661 MB before. So a thread
+of its own purges above two thirds of the budget: 754 MB in a run of 330 s. `node-speed.md` and `huge-pages.md` had both tried this setting
 and rejected it, from a few runs of p99, in which the second cause presumably hid the gain.
 
 ## Cause 2: a shard on the CPU of the disk's interrupts
@@ -92,3 +93,7 @@ thread costs nothing when idle, and also raises the peak rate.
 Without a client thread, sends are 38% of the shard thread's time at this load, and receives and `epoll` 16%: on loopback
 the sender also runs the receiver's TCP and wakes it. The rest of the tail is the disk, which stalls all nodes at once for
 3 to 20 ms a few times a minute.
+
+The final runs are in `docs/performance.md`. Their p99 is 1.6 to 2.1 times the floor's, because the floor gained more than
+the product. Two of three had one second of catch-up above 10 ms, which the runs above did not have. They had the client
+thread, which those lacked, but no run tested whether that is the cause.
