@@ -96,6 +96,9 @@ They ran as 20 processes of 4 seeds, and recorded 6.1 million replies, errors an
 609,595 acknowledgements with two copies, 288,445 with one, and 104,475 deduplicated ones. The scenarios forced 113
 recoveries. Earlier, seeds 3000 to 3079 had no violation on `db83cb3`, and seeds 2000 to 2099 had none on `4bce865`.
 
+Three small changes followed: the default binary, the interval of the memory check, and the wait of `cluster status`. On the
+last of them, `07bba69`, the author of those changes ran seeds 5000 to 5079, without a violation.
+
 ## On separate machines
 
 Commit `f46b97f` had no violation on 8 nodes with 4 cores each, in two racks. Each node, each of the three witness
