@@ -18,21 +18,26 @@ fn call_that_waits_for_a_disk_read_times_out() -> TestResult {
     Ok(())
 }
 
+/// Drains the peer after `solo_duration` of a rack cut, so that it and its replacement both catch up after the heal.
+fn catch_up_peer_and_learner(config: SimulationConfig, solo_duration: std::time::Duration) -> TestResult {
+    let mut simulation = start_cluster(config)?;
+    let cut = simulation.start_fault(RACK_CUT);
+    wait_until_solo(&mut simulation, NODE_A)?;
+    simulation.run_for(solo_duration)?;
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
+    simulation.run_for(SECOND)?;
+    simulation.end_fault(cut);
+    wait_until_paired(&mut simulation)?;
+    simulation.finish()
+}
+
 #[test]
 fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult {
     let mut config = SimulationConfig { request_rate: 150.0, max_value_bytes: 600, ..SimulationConfig::new(1, 4, 1) };
     config.shard.bulk_transfer_threshold_bytes = 256;
     config.storage.checkpoint_bytes = 2 << 10;
     config.storage.transfer_bytes_per_second = 128 << 10;
-    let mut simulation = start_cluster(config)?;
-    let cut = simulation.start_fault(RACK_CUT);
-    wait_until_solo(&mut simulation, NODE_A)?;
-    simulation.run_for(SECOND * 2)?;
-    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
-    simulation.run_for(SECOND)?;
-    simulation.end_fault(cut);
-    wait_until_paired(&mut simulation)?;
-    simulation.finish()
+    catch_up_peer_and_learner(config, SECOND * 2)
 }
 
 #[test]
@@ -42,15 +47,7 @@ fn transfer_that_grows_while_it_is_queued_is_replaced_by_entries() -> TestResult
         // The load takes about half of the transfer rate, so each follower falls back while the other has its turn.
         (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 600, 3000);
         config.storage.transfer_bytes_per_second = 128 << 10;
-        let mut simulation = start_cluster(config)?;
-        let cut = simulation.start_fault(RACK_CUT);
-        wait_until_solo(&mut simulation, NODE_A)?;
-        simulation.run_for(SECOND * 8)?;
-        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
-        simulation.run_for(SECOND)?;
-        simulation.end_fault(cut);
-        wait_until_paired(&mut simulation)?;
-        simulation.finish()?;
+        catch_up_peer_and_learner(config, SECOND * 8)?;
     }
     Ok(())
 }
