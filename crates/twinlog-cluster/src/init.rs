@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use twinlog_consensus::{GroupId, NodeId, Pair, Register, ReplicaId, StorageId, StoreId};
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, HashRangeMap, NodeDescriptor, NodeInfo, RetentionPolicy};
 use twinlog_witness::Witness;
 use xxhash_rust::xxh3::Xxh3;
@@ -13,7 +14,6 @@ use crate::{AdminClient, ClusterError, create_placement, membership::describe_no
 
 /// The most groups in one cluster. Their metadata fits in one gRPC message of the default size.
 pub const MAX_GROUP_COUNT: u32 = 100_000;
-const METADATA_FORMAT_VERSION: u32 = 1;
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The parameters of [`initialize_cluster`].
@@ -133,7 +133,7 @@ pub fn build_initial_metadata(
     let mut store_id_hasher = Xxh3::with_seed(group_count.into());
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
-        format_version: METADATA_FORMAT_VERSION,
+        format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),
         version: 1,

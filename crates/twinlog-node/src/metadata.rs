@@ -20,7 +20,6 @@ use twinlog_witness::Witness;
 
 use crate::NodeError;
 
-const METADATA_FORMAT_VERSION: u32 = 1;
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time between two polls, however often the shard asks for one.
@@ -184,9 +183,7 @@ fn check_successor(current: &ClusterMetadata, successor: &ClusterMetadata) -> Re
 
 /// Checks the invariants on which the shard and the routing rely.
 fn validate_metadata(metadata: &ClusterMetadata) -> Result<(), String> {
-    if metadata.format_version != METADATA_FORMAT_VERSION {
-        return Err(format!("format_version is {}, expected {METADATA_FORMAT_VERSION}", metadata.format_version));
-    }
+    metadata.get_format_version().map_err(|error| error.to_string())?;
     if metadata.cluster_id == 0 || metadata.version == 0 {
         return Err("cluster_id and version must not be 0".into());
     }

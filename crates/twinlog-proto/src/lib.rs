@@ -1,6 +1,7 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
 mod error;
+pub mod format;
 pub mod limits;
 mod requests;
 mod routing;

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use twinlog_consensus::{
     self as consensus, GroupId, MonotonicTime, NodeId, ProcessId, RegisterCallTag, ReplicaConfig, StoreId, WriteId,
 };
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{GroupLog, Storage, StorageError, WriteSequence};
 use twinlog_witness::{ProbeScheduler, RegisterScheduler};
@@ -70,6 +71,23 @@ pub(crate) struct Host {
 impl Host {
     pub fn get_node_id(&self) -> NodeId {
         self.process_id.replica_id.node_id
+    }
+
+    /// Returns the newest format that this node may store and send.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.storage.get_format_version()
+    }
+
+    /// Raises the node's format version to that of its metadata.
+    pub fn adopt_metadata_format_version(&mut self) {
+        match self.metadata.get_format_version() {
+            Ok(version) if version > self.get_format_version() => {
+                tracing::info!(%version, "raising the format version");
+                self.storage.raise_format_version(version);
+            }
+            Ok(_) => {}
+            Err(error) => self.fail_node(format!("cannot use the cluster metadata: {error}")),
+        }
     }
 
     pub fn get_replica_config(&self) -> ReplicaConfig {

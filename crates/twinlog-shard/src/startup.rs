@@ -74,6 +74,7 @@ impl Shard {
             maintenance: Default::default(),
             durable_admin_replies: Default::default(),
         };
+        shard.host.adopt_metadata_format_version();
         let grace_factor = if setup.replicas.is_empty() { INITIAL_GRACE_FACTOR } else { 1 };
         for mut replica in setup.replicas {
             replica.disk_status = replica.disk_status.max(setup.disk_status);

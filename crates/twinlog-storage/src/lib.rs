@@ -34,6 +34,7 @@ pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, Lane};
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::Storage;
+pub use twinlog_format::FormatVersion;
 pub use types::*;
 pub use wal::fuzzing::replay_wal_bytes;
 

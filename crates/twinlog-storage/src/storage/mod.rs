@@ -23,7 +23,7 @@ use crate::disk::{Disk, is_device_error, node_file::Identity};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
 use crate::wal::format::WalRecord;
-use crate::{Event, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
+use crate::{Event, FormatVersion, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
 
 /// The pause after a failed job, before the same work is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -34,6 +34,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct Storage {
     disk: Arc<Disk>,
     identity: Identity,
+    format_version: FormatVersion,
     replicas: ReplicaTable,
     wal: wal_queue::WalQueue,
     checkpoint: checkpoint::CheckpointState,
@@ -53,6 +54,16 @@ pub struct Storage {
 }
 
 impl Storage {
+    /// Returns the newest format that storage may write and send.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    /// Allows the formats of `version` from now on. A lower version than the current one has no effect.
+    pub fn raise_format_version(&mut self, version: FormatVersion) {
+        self.format_version = self.format_version.max(version);
+    }
+
     /// Creates a replica with an empty log.
     pub fn create_replica(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<WriteSequence, StorageError> {
         if self.replicas.get_log(group_id).is_ok() {

@@ -11,8 +11,8 @@ use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::writer::{WalFile, WalWriter};
 use crate::{
-    DiskStatus, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem, StorageConfig,
-    WriteSequence,
+    DiskStatus, FormatVersion, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem,
+    StorageConfig, WriteSequence,
 };
 
 impl Storage {
@@ -56,6 +56,7 @@ impl Storage {
             transfers: super::transfer::Transfers::new(options.boot_id),
             disk: directory.disk,
             identity,
+            format_version: FormatVersion::OLDEST,
             replicas: directory.replicas,
             reads: Default::default(),
             compaction: Default::default(),

@@ -44,7 +44,8 @@ impl TestNode {
     ) -> Result<Self, OpenError> {
         let options =
             OpenOptions { node_id: NodeId(node_id), boot_id: BootId(boot_id), random_seed: [node_id as u8; 32] };
-        let (storage, recovery) = Storage::open(file_system, config, options)?;
+        let (mut storage, recovery) = Storage::open(file_system, config, options)?;
+        storage.raise_format_version(twinlog_storage::FormatVersion::NEWEST);
         Ok(Self { storage, recovery, now: MonotonicTime(0), jobs: Vec::new(), events: VecDeque::new() })
     }
 

@@ -1,0 +1,50 @@
+//! The format version of a cluster. No node stores or sends anything newer than it.
+
+use std::fmt;
+
+/// The version of everything that nodes store, and send to each other. It never decreases in a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FormatVersion {
+    /// Release 0.1.
+    V1 = 1,
+    /// Release 0.2.
+    V2 = 2,
+}
+
+impl FormatVersion {
+    /// The oldest version at which this release can run.
+    pub const OLDEST: Self = Self::V1;
+    /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
+    pub const NEWEST: Self = Self::V2;
+    /// Every supported version, in ascending order.
+    pub const ALL: [Self; 2] = [Self::V1, Self::V2];
+
+    /// Returns the number that stands for this version in files and messages.
+    pub const fn get_number(self) -> u32 {
+        self as u32
+    }
+}
+
+impl TryFrom<u32> for FormatVersion {
+    type Error = UnsupportedFormatVersion;
+
+    fn try_from(number: u32) -> Result<Self, Self::Error> {
+        Self::ALL.into_iter().find(|version| version.get_number() == number).ok_or(UnsupportedFormatVersion(number))
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_number().fmt(formatter)
+    }
+}
+
+/// A version number that this release does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "format version {0} is not supported: twinlog {release} supports versions {oldest} to {newest}",
+    release = env!("CARGO_PKG_VERSION"),
+    oldest = FormatVersion::OLDEST,
+    newest = FormatVersion::NEWEST
+)]
+pub struct UnsupportedFormatVersion(pub u32);
