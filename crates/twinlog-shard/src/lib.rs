@@ -22,6 +22,7 @@ mod shard;
 mod shutdown;
 mod startup;
 mod status;
+mod time;
 
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;

@@ -47,8 +47,9 @@ impl Group {
     /// Logs a trim, so that both replicas drop the same records (R14).
     fn apply_retention(&mut self, host: &mut Host) {
         let (Some(policy), Some(tail)) = (host.metadata.retention, &self.tail) else { return };
+        let max_age = (policy.max_age_ms > 0).then(|| Duration::from_millis(policy.max_age_ms));
         let limits = RetentionLimits {
-            min_timestamp_ms: (policy.max_age_ms > 0).then(|| host.now.unix_ms.saturating_sub(policy.max_age_ms)),
+            min_timestamp_ms: max_age.and_then(|max_age| self.get_expiry_timestamp_ms(host, max_age)),
             max_bytes: (policy.max_bytes > 0).then_some(policy.max_bytes),
         };
         let offset = host.get_log(self.id).get_retention_offset(limits);
@@ -60,13 +61,11 @@ impl Group {
 
     fn expire_idle_producers(&mut self, host: &mut Host) {
         let Some(tail) = &self.tail else { return };
+        let Some(expiry_ms) = self.get_expiry_timestamp_ms(host, host.config.producer_idle_timeout) else { return };
         let producer_ids: Vec<ProducerId> = tail
             .state
             .get_producers()
-            .filter(|(_, producer)| {
-                let idle_ms = host.now.unix_ms.saturating_sub(producer.get_last_activity_ms());
-                Duration::from_millis(idle_ms) >= host.config.producer_idle_timeout
-            })
+            .filter(|(_, producer)| producer.get_last_activity_ms() < expiry_ms)
             .map(|(producer_id, _)| producer_id)
             .collect();
         if !producer_ids.is_empty() {

@@ -157,7 +157,8 @@ impl Group {
             self.enforce_producer_limit(host, producer_id);
         }
 
-        let (encoder, timestamp_ms) = (&mut host.calls.encoder, host.now.unix_ms);
+        let timestamp_ms = self.prepare_timestamp_ms(host);
+        let encoder = &mut host.calls.encoder;
         match (outcome, producer_id) {
             (Ok(balances), _) => {
                 let stored_outcome: Vec<u8> = balances.iter().flat_map(|balance| balance.to_le_bytes()).collect();
