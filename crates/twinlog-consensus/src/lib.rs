@@ -6,6 +6,7 @@
 //! A replica holds no payloads. A leader's caller asks [`Replica::get_follower_progress`] what to send, fetches those
 //! entries from storage, and passes them to [`Replica::build_append`].
 
+mod defect;
 mod entry;
 mod hard_state;
 mod identifiers;
@@ -18,6 +19,7 @@ mod replica;
 mod status;
 mod time;
 
+pub use defect::{Defect, StaleInput};
 pub use entry::{Entries, Entry, EntryPayload, EpochStart, LogPosition};
 pub use hard_state::{Ballot, HardState, StopReason, Verification};
 pub use identifiers::*;

@@ -23,7 +23,7 @@ pub struct LogSummary {
 }
 
 /// An entry or a decoded summary contradicts the structure of a log.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum LogSummaryError {
     #[error("entry index {index} does not follow last_index {last_index}")]
     IndexNotConsecutive { index: LogIndex, last_index: LogIndex },

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    Entries, HardState, LogIndex, Message, MonotonicTime, RegisterCallTag, RegisterRequest, ReplicaId, WriteId,
+    Entries, HardState, LogIndex, Message, MonotonicTime, RegisterCallTag, RegisterRequest, ReplicaId, StaleInput,
+    WriteId,
 };
 
 /// The environment of one call on a [`Replica`](crate::Replica).
@@ -17,6 +18,12 @@ pub struct Context<'a> {
     /// The replica appends to this. The caller must perform the outputs in order, and before it reads the
     /// replica's log from storage.
     pub outputs: &'a mut Vec<Output>,
+}
+
+impl Context<'_> {
+    pub(crate) fn report_stale_message(&mut self) {
+        self.outputs.push(Output::InputWasStale(StaleInput::Message));
+    }
 }
 
 /// A request or a notification from a replica.
@@ -45,6 +52,8 @@ pub enum Output {
     ReadsConfirmed,
     /// [`Replica::get_status`](crate::Replica::get_status) has changed, or a follower has been synchronized.
     StatusChanged,
+    /// The input was out of date, and had no effect beyond its term and a reply that says so.
+    InputWasStale(StaleInput),
 }
 
 /// A change of the replica's durable state.

@@ -1,6 +1,8 @@
 //! What a replica reports about itself.
 
-use crate::{Epoch, Generation, LogIndex, Pair, RegisterRank, ReplicaId, StopReason, StoreId, Term, Verification};
+use crate::{
+    Defect, Epoch, Generation, LogIndex, Pair, RegisterRank, ReplicaId, StopReason, StoreId, Term, Verification,
+};
 
 /// The slowly changing state of a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -84,6 +86,8 @@ pub struct FollowerProgress {
 pub enum BlockedReason {
     #[error("{0}")]
     Stopped(StopReason),
+    #[error("the replica halted because {0}; keep the node's log, and restart the node")]
+    Halted(Defect),
     #[error("{0}")]
     InvalidRegister(RegisterError),
     #[error("a forced recovery waits for the witness")]
@@ -139,6 +143,8 @@ pub enum RequestError {
     EntriesNotSendable { next_index: LogIndex },
     #[error("the replica cannot be recovered, because {0}")]
     Stopped(StopReason),
+    #[error("the replica has halted, so its node must restart first")]
+    Halted,
 }
 
 /// A read's claim to a proof of leadership (R8). Later tickets of a term are never confirmed before earlier ones.

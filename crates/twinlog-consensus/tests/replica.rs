@@ -234,6 +234,100 @@ fn leader_stops_if_it_lacks_an_entry_that_its_peer_has_committed() {
     assert_eq!(driver.get_stop_reason(), Some(StopReason::CommittedEntryConflict { index: LogIndex(3) }));
 }
 
+/// Returns the leader of [`Driver::elect`], synchronized with a peer that has its first two entries.
+fn create_synchronized_leader() -> Driver {
+    let mut driver = Driver::elect();
+    let reply = SynchronizeReply {
+        session: 1,
+        commit_position: create_position(1, 2),
+        uncommitted_run_ends: Vec::new(),
+        verification_nonce: None,
+        new_store_id: None,
+    };
+    driver.receive(create_message(2, MessageBody::SynchronizeReply(Box::new(reply))));
+    driver
+}
+
+fn create_acknowledgement(durable_index: u64, read_round: u64) -> MessageBody {
+    MessageBody::Acknowledge(Acknowledgement { durable_index: LogIndex(durable_index), read_round })
+}
+
+fn create_append(previous: LogPosition, entries: &[Entry]) -> MessageBody {
+    MessageBody::Append(Append { previous, commit_index: LogIndex(9), read_round: 0, entries: entries.into() })
+}
+
+#[test]
+fn impossible_message_halts_the_replica_and_commits_nothing() {
+    let (sender, known_leader) = (REMOTE.replica_id, LOCAL.replica_id);
+    let cases = [
+        (
+            create_synchronized_leader(),
+            create_acknowledgement(4, 0),
+            Defect::AcknowledgementBeyondLog { sender, durable_index: LogIndex(4), last_index: LogIndex(3) },
+        ),
+        (
+            create_synchronized_leader(),
+            create_acknowledgement(3, 1),
+            Defect::ReadRoundNotStarted { sender, read_round: 1 },
+        ),
+        (
+            create_synchronized_leader(),
+            MessageBody::Synchronize { session: 1 },
+            Defect::SecondLeader { term: Term(2), known_leader, sender },
+        ),
+        (
+            Driver::recover(&[1, 1]),
+            create_append(create_position(1, 2), &create_entries(&[1, 1, 3])[2..]),
+            Defect::EntryOfLaterTerm { leader_term: Term(2), entry_term: Term(3) },
+        ),
+    ];
+    for (mut driver, body, expected) in cases {
+        let outputs = driver.receive(create_message(2, body));
+        let status = driver.replica.get_status();
+        assert_eq!((status.role, status.blocked_reason), (Role::Stopped, Some(BlockedReason::Halted(expected))));
+        assert_eq!(driver.replica.get_commit_index(), LogIndex(2));
+        assert!(
+            outputs.contains(&Output::Send { recipient: sender, message: create_message(2, MessageBody::Unavailable) })
+        );
+    }
+}
+
+#[test]
+fn halted_replica_takes_no_further_part() {
+    let mut driver = Driver::recover(&[1, 1]);
+    let entries = create_entries(&[1, 1, 1, 1]);
+    driver.receive(create_message(1, create_append(create_position(1, 2), &entries[3..])));
+    let blocked_reason = driver.replica.get_status().blocked_reason;
+    assert!(
+        matches!(blocked_reason, Some(BlockedReason::Halted(Defect::EntriesOutOfSequence(_)))),
+        "{blocked_reason:?}"
+    );
+
+    let outputs = driver.receive(create_message(1, create_append(create_position(1, 2), &entries[2..])));
+    let refusal = Output::Send { recipient: REMOTE.replica_id, message: create_message(1, MessageBody::Unavailable) };
+    assert_eq!(outputs, [refusal]);
+    assert_eq!(driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed)), []);
+    driver
+        .run(|replica, context| assert_eq!(replica.force_recovery(context, Generation(2)), Err(RequestError::Halted)));
+}
+
+#[test]
+fn stale_message_is_reported_and_changes_nothing() {
+    let restarted_peer = ProcessId { boot_id: BootId(2), ..REMOTE };
+    let cases = [
+        (REMOTE, create_message(1, create_acknowledgement(9, 9))),
+        (REMOTE, create_message(1, MessageBody::Synchronize { session: 1 })),
+        (restarted_peer, create_message(2, create_acknowledgement(3, 0))),
+    ];
+    for (sender, message) in cases {
+        let mut driver = create_synchronized_leader();
+        let expected = driver.replica.clone();
+        let outputs = driver.run(|replica, context| replica.handle_message(context, sender, message));
+        assert!(outputs.contains(&Output::InputWasStale(StaleInput::Message)), "{outputs:?}");
+        assert_eq!(driver.replica, expected);
+    }
+}
+
 #[test]
 fn steady_state_messages_are_small_and_one_entry_is_stored_inline() {
     let entries = create_entries(&[1, 1])[1..].into();
@@ -288,6 +382,8 @@ proptest! {
         for (term, kind, fields) in messages {
             if let Ok(message) = postcard::from_bytes(&[&[1, term, kind], &fields[..]].concat()) {
                 driver.receive(message);
+                let blocked_reason = driver.replica.get_status().blocked_reason;
+                prop_assert!(!matches!(blocked_reason, Some(BlockedReason::Halted(Defect::BrokenInvariant(_)))));
             }
         }
     }

@@ -103,7 +103,7 @@ impl World {
                 }
                 Output::SteppedDown => self.get_node_mut(index).reads.clear(),
                 Output::ReadsConfirmed => self.serve_reads(index)?,
-                Output::ExpediteRegisterCall | Output::StatusChanged => {}
+                Output::ExpediteRegisterCall | Output::StatusChanged | Output::InputWasStale(_) => {}
             }
         }
         let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
@@ -239,6 +239,7 @@ fn check_status(previous: &Status, current: &Status, outputs: &[Output]) -> Resu
         Some(BlockedReason::Stopped(reason @ StopReason::CommittedEntryConflict { .. })) => {
             Err(format!("commit order: {reason}"))
         }
+        Some(BlockedReason::Halted(defect)) => Err(format!("replica invariant: {defect}")),
         _ => Ok(()),
     }
 }

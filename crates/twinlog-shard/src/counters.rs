@@ -32,6 +32,9 @@ define_counters! {
     /// Suspicions of a process that turned out to be running.
     false_peer_suspicions,
     malformed_frames,
+    /// Messages of an earlier generation, term, connection or process.
+    stale_messages,
+    stale_register_replies,
     catch_up_bytes,
     bulk_transfers,
     witness_probes,

@@ -3,7 +3,7 @@
 use std::mem;
 
 use rand::RngCore;
-use twinlog_consensus::{self as consensus, Context, DiskWrite, GroupId, LogIndex, Replica, WriteId};
+use twinlog_consensus::{self as consensus, Context, DiskWrite, GroupId, LogIndex, Replica, StaleInput, WriteId};
 use twinlog_proto::v1 as api;
 use twinlog_witness::Priority;
 
@@ -128,6 +128,8 @@ impl Group {
                     self.request_reconcile(host);
                 }
                 Output::SteppedDown => self.end_leadership(host),
+                Output::InputWasStale(StaleInput::Message) => host.counters.stale_messages += 1,
+                Output::InputWasStale(StaleInput::RegisterReply) => host.counters.stale_register_replies += 1,
                 Output::ReadsConfirmed => self.calls.has_new_proof = true,
                 Output::StatusChanged => {
                     self.calls.has_new_proof = true;

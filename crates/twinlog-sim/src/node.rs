@@ -338,6 +338,9 @@ impl Simulation {
                 *hard_state = Some(replica.get_hard_state().clone());
             }
             replica.validate().map_err(|cause| violation!(Stability, "group {group_id} on {key:?}: {cause}"))?;
+            if let Some(defect) = replica.get_defect() {
+                return Err(violation!(Stability, "group {group_id} on {key:?} has halted: {defect}"));
+            }
             if tracing::enabled!(tracing::Level::DEBUG) {
                 let status = replica.get_status();
                 if logged_statuses.insert(group_id, status.clone()).as_ref() != Some(&status) {

@@ -1,7 +1,7 @@
 //! Routes messages and link events to the rules that handle them.
 
 use super::{PeerHealth, Replica};
-use crate::{Context, LogIndex, Message, MessageBody, NodeId, ProcessId, ReplicaId, StopReason};
+use crate::{Context, Defect, LogIndex, Message, MessageBody, NodeId, ProcessId, ReplicaId, StopReason};
 
 impl Replica {
     /// Handles a message. `sender` is the process at the other end of the link.
@@ -29,6 +29,9 @@ impl Replica {
         if message.body == MessageBody::Unavailable {
             self.handle_unavailable(context, sender_id);
         } else if self.is_suspended() || self.must_read_register() || message.generation < self.hard_state.generation {
+            if message.generation < self.hard_state.generation {
+                context.report_stale_message();
+            }
             self.witness.deferred_sender = Some(sender_id).filter(|_| self.must_read_register());
             self.send_message(context, sender_id, MessageBody::Unavailable);
         } else {
@@ -50,8 +53,15 @@ impl Replica {
         }
         let is_term_current = message.term == self.hard_state.term;
         if is_from_leader {
-            if !is_term_current || self.is_leader() {
-                return self.send_message(context, sender_id, MessageBody::NotLeading);
+            if !is_term_current {
+                context.report_stale_message();
+                self.send_message(context, sender_id, MessageBody::NotLeading);
+                return;
+            }
+            let known_leader = if self.is_leader() { Some(self.get_replica_id()) } else { self.following.leader };
+            if let Some(known_leader) = known_leader.filter(|leader| *leader != sender_id) {
+                self.halt(context, Defect::SecondLeader { term: message.term, known_leader, sender: sender_id });
+                return;
             }
             self.follow_leader(sender_id, is_term_new);
         }
@@ -73,7 +83,7 @@ impl Replica {
             MessageBody::SynchronizeReply(_) if !self.is_leader() => {
                 self.send_message(context, sender_id, MessageBody::NotLeading);
             }
-            _ if !is_term_current => {}
+            _ if !is_term_current => context.report_stale_message(),
             MessageBody::Acknowledge(acknowledgement) => self.handle_acknowledgement(context, sender, acknowledgement),
             MessageBody::SynchronizeReply(reply) => self.handle_synchronize_reply(context, sender, &reply),
             MessageBody::Verified => self.handle_verified(context, sender),

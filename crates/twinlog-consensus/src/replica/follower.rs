@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::{
-    Acknowledgement, Append, Context, Entry, LogIndex, LogPosition, MessageBody, Output, ReplicaId, StopReason,
+    Acknowledgement, Append, Context, Defect, Entry, LogIndex, LogPosition, MessageBody, Output, ReplicaId, StopReason,
     SynchronizeReply, Verification,
 };
 
@@ -69,8 +69,15 @@ impl Replica {
 
     pub(super) fn handle_append(&mut self, context: &mut Context, append: Append) {
         let Append { previous, commit_index, read_round, mut entries } = append;
-        let Ok(last) = Entry::check_sequence(previous, &entries) else { return };
-        if last.epoch.term > self.hard_state.term || self.disk.is_installing_snapshot() {
+        let last = match self.check_entries(previous, &entries) {
+            Ok(last) => last,
+            Err(defect) => {
+                self.halt(context, defect);
+                return;
+            }
+        };
+        if self.disk.is_installing_snapshot() {
+            context.report_stale_message();
             return;
         }
         if !self.is_entry_present(previous) {
@@ -105,6 +112,16 @@ impl Replica {
         if first_new.is_none() {
             self.send_acknowledgement(context);
         }
+    }
+
+    /// Returns the last position of `entries`, unless no leader of the current term can have sent them.
+    fn check_entries(&self, previous: LogPosition, entries: &[Entry]) -> Result<LogPosition, Defect> {
+        let last = Entry::check_sequence(previous, entries).map_err(Defect::EntriesOutOfSequence)?;
+        let leader_term = self.hard_state.term;
+        if last.epoch.term > leader_term {
+            return Err(Defect::EntryOfLaterTerm { leader_term, entry_term: last.epoch.term });
+        }
+        Ok(last)
     }
 
     /// Returns whether the log holds the leader's entry at `position`. Compacted entries are committed, so it does.

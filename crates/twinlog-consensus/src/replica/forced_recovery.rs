@@ -23,6 +23,9 @@ impl Replica {
         context: &mut Context,
         minimum_generation: Generation,
     ) -> Result<(), RequestError> {
+        if self.defect.is_some() {
+            return Err(RequestError::Halted);
+        }
         // A retirement can be taken back only while no recovery has followed it.
         let has_missed_generation = minimum_generation.0 > self.hard_state.generation.0.saturating_add(1);
         match self.hard_state.stop_reason {

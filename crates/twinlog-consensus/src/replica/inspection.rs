@@ -95,7 +95,7 @@ impl Replica {
     }
 
     fn get_role(&self) -> Role {
-        if self.hard_state.stop_reason.is_some() {
+        if self.hard_state.stop_reason.is_some() || self.defect.is_some() {
             Role::Stopped
         } else if self.is_leader() {
             Role::Leader
@@ -127,6 +127,9 @@ impl Replica {
         }
         if let Some(reason) = self.hard_state.stop_reason {
             return Some(BlockedReason::Stopped(reason));
+        }
+        if let Some(defect) = &self.defect {
+            return Some(BlockedReason::Halted(**defect));
         }
         let is_refused = self.campaign.as_ref().is_some_and(|campaign| campaign.witness_use == WitnessUse::Refused);
         let needs_quorum =

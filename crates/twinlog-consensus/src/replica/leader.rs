@@ -5,9 +5,9 @@ use smallvec::smallvec;
 
 use super::{Replica, reads::ReadRounds, transfer::TransferPhase};
 use crate::{
-    Acknowledgement, Append, BootId, CommitMode, Context, Entries, Entry, EntryPayload, Epoch, FollowerProgress,
-    LogIndex, LogPosition, Message, MessageBody, NodeId, Output, ProcessId, ReplicaId, RequestError, StopReason,
-    StoreId, SynchronizeReply,
+    Acknowledgement, Append, BootId, CommitMode, Context, Defect, Entries, Entry, EntryPayload, Epoch,
+    FollowerProgress, LogIndex, LogPosition, Message, MessageBody, NodeId, Output, ProcessId, ReplicaId, RequestError,
+    StopReason, StoreId, SynchronizeReply,
 };
 
 /// The state of a leader, which lasts for one term.
@@ -197,11 +197,12 @@ impl Replica {
         reply: &SynchronizeReply,
     ) {
         let common_index = self.find_common_index(reply);
-        let Some(leadership) = &mut self.leadership else { return };
-        let Some(follower) = leadership.find_follower_mut(sender.replica_id) else { return };
-        if follower.pending_session.take_if(|session| *session == reply.session).is_none() {
+        let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(sender.replica_id));
+        let Some(follower) = follower.filter(|follower| follower.pending_session == Some(reply.session)) else {
+            context.report_stale_message();
             return;
-        }
+        };
+        follower.pending_session = None;
         let Some(common_index) = common_index else {
             return self.stop(context, StopReason::CommittedEntryConflict { index: reply.commit_position.index });
         };
@@ -240,15 +241,32 @@ impl Replica {
         sender: ProcessId,
         acknowledgement: Acknowledgement,
     ) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let Some(progress) = leadership.find_progress_mut(sender) else { return };
-        if acknowledgement.durable_index > self.log.get_last_index() {
+        let Acknowledgement { durable_index, read_round } = acknowledgement;
+        let Some(leadership) = &mut self.leadership else {
+            context.report_stale_message();
+            return;
+        };
+        let has_started_round = leadership.reads.has_started_round(read_round);
+        let Some(progress) = leadership.find_progress_mut(sender) else {
+            context.report_stale_message();
+            return;
+        };
+        // A leader's log only grows in its term, and the message is of this term.
+        let last_index = self.log.get_last_index();
+        if durable_index > last_index {
+            self.halt(
+                context,
+                Defect::AcknowledgementBeyondLog { sender: sender.replica_id, durable_index, last_index },
+            );
             return;
         }
-        progress.durable_index = progress.durable_index.max(acknowledgement.durable_index);
+        if !has_started_round {
+            self.halt(context, Defect::ReadRoundNotStarted { sender: sender.replica_id, read_round });
+            return;
+        }
+        progress.durable_index = progress.durable_index.max(durable_index);
         progress.next_index = progress.next_index.max(progress.durable_index.get_next());
-        let is_round_new =
-            leadership.is_peer(sender.replica_id) && leadership.reads.confirm_round(acknowledgement.read_round);
+        let is_round_new = leadership.is_peer(sender.replica_id) && leadership.reads.confirm_round(read_round);
         self.advance_leader_commit(context);
         if is_round_new {
             context.outputs.push(Output::ReadsConfirmed);

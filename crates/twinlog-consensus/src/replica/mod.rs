@@ -22,8 +22,8 @@ use self::{
     durability::DiskState, election::Campaign, follower::Following, leader::Leadership, register_calls::WitnessState,
 };
 use crate::{
-    Ballot, Context, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output, ProcessId,
-    ReplicaId, StopReason, StoreId, Term, Verification,
+    Ballot, Context, Defect, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output,
+    ProcessId, ReplicaId, StopReason, StoreId, Term, Verification,
 };
 pub use election::PeerHealth;
 pub use restart::RecoveredState;
@@ -61,6 +61,8 @@ pub struct Replica {
     campaign: Option<Campaign>,
     /// The minimum generation of a forced recovery in progress (R12).
     recovery_generation: Option<Generation>,
+    /// Why the replica has halted. It is not durable: a restart derives the state from the disk again.
+    defect: Option<Box<Defect>>,
 }
 
 impl Replica {
@@ -79,15 +81,18 @@ impl Replica {
             following: Following::default(),
             campaign: None,
             recovery_generation: None,
+            defect: None,
         }
     }
 
     /// Runs `handler`, then every action that the new state enables, and reports a change of status.
     fn process_input<T>(&mut self, context: &mut Context, handler: impl FnOnce(&mut Self, &mut Context) -> T) -> T {
         let previous_status = self.get_status();
+        let first_output_index = context.outputs.len();
         let result = handler(self, context);
         self.run_enabled_actions(context);
         if self.get_status() != previous_status {
+            self.halt_unless_valid(context, first_output_index);
             context.outputs.push(Output::StatusChanged);
         }
         result
@@ -122,9 +127,9 @@ impl Replica {
         }
     }
 
-    /// Returns whether the replica is stopped or in a forced recovery.
+    /// Returns whether the replica is stopped, halted or in a forced recovery.
     fn is_suspended(&self) -> bool {
-        self.hard_state.stop_reason.is_some() || self.recovery_generation.is_some()
+        self.hard_state.stop_reason.is_some() || self.defect.is_some() || self.recovery_generation.is_some()
     }
 
     /// Moves to `term` as a follower if it is higher than the current one. A campaign returns to its pre-vote.

@@ -26,9 +26,13 @@ impl ReadRounds {
         self.started
     }
 
-    /// Records the peer's echo of `round`, and returns whether it is new.
+    pub fn has_started_round(&self, round: u64) -> bool {
+        round <= self.started
+    }
+
+    /// Records the peer's echo of a started `round`, and returns whether it is new.
     pub fn confirm_round(&mut self, round: u64) -> bool {
-        let is_new = self.confirmed < round && round <= self.started;
+        let is_new = self.confirmed < round;
         if is_new {
             self.confirmed = round;
         }

@@ -7,8 +7,8 @@ use std::{
 
 use super::Replica;
 use crate::{
-    Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId, StopReason,
-    Term, VersionedRegister,
+    Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId, StaleInput,
+    StopReason, Term, VersionedRegister,
 };
 
 /// The back-off after the second consecutive failed call. It doubles with each further failure.
@@ -99,9 +99,12 @@ impl Replica {
     pub fn handle_register_reply(&mut self, context: &mut Context, tag: RegisterCallTag, reply: RegisterReply) {
         let is_awaited = (tag.boot_id, tag.sequence) == (self.config.process_id.boot_id, self.witness.last_sequence.0);
         self.process_input(context, |replica, context| match replica.witness.call.take_if(|_| is_awaited) {
-            Some(call) if call.is_void => {}
+            Some(call) if call.is_void => context.outputs.push(Output::InputWasStale(StaleInput::RegisterReply)),
             Some(call) => replica.complete_register_call(context, call, reply),
-            None => replica.adopt_term_of_unexpected_reply(context, &reply),
+            None => {
+                context.outputs.push(Output::InputWasStale(StaleInput::RegisterReply));
+                replica.adopt_term_of_unexpected_reply(context, &reply);
+            }
         });
     }
 

@@ -1,9 +1,43 @@
-//! The invariants of one replica's state.
+//! The invariants of one replica's state, and the halt of a replica that finds a defect.
 
 use super::{Replica, leader::Leadership};
-use crate::{CommitMode, Verification};
+use crate::{CommitMode, Context, Defect, Output, Verification};
 
 impl Replica {
+    /// Halts the replica if an invariant is broken. Each change of status does this too, so call it periodically for
+    /// a replica whose status does not change.
+    pub fn check_invariants(&mut self, context: &mut Context) {
+        self.halt_unless_valid(context, context.outputs.len());
+    }
+
+    /// Takes the replica out of its group until its process restarts. Its peer continues as if the replica had failed.
+    pub fn halt(&mut self, context: &mut Context, defect: Defect) {
+        if self.defect.is_none() {
+            self.suspend(context);
+            self.defect = Some(Box::new(defect));
+            context.outputs.push(Output::StatusChanged);
+        }
+    }
+
+    /// Returns why the replica has halted, if it has.
+    pub fn get_defect(&self) -> Option<&Defect> {
+        self.defect.as_deref()
+    }
+
+    /// If an invariant is broken, withdraws what the outputs from `first_output_index` would tell others, and halts.
+    pub(super) fn halt_unless_valid(&mut self, context: &mut Context, first_output_index: usize) {
+        if self.defect.is_some() {
+            return;
+        }
+        let Err(invariant) = self.validate() else { return };
+        let mut step_outputs = context.outputs.split_off(first_output_index);
+        step_outputs.retain(|output| {
+            !matches!(output, Output::Send { .. } | Output::CallRegister { .. } | Output::Committed { .. })
+        });
+        context.outputs.append(&mut step_outputs);
+        self.halt(context, Defect::BrokenInvariant(invariant));
+    }
+
     /// Checks the invariants of the replica's state, and returns the first that is broken.
     pub fn validate(&self) -> Result<(), &'static str> {
         let last = self.log.get_last_position();
@@ -52,4 +86,45 @@ impl Replica {
 
 fn check_all<const COUNT: usize>(invariants: [(bool, &'static str); COUNT]) -> Result<(), &'static str> {
     invariants.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, description)| Err(description))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::*;
+
+    /// Returns a replica whose commit index is beyond its empty log. No input produces that, so it sets the field.
+    fn create_corrupt_replica() -> Replica {
+        let create_id = |node| ReplicaId { node_id: NodeId(node), storage_id: StorageId(1) };
+        let config = ReplicaConfig {
+            process_id: ProcessId { replica_id: create_id(0), boot_id: BootId(1) },
+            store_id: StoreId(1),
+        };
+        let hard_state = HardState::new_member(Pair::new(create_id(0), create_id(1)));
+        let hard_state = HardState { verification: Verification::Verified, ..hard_state };
+        Replica { commit_index: LogIndex(1), ..Replica::new(config, 1, hard_state, LogSummary::default()) }
+    }
+
+    #[test]
+    fn broken_invariant_halts_the_replica_before_it_contacts_anyone() {
+        let inputs: [fn(&mut Replica, &mut Context); 2] =
+            [Replica::check_invariants, |replica, context| replica.campaign(context, PeerHealth::Failed)];
+        for input in inputs {
+            let (mut replica, mut outputs) = (create_corrupt_replica(), Vec::new());
+            let now = MonotonicTime(0);
+            input(
+                &mut replica,
+                &mut Context { now, witness_round_trip: Duration::ZERO, random: 0, outputs: &mut outputs },
+            );
+            let expected = Defect::BrokenInvariant("the log holds every committed entry");
+            assert_eq!(replica.get_status().blocked_reason, Some(BlockedReason::Halted(expected)));
+            let is_expected = |output: &Output| match output {
+                Output::Send { message, .. } => message.body == MessageBody::Unavailable,
+                other => *other == Output::StatusChanged,
+            };
+            assert!(!outputs.is_empty() && outputs.iter().all(is_expected), "{outputs:?}");
+        }
+    }
 }
