@@ -99,6 +99,7 @@ impl Group {
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             register_invalid: status.register_error.is_some(),
             superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
+            ..Default::default()
         }
     }
 }
