@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
-use super::frame::LinkReport;
+use super::report::LinkReport;
 use crate::ShardConfig;
 
 /// Failures that are further apart than this do not add to the rejoin delay.

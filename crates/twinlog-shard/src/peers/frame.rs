@@ -1,23 +1,19 @@
 //! The frames of the replication lane.
 //!
-//! A frame is the postcard encoding of any number of [`Item`]s, then a fixed-size [`LinkReport`], then the CRC of
-//! both. A frame without items is a heartbeat.
-
-use std::time::Duration;
+//! A frame is the postcard encoding of any number of [`Item`]s, then a [`LinkReport`], then the checksum of both.
+//! A frame without items is a heartbeat. Each frame names its format version, so a link changes the version from one
+//! frame to the next.
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, Message, MessageBody};
+use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_storage::{Command, DecodeError, compute_checksum};
 
-const REPORT_BYTES: usize = 25;
-const CHECKSUM_BYTES: usize = 4;
+use super::report::{LinkReport, read_version_number, split_off_tail};
 
-const FLAG_DISK_FULL: u8 = 1;
-const FLAG_STOPPING: u8 = 2;
-const FLAG_STOPPED: u8 = 4;
-
-/// A message about one group.
+/// A message about one group, in its sent form. The order of the variants and of their fields is the encoding, so a
+/// new variant goes at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Item {
     Consensus {
@@ -36,30 +32,36 @@ pub(crate) enum Item {
     },
 }
 
-/// The state of the sending node, which every frame carries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct LinkReport {
-    /// The item bytes received on this connection whose writes the sender has flushed.
-    pub flushed_bytes: u64,
-    pub metadata_version: u64,
-    /// The time since the sender received a frame from the recipient.
-    pub silence: Duration,
-    /// The time that the sender's current flush has taken so far.
-    pub flush_duration: Duration,
-    pub is_disk_full: bool,
-    /// The sender hands over its leaderships, and accepts none.
-    pub is_stopping: bool,
-    /// The sender is about to exit.
-    pub is_stopped: bool,
+impl Item {
+    /// Returns the oldest format version in which the item may be sent.
+    fn get_format_version(&self) -> FormatVersion {
+        match self {
+            Self::Consensus { .. } | Self::RemovalQuery { .. } | Self::RemovalApproval { .. } => FormatVersion::V1,
+        }
+    }
+}
+
+/// A received frame whose checksum matches.
+pub(crate) struct Frame<'a> {
+    pub version: FormatVersion,
+    pub report: LinkReport,
+    /// The encoded items that [`Self::decode_item`] has not returned yet.
+    pub items: &'a [u8],
 }
 
 /// A frame that cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
-    #[error("the frame has {length} bytes, expected at least {}", REPORT_BYTES + CHECKSUM_BYTES)]
-    TooShort { length: usize },
+    #[error("the frame has {available} bytes left for a field of {expected} bytes")]
+    TooShort { available: usize, expected: usize },
     #[error("the frame's checksum is {actual:#010x}, expected {expected:#010x}")]
     ChecksumMismatch { expected: u32, actual: u32 },
+    #[error("the frame's {0}")]
+    UnsupportedVersion(#[from] UnsupportedFormatVersion),
+    #[error("a frame of format version {frame_version} has an item of format version {item_version}")]
+    ItemTooNew { frame_version: FormatVersion, item_version: FormatVersion },
+    #[error("the report of the frame is malformed: {0}")]
+    MalformedReport(#[from] prost::DecodeError),
     #[error("an item of the frame is malformed: {0}")]
     MalformedItem(#[from] postcard::Error),
     #[error("an entry of the frame is malformed: {0}")]
@@ -72,62 +74,54 @@ pub(crate) fn encode_item(buffer: &mut Vec<u8>, item: &Item) {
 }
 
 /// Completes the frame whose items are in `buffer`.
-pub(crate) fn finish_frame(buffer: &mut Vec<u8>, report: LinkReport) {
-    let to_milliseconds = |duration: Duration| u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
-    buffer.put_u64_le(report.flushed_bytes);
-    buffer.put_u64_le(report.metadata_version);
-    buffer.put_u32_le(to_milliseconds(report.silence));
-    buffer.put_u32_le(to_milliseconds(report.flush_duration));
-    buffer.put_u8(
-        u8::from(report.is_disk_full) * FLAG_DISK_FULL
-            + u8::from(report.is_stopping) * FLAG_STOPPING
-            + u8::from(report.is_stopped) * FLAG_STOPPED,
-    );
-    buffer.put_u32_le(compute_checksum(buffer));
+pub(crate) fn finish_frame(buffer: &mut Vec<u8>, version: FormatVersion, report: &LinkReport) {
+    report.encode(version, buffer);
+    buffer.put_u32_le(compute_frame_checksum(buffer));
 }
 
-/// Verifies the checksum of `frame`, and returns its report and its encoded items.
-pub(crate) fn open_frame(frame: &[u8]) -> Result<(LinkReport, &[u8]), FrameError> {
-    let item_length =
-        frame.len().checked_sub(REPORT_BYTES + CHECKSUM_BYTES).ok_or(FrameError::TooShort { length: frame.len() })?;
-    let (body, mut checksum) = frame.split_at(item_length + REPORT_BYTES);
-    let (expected, actual) = (compute_checksum(body), checksum.get_u32_le());
-    if actual != expected {
-        return Err(FrameError::ChecksumMismatch { expected, actual });
+/// The checksum depends on the version, so that release 0.1, which reads no version, refuses a newer frame as a whole.
+fn compute_frame_checksum(body: &[u8]) -> u32 {
+    compute_checksum(body) ^ (read_version_number(body) - 1)
+}
+
+impl<'a> Frame<'a> {
+    /// Verifies the checksum of the frame in `bytes`, and decodes its report.
+    pub fn open(mut bytes: &'a [u8]) -> Result<Self, FrameError> {
+        let actual = split_off_tail(&mut bytes, size_of::<u32>())?.get_u32_le();
+        let expected = compute_frame_checksum(bytes);
+        if actual != expected {
+            return Err(FrameError::ChecksumMismatch { expected, actual });
+        }
+        let version = read_version_number(bytes).try_into()?;
+        let report = LinkReport::decode(version, &mut bytes)?;
+        Ok(Self { version, report, items: bytes })
     }
-    let (items, mut fields) = body.split_at(item_length);
-    let report = LinkReport {
-        flushed_bytes: fields.get_u64_le(),
-        metadata_version: fields.get_u64_le(),
-        silence: Duration::from_millis(fields.get_u32_le().into()),
-        flush_duration: Duration::from_millis(fields.get_u32_le().into()),
-        is_disk_full: fields[0] & FLAG_DISK_FULL != 0,
-        is_stopping: fields[0] & FLAG_STOPPING != 0,
-        is_stopped: fields[0] & FLAG_STOPPED != 0,
-    };
-    Ok((report, items))
-}
 
-/// Removes the first item from `items`. Its commands are verified, so storage accepts whatever consensus accepts.
-pub(crate) fn decode_item(items: &mut &[u8]) -> Result<Item, FrameError> {
-    let (item, remaining) = postcard::take_from_bytes(items)?;
-    if let Item::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. } = &item {
-        for entry in &append.entries {
-            if let EntryPayload::Command(command) = &entry.payload {
-                Command::verify(command)?;
+    /// Removes the first item. Its commands are verified, so storage accepts whatever consensus accepts.
+    pub fn decode_item(&mut self) -> Result<Item, FrameError> {
+        let (item, remaining): (Item, _) = postcard::take_from_bytes(self.items)?;
+        let item_version = item.get_format_version();
+        if item_version > self.version {
+            return Err(FrameError::ItemTooNew { frame_version: self.version, item_version });
+        }
+        if let Item::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. } = &item {
+            for entry in &append.entries {
+                if let EntryPayload::Command(command) = &entry.payload {
+                    Command::verify(command)?;
+                }
             }
         }
+        self.items = remaining;
+        Ok(item)
     }
-    *items = remaining;
-    Ok(item)
 }
 
-/// Decodes a whole frame of the replication lane, and returns the number of its items. The fuzzer calls this.
-pub fn verify_frame(frame: &[u8]) -> Result<usize, FrameError> {
-    let (_, mut items) = open_frame(frame)?;
+/// Decodes a whole frame of the replication lane, and returns the number of its items.
+pub fn verify_frame(bytes: &[u8]) -> Result<usize, FrameError> {
+    let mut frame = Frame::open(bytes)?;
     let mut item_count = 0;
-    while !items.is_empty() {
-        decode_item(&mut items)?;
+    while !frame.items.is_empty() {
+        frame.decode_item()?;
         item_count += 1;
     }
     Ok(item_count)
@@ -135,11 +129,15 @@ pub fn verify_frame(frame: &[u8]) -> Result<usize, FrameError> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use proptest::prelude::*;
-    use twinlog_consensus::{Append, Entry, LogIndex, LogPosition, Term};
-    use twinlog_storage::CommandEncoder;
+    use twinlog_consensus::{Append, Entry, LogIndex, LogPosition, Subterm, Term};
 
     use super::*;
+
+    const TRIM_COMMAND: &str = "c2cd59c70409";
+    const SAMPLE_ITEMS: &str = "00030102000000000007010100000006c2cd59c7040901ac0202ad02040506";
 
     fn create_append_item(command: bytes::Bytes) -> Item {
         let entry = Entry { index: LogIndex(1), epoch: Epoch::default(), payload: EntryPayload::Command(command) };
@@ -153,43 +151,79 @@ mod tests {
         Item::Consensus { group_id: GroupId(3), message }
     }
 
-    fn create_frame(item: &Item, report: LinkReport) -> Vec<u8> {
-        let mut frame = Vec::new();
-        encode_item(&mut frame, item);
-        finish_frame(&mut frame, report);
-        frame
+    fn create_sample_items() -> [Item; 3] {
+        let epoch = Epoch { term: Term(5), subterm: Subterm(6) };
+        [
+            create_append_item(hex::decode(TRIM_COMMAND).unwrap().into()),
+            Item::RemovalQuery { group_id: GroupId(300) },
+            Item::RemovalApproval { group_id: GroupId(301), generation: Generation(4), epoch },
+        ]
     }
 
-    #[test]
-    fn frame_keeps_its_item_and_report() {
-        let expected_item = create_append_item(CommandEncoder::default().encode_trim(9));
-        let expected_report = LinkReport {
+    fn create_sample_report() -> LinkReport {
+        LinkReport {
             flushed_bytes: 1 << 40,
             metadata_version: 5,
             silence: Duration::from_millis(12),
             flush_duration: Duration::from_millis(34),
             is_disk_full: true,
-            is_stopping: false,
             is_stopped: true,
-        };
-        let frame = create_frame(&expected_item, expected_report);
-        let (report, mut items) = open_frame(&frame).unwrap();
-        assert_eq!((report, decode_item(&mut items).unwrap(), items.len()), (expected_report, expected_item, 0));
+            ..LinkReport::default()
+        }
+    }
+
+    fn create_frame(items: &[Item], version: FormatVersion) -> Vec<u8> {
+        let mut frame = Vec::new();
+        items.iter().for_each(|item| encode_item(&mut frame, item));
+        finish_frame(&mut frame, version, &create_sample_report());
+        frame
+    }
+
+    fn assert_golden_frame(version: FormatVersion, expected_tail: &str) {
+        let bytes = create_frame(&create_sample_items(), version);
+        assert_eq!(hex::encode(&bytes), format!("{SAMPLE_ITEMS}{expected_tail}"));
+        let mut frame = Frame::open(&bytes).unwrap();
+        assert_eq!((frame.version, frame.report), (version, create_sample_report()));
+        for expected_item in create_sample_items() {
+            assert_eq!(frame.decode_item().unwrap(), expected_item);
+        }
+        assert!(frame.items.is_empty());
+    }
+
+    #[test]
+    fn version_1_has_the_bytes_of_release_0_1_0() {
+        assert_golden_frame(FormatVersion::V1, "000000000001000005000000000000000c0000002200000005bcea5b54");
+    }
+
+    #[test]
+    fn version_2_has_its_golden_bytes() {
+        assert_golden_frame(FormatVersion::V2, "0000000000000001000005000000000000000c00000022000000154d8b190d");
+    }
+
+    #[test]
+    fn unknown_version_is_refused() {
+        let mut frame = create_frame(&[], FormatVersion::NEWEST);
+        frame.truncate(frame.len() - 4);
+        *frame.last_mut().unwrap() = 0x80;
+        frame.put_u32_le(compute_frame_checksum(&frame));
+        assert!(matches!(verify_frame(&frame), Err(FrameError::UnsupportedVersion(UnsupportedFormatVersion(9)))));
     }
 
     #[test]
     fn every_flipped_bit_is_detected() {
-        let frame = create_frame(&create_append_item(CommandEncoder::default().encode_trim(9)), LinkReport::default());
-        for bit_index in 0..frame.len() * 8 {
-            let mut damaged_frame = frame.clone();
-            damaged_frame[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert!(matches!(verify_frame(&damaged_frame), Err(FrameError::ChecksumMismatch { .. })));
+        for version in FormatVersion::ALL {
+            let frame = create_frame(&create_sample_items(), version);
+            for bit_index in 0..frame.len() * 8 {
+                let mut damaged_frame = frame.clone();
+                damaged_frame[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert!(matches!(verify_frame(&damaged_frame), Err(FrameError::ChecksumMismatch { .. })));
+            }
         }
     }
 
     #[test]
     fn malformed_command_is_refused_before_consensus_sees_it() {
-        let frame = create_frame(&create_append_item(b"not a command".as_slice().into()), LinkReport::default());
+        let frame = create_frame(&[create_append_item(b"not a command".as_slice().into())], FormatVersion::NEWEST);
         assert!(matches!(verify_frame(&frame), Err(FrameError::MalformedCommand(_))));
     }
 
@@ -199,7 +233,7 @@ mod tests {
             mut frame in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..200),
         ) {
             let item_length = frame.len();
-            finish_frame(&mut frame, LinkReport::default());
+            finish_frame(&mut frame, FormatVersion::NEWEST, &LinkReport::default());
             prop_assert!(verify_frame(&frame).unwrap_or(0) <= item_length / 2);
         }
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, Message, MessageBody, NodeId, ProcessId};
 
-use super::frame::{FrameError, Item, decode_item, open_frame};
+use super::frame::{Frame, FrameError, Item};
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{Lane, LinkId, Output, Shard};
 
@@ -21,15 +21,17 @@ impl Shard {
         }
     }
 
-    fn handle_replication_frame(&mut self, node_id: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        let (report, mut items) = open_frame(frame)?;
-        let item_length = items.len();
+    fn handle_replication_frame(&mut self, node_id: NodeId, bytes: &[u8]) -> Result<(), FrameError> {
+        let mut frame = Frame::open(bytes)?;
+        // A frame of a newer version proves that the cluster has it, although this node's metadata may not say so yet.
+        self.host.storage.raise_format_version(frame.version);
+        let (report, item_length) = (frame.report, frame.items.len());
         let Some(sender) = self.host.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
         let mut batch = Vec::new();
-        while !items.is_empty() {
+        while !frame.items.is_empty() {
             batch.reserve(PREFETCH_BATCH_SIZE);
-            while !items.is_empty() && batch.len() < PREFETCH_BATCH_SIZE {
-                batch.push(decode_item(&mut items)?);
+            while !frame.items.is_empty() && batch.len() < PREFETCH_BATCH_SIZE {
+                batch.push(frame.decode_item()?);
             }
             self.prefetch_for_messages(batch.iter().filter_map(|item| match item {
                 Item::Consensus { group_id, .. } => Some(*group_id),

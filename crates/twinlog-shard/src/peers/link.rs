@@ -5,9 +5,11 @@ use std::mem;
 
 use bytes::Bytes;
 use twinlog_consensus::ProcessId;
+use twinlog_proto::format::FormatVersion;
 use twinlog_storage::WriteSequence;
 
-use super::frame::{Item, LinkReport, encode_item, finish_frame};
+use super::frame::{Item, encode_item, finish_frame};
+use super::report::LinkReport;
 use crate::{LinkId, Output};
 
 /// A frame ends with the item that reaches this size, so that a slow link still delivers frames often.
@@ -96,15 +98,15 @@ impl Link {
     }
 
     /// Outputs the assembled frames, or a heartbeat if a report is due.
-    pub fn output_frames(&mut self, report: LinkReport, outputs: &mut Vec<Output>) {
+    pub fn output_frames(&mut self, version: FormatVersion, report: LinkReport, outputs: &mut Vec<Output>) {
         let report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
         let output_count = outputs.len();
         for mut buffer in self.full_buffers.drain(..) {
-            finish_frame(&mut buffer, report);
+            finish_frame(&mut buffer, version, &report);
             outputs.push(Output::SendFrame { link_id: self.id, frame: buffer.into() });
         }
         if mem::take(&mut self.is_report_due) || !self.buffer.is_empty() {
-            finish_frame(&mut self.buffer, report);
+            finish_frame(&mut self.buffer, version, &report);
             outputs.push(Output::SendFrame { link_id: self.id, frame: Bytes::copy_from_slice(&self.buffer) });
             self.buffer.clear();
         }

@@ -5,6 +5,7 @@ pub(crate) mod frame;
 mod inbound;
 mod link;
 mod monitor;
+mod report;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
 
 use super::Suspicion;
-use super::frame::LinkReport;
 use super::link::Link;
+use super::report::LinkReport;
 use crate::shutdown::Lifecycle;
 use crate::{Lane, LinkId, Output, Shard};
 
@@ -143,6 +143,7 @@ impl Shard {
         let flush_duration = self.get_flush_duration();
         let host = &mut self.host;
         let pressure = host.storage.get_pressure();
+        let format_version = host.get_format_version();
         let report = LinkReport {
             metadata_version: host.metadata.version,
             flush_duration,
@@ -158,7 +159,7 @@ impl Shard {
                 link.record_flush(host.storage.get_durable_sequence());
             }
             let silence = peer.detector.get_silence(host.now.monotonic);
-            link.output_frames(LinkReport { silence, ..report }, &mut host.outputs);
+            link.output_frames(format_version, LinkReport { silence, ..report }, &mut host.outputs);
             link.has_sent_frame &= !is_tick;
         }
     }

@@ -1,0 +1,97 @@
+//! The report about the sending node at the end of each frame, and its encoding in each format version.
+//!
+//! Version 1 has 25 bytes of fixed-size fields, of which the last holds flags. Version 2 puts a [`ReportExtension`]
+//! and its length before them. The upper half of the flags is the frame's version minus 1.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use prost::Message;
+use twinlog_proto::format::FormatVersion;
+
+use super::frame::FrameError;
+
+const FIXED_FIELD_BYTES: usize = 25;
+
+const FLAG_DISK_FULL: u8 = 1;
+const FLAG_STOPPING: u8 = 2;
+const FLAG_STOPPED: u8 = 4;
+const VERSION_SHIFT: u32 = 4;
+
+/// The state of the sending node, which every frame carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LinkReport {
+    /// The item bytes received on this connection whose writes the sender has flushed.
+    pub flushed_bytes: u64,
+    pub metadata_version: u64,
+    /// The time since the sender received a frame from the recipient.
+    pub silence: Duration,
+    /// The time that the sender's current flush has taken so far.
+    pub flush_duration: Duration,
+    pub is_disk_full: bool,
+    /// The sender hands over its leaderships, and accepts none.
+    pub is_stopping: bool,
+    /// The sender is about to exit.
+    pub is_stopped: bool,
+    pub extension: ReportExtension,
+}
+
+/// The fields that version 2 adds to the report, as a protobuf message. A field with its default value takes no
+/// bytes. A frame of version 1 omits all of them, so each default must mean "unknown" or "healthy".
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub(crate) struct ReportExtension {}
+
+impl LinkReport {
+    /// Appends the report to the items in `buffer`.
+    pub(super) fn encode(&self, version: FormatVersion, buffer: &mut Vec<u8>) {
+        if version >= FormatVersion::V2 {
+            let start = buffer.len();
+            self.extension.encode(buffer).expect("a vector accepts any message");
+            let extension_length = u16::try_from(buffer.len() - start).expect("an extension has only scalar fields");
+            buffer.put_u16_le(extension_length);
+        }
+        let to_milliseconds = |duration: Duration| u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
+        buffer.put_u64_le(self.flushed_bytes);
+        buffer.put_u64_le(self.metadata_version);
+        buffer.put_u32_le(to_milliseconds(self.silence));
+        buffer.put_u32_le(to_milliseconds(self.flush_duration));
+        let flags = u8::from(self.is_disk_full) * FLAG_DISK_FULL
+            + u8::from(self.is_stopping) * FLAG_STOPPING
+            + u8::from(self.is_stopped) * FLAG_STOPPED;
+        buffer.put_u8(flags | ((version.get_number() - 1) << VERSION_SHIFT) as u8);
+    }
+
+    /// Removes the report from the end of `body`.
+    pub(super) fn decode(version: FormatVersion, body: &mut &[u8]) -> Result<Self, FrameError> {
+        let mut fields = split_off_tail(body, FIXED_FIELD_BYTES)?;
+        let mut extension = ReportExtension::default();
+        if version >= FormatVersion::V2 {
+            let extension_length = split_off_tail(body, size_of::<u16>())?.get_u16_le();
+            extension.merge(split_off_tail(body, extension_length.into())?)?;
+        }
+        Ok(Self {
+            flushed_bytes: fields.get_u64_le(),
+            metadata_version: fields.get_u64_le(),
+            silence: Duration::from_millis(fields.get_u32_le().into()),
+            flush_duration: Duration::from_millis(fields.get_u32_le().into()),
+            is_disk_full: fields[0] & FLAG_DISK_FULL != 0,
+            is_stopping: fields[0] & FLAG_STOPPING != 0,
+            is_stopped: fields[0] & FLAG_STOPPED != 0,
+            extension,
+        })
+    }
+}
+
+/// Returns the format version that the report at the end of `body` names.
+pub(super) fn read_version_number(body: &[u8]) -> u32 {
+    body.last().map_or(0, |flags| u32::from(flags >> VERSION_SHIFT)) + 1
+}
+
+/// Removes the last `length` bytes from `bytes`, and returns them.
+pub(super) fn split_off_tail<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8], FrameError> {
+    let available = bytes.len();
+    let start = available.checked_sub(length).ok_or(FrameError::TooShort { available, expected: length })?;
+    let (head, tail) = bytes.split_at(start);
+    *bytes = head;
+    Ok(tail)
+}
