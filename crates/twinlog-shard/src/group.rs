@@ -3,11 +3,14 @@
 use std::mem;
 
 use rand::RngCore;
-use twinlog_consensus::{self as consensus, Context, DiskWrite, GroupId, LogIndex, Replica, StaleInput, WriteId};
+use twinlog_consensus::{
+    self as consensus, Context, Defect, DiskWrite, GroupId, LogIndex, Replica, StaleInput, WriteId,
+};
 use twinlog_proto::v1 as api;
 use twinlog_witness::Priority;
 
 use crate::calls::{GroupCalls, LogTail};
+use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
 use crate::host::{Host, ReplicaHandle, UnflushedWrite};
 use crate::peers::frame::Item;
@@ -24,6 +27,7 @@ pub(crate) struct Group {
     pub calls: GroupCalls,
     pub streams: Streams,
     pub reconcile: ReconcileState,
+    pub status_observer: StatusObserver,
     is_ready: bool,
 }
 
@@ -40,9 +44,11 @@ impl Group {
             calls: GroupCalls::default(),
             streams: Streams::default(),
             reconcile: ReconcileState::default(),
+            status_observer: StatusObserver::default(),
             is_ready: false,
         };
         group.perform_outputs(host, &mut outputs);
+        group.record_status_events(host);
         group.request_reconcile(host);
         group
     }
@@ -82,6 +88,21 @@ impl Group {
         if self.reconcile.has_status_changed {
             self.mark_ready(host);
         }
+    }
+
+    /// Halts the replica unless its state is consistent, in itself and with storage.
+    pub fn check_invariants(&mut self, host: &mut Host) {
+        let log = host.get_log(self.id);
+        let is_log_stored = log.get_last_index() == self.replica.get_log().get_last_index();
+        let is_commit_applied = log.get_applied_index() == self.replica.get_commit_index();
+        // A snapshot replaces the stored log only when its installation is durable.
+        let is_consistent = self.replica.has_pending_writes() || (is_log_stored && is_commit_applied);
+        self.step_replica(host, |replica, context| {
+            replica.check_invariants(context);
+            if !is_consistent {
+                replica.halt(context, Defect::BrokenInvariant("storage has the replica's last index and commit index"));
+            }
+        });
     }
 
     /// Returns the header of this replica's replies.
@@ -133,6 +154,7 @@ impl Group {
                 Output::ReadsConfirmed => self.calls.has_new_proof = true,
                 Output::StatusChanged => {
                     self.calls.has_new_proof = true;
+                    self.record_status_events(host);
                     self.request_reconcile(host);
                 }
             }

@@ -14,6 +14,7 @@ use twinlog_witness::{ProbeScheduler, RegisterScheduler};
 
 use crate::calls::NodeCalls;
 use crate::counters::Counters;
+use crate::event_log::EventLog;
 use crate::peers::PeerTable;
 use crate::replication::CatchUpScheduler;
 use crate::shutdown::Lifecycle;
@@ -42,6 +43,7 @@ pub(crate) struct Host {
     pub random: SmallRng,
     pub lifecycle: Lifecycle,
     pub counters: Counters,
+    pub event_log: EventLog,
     pub outputs: Vec<Output>,
 
     pub storage: Storage,
@@ -118,6 +120,7 @@ impl Host {
     /// Stops the node. The shard emits no further output.
     pub fn fail_node(&mut self, cause: String) {
         if self.lifecycle != Lifecycle::Failed {
+            self.event_log.write_events(self.now.monotonic);
             self.lifecycle = Lifecycle::Failed;
             self.outputs = vec![Output::Fatal(cause)];
         }

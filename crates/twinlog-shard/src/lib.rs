@@ -7,6 +7,7 @@ mod admin;
 mod calls;
 mod config;
 mod counters;
+mod event_log;
 mod group;
 mod group_table;
 mod hard_state;

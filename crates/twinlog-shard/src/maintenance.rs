@@ -38,6 +38,7 @@ impl Group {
     fn run_maintenance(&mut self, host: &mut Host) {
         self.replica.compact_log(host.get_log(self.id).get_first_index().get_previous());
         self.calls.release_unused_memory();
+        self.check_invariants(host);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.apply_retention(host);
             self.expire_idle_producers(host);
@@ -54,6 +55,10 @@ impl Group {
         };
         let offset = host.get_log(self.id).get_retention_offset(limits);
         if let Some(before_offset) = offset.filter(|offset| *offset > tail.state.get_start_offset()) {
+            let size_limit = RetentionLimits { min_timestamp_ms: None, ..limits };
+            let is_due_to_size = host.get_log(self.id).get_retention_offset(size_limit) == offset;
+            let cause = if is_due_to_size { "retention by size" } else { "retention by age" };
+            self.record_trim_event(host, cause, before_offset);
             let command = host.calls.encoder.encode_trim(before_offset);
             self.append_command(host, command);
         }

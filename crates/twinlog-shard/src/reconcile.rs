@@ -195,8 +195,14 @@ impl Group {
             return;
         }
         let threshold = if self.calls.is_empty() { Suspicion::FenceIdle } else { Suspicion::FenceBusy };
-        let has_failed = |peer| host.peers.get_suspicion(peer) >= threshold || self.is_far_behind(host, peer);
-        if self.replica.get_peer().is_none_or(has_failed) {
+        let cause = match self.replica.get_peer() {
+            None => Some("the replica has no peer"),
+            Some(peer) if host.peers.get_suspicion(peer) >= threshold => host.peers.describe_failure(peer),
+            Some(peer) if self.is_far_behind(host, peer) => Some("the peer is too far behind"),
+            Some(_) => None,
+        };
+        if let Some(cause) = cause {
+            self.status_observer.set_fence_cause(cause);
             host.counters.fences_started += 1;
             self.step_replica(host, |replica, context| replica.fence_peer(context));
         }

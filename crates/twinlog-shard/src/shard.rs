@@ -145,6 +145,11 @@ impl Shard {
         self.expire_calls();
         self.reconcile_unsettled_groups();
         self.run_maintenance();
+        if self.host.lifecycle.is_serving() {
+            self.host.event_log.write_due_events(self.host.now.monotonic);
+        } else {
+            self.host.event_log.write_events(self.host.now.monotonic);
+        }
     }
 
     fn advance_ready_groups(&mut self) {

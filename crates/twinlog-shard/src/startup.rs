@@ -54,6 +54,7 @@ impl Shard {
             random,
             lifecycle: Lifecycle::Running,
             counters: Default::default(),
+            event_log: Default::default(),
             outputs: Default::default(),
             unflushed_writes: Default::default(),
             peers: Default::default(),

@@ -11,6 +11,7 @@ use crate::ShardConfig;
 const FLAP_WINDOW: Duration = Duration::from_secs(30);
 /// The rejoin delay after the second recent failure. It doubles with each further one.
 const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
+const SILENCE_CAUSE: &str = "the peer is silent";
 
 /// What the duration of a peer's failure allows. Each level includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +50,8 @@ pub(crate) struct OwnHealth {
 /// Decides how far one peer node is suspected.
 pub(crate) struct FailureDetector {
     suspicion: Suspicion,
+    /// The worst sign of failure at the last update.
+    failure_cause: &'static str,
     /// The arrival of the last frame, moved forward by the startup grace and by pauses of this process.
     last_frame_at: MonotonicTime,
     report: LinkReport,
@@ -63,6 +66,7 @@ impl FailureDetector {
     pub fn new(grace_end: MonotonicTime) -> Self {
         Self {
             suspicion: Suspicion::None,
+            failure_cause: SILENCE_CAUSE,
             last_frame_at: grace_end,
             report: LinkReport::default(),
             has_connected: false,
@@ -74,6 +78,11 @@ impl FailureDetector {
 
     pub fn get_suspicion(&self) -> Suspicion {
         self.suspicion
+    }
+
+    /// Returns why the peer is suspected, if it is.
+    pub fn get_failure_cause(&self) -> Option<&'static str> {
+        (self.suspicion != Suspicion::None).then_some(self.failure_cause)
     }
 
     /// Returns the peer's latest report.
@@ -130,7 +139,8 @@ impl FailureDetector {
         config: &ShardConfig,
         own_health: OwnHealth,
     ) -> Option<Suspicion> {
-        let failure_duration = self.get_failure_duration(now, config, own_health);
+        let (failure_duration, failure_cause) = self.find_worst_failure(now, config, own_health);
+        self.failure_cause = failure_cause;
         let reached_level = Suspicion::list_thresholds(config).into_iter().rfind(|level| failure_duration >= level.1);
         let suspicion = reached_level.map_or(Suspicion::None, |level| level.0);
         let previous = std::mem::replace(&mut self.suspicion, suspicion);
@@ -152,16 +162,29 @@ impl FailureDetector {
         Some(self.last_frame_at + next_level.1)
     }
 
-    /// Returns the silence that is equivalent to the worst sign of failure.
-    fn get_failure_duration(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> Duration {
-        if self.has_process_exited || self.report.is_stopped || (self.report.is_disk_full && !own_health.is_disk_full) {
-            return Duration::MAX;
+    /// Returns the silence that is equivalent to the worst sign of failure, and that sign.
+    fn find_worst_failure(
+        &self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        own_health: OwnHealth,
+    ) -> (Duration, &'static str) {
+        if self.report.is_stopped {
+            return (Duration::MAX, "the peer has stopped gracefully");
+        }
+        if self.has_process_exited {
+            return (Duration::MAX, "the peer's process has exited");
+        }
+        if self.report.is_disk_full && !own_health.is_disk_full {
+            return (Duration::MAX, "the peer's disk is full");
         }
         // The peer's own silence reveals a link that works in one direction only.
         let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
         let flush_duration = self.report.flush_duration.min(now.duration_since(own_health.flush_slow_at));
         let disk_silence = (flush_duration + config.fence_timeout).saturating_sub(config.disk_stall_timeout);
-        self.get_silence(now).max(remote_silence).max(disk_silence)
+        (self.get_silence(now), SILENCE_CAUSE)
+            .max((remote_silence, "the peer does not hear this node"))
+            .max((disk_silence, "the peer's flush does not finish"))
     }
 }
 

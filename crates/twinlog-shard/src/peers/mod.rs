@@ -78,6 +78,20 @@ impl PeerTable {
         }
     }
 
+    /// Returns why `replica_id` is suspected, if it is.
+    pub fn describe_failure(&self, replica_id: ReplicaId) -> Option<&'static str> {
+        let peer = self.nodes.get(&replica_id.node_id)?;
+        if peer.last_process.is_some_and(|process| process.replica_id != replica_id) {
+            return Some("the peer's node runs on another disk");
+        }
+        peer.detector.get_failure_cause()
+    }
+
+    /// Returns whether the latest report of `node_id` says that it stops gracefully.
+    pub fn is_stopping(&self, node_id: NodeId) -> bool {
+        self.nodes.get(&node_id).is_some_and(|peer| peer.detector.get_report().is_stopping)
+    }
+
     /// Returns the replica ID under which `node_id` runs, if it is connected and not suspected.
     pub fn get_healthy_replica(&self, node_id: NodeId) -> Option<ReplicaId> {
         Some(self.nodes.get(&node_id)?.get_healthy_link()?.remote.replica_id)
