@@ -1,13 +1,12 @@
 //! Log entries.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{Epoch, Generation, LogIndex, Pair, StoreId};
 
 /// One entry of a group's log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub index: LogIndex,
     pub epoch: Epoch,
@@ -15,7 +14,7 @@ pub struct Entry {
 }
 
 /// The contents of an [`Entry`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum EntryPayload {
     /// An encoded command of the state machine, which consensus does not interpret.
     Command(Bytes),
@@ -24,7 +23,7 @@ pub enum EntryPayload {
 }
 
 /// The configuration that holds from the first entry of an epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct EpochStart {
     pub pair: Pair,
     pub is_solo: bool,
@@ -38,7 +37,7 @@ pub struct EpochStart {
 pub type Entries = SmallVec<[Entry; 1]>;
 
 /// Identifies an entry and the whole log before it. The order is Raft's order of logs: by epoch, then by index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogPosition {
     pub epoch: Epoch,
     pub index: LogIndex,

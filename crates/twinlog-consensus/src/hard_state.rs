@@ -1,11 +1,9 @@
 //! The durable state of a replica, apart from its log.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Generation, LogIndex, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
 
 /// What a replica keeps on disk beside its log. Storage treats the serialized form as opaque.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HardState {
     pub generation: Generation,
     pub term: Term,
@@ -46,7 +44,7 @@ impl HardState {
 }
 
 /// The replica's vote in its current term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ballot {
     Unused,
     Cast(Vote),
@@ -55,7 +53,7 @@ pub enum Ballot {
 }
 
 /// Whether the replica's disk is known to hold everything that the replica acknowledged (R10).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Verification {
     Verified,
     /// The disk may be an old copy.
@@ -65,7 +63,7 @@ pub enum Verification {
 }
 
 /// Why a replica takes no further part in its group. Its data stays on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum StopReason {
     #[error("an operator retired the replica")]
     Retired,

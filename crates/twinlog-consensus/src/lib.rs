@@ -8,6 +8,7 @@
 
 mod defect;
 mod entry;
+mod format;
 mod hard_state;
 mod identifiers;
 mod log_summary;

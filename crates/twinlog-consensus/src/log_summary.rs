@@ -1,11 +1,9 @@
 //! What consensus knows about a log: its bounds and its epochs, without payloads.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Entry, EntryPayload, Epoch, EpochStart, LogIndex, LogPosition};
 
 /// The consecutive entries of one epoch. A run ends where the next one starts.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct EpochRun {
     pub first_index: LogIndex,
     pub epoch: Epoch,
@@ -14,12 +12,12 @@ pub struct EpochRun {
 }
 
 /// The bounds and epochs of a log. The default is the empty log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LogSummary {
-    compacted_index: LogIndex,
-    last_index: LogIndex,
+    pub(crate) compacted_index: LogIndex,
+    pub(crate) last_index: LogIndex,
     /// Ascending. The first run contains `compacted_index`, or index 1 if nothing is compacted.
-    runs: Vec<EpochRun>,
+    pub(crate) runs: Vec<EpochRun>,
 }
 
 /// An entry or a decoded summary contradicts the structure of a log.

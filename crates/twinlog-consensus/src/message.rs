@@ -1,16 +1,9 @@
 //! Messages between the replicas of a group.
 
-use std::fmt;
-
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{SeqAccess, Visitor},
-};
-
 use crate::{BootId, Entries, Generation, LogIndex, LogPosition, StoreId, Term};
 
 /// A message between two replicas. The transport adds the group, and reports the sender's replica ID and boot ID.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Message {
     pub generation: Generation,
     /// The sender's current term.
@@ -19,7 +12,7 @@ pub struct Message {
 }
 
 /// `Append` and `Acknowledge` are the only messages of a healthy group.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum MessageBody {
     Append(Append),
     Acknowledge(Acknowledgement),
@@ -60,42 +53,18 @@ pub enum MessageBody {
 }
 
 /// Entries, the commit index and a read round from a leader. `entries` may be empty.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Append {
     /// The position before the first of `entries`.
     pub previous: LogPosition,
     pub commit_index: LogIndex,
     /// The latest round of read confirmation that the leader has started (R8).
     pub read_round: u64,
-    #[serde(deserialize_with = "deserialize_entries")]
     pub entries: Entries,
 }
 
-/// Decodes entries one by one. The `Deserialize` of `SmallVec` would reserve memory for the announced length.
-fn deserialize_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error> {
-    struct EntriesVisitor;
-
-    impl<'de> Visitor<'de> for EntriesVisitor {
-        type Value = Entries;
-
-        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            formatter.write_str("a sequence of log entries")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Entries, A::Error> {
-            let mut entries = Entries::new();
-            while let Some(entry) = sequence.next_element()? {
-                entries.push(entry);
-            }
-            Ok(entries)
-        }
-    }
-
-    deserializer.deserialize_seq(EntriesVisitor)
-}
-
 /// A follower's cumulative progress in the message's term.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Acknowledgement {
     /// The follower durably holds the leader's log up to this index.
     pub durable_index: LogIndex,
@@ -104,7 +73,7 @@ pub struct Acknowledgement {
 }
 
 /// Describes a follower's durable log, so that the leader finds the common prefix in one round trip.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SynchronizeReply {
     pub session: u64,
     pub commit_position: LogPosition,
@@ -117,7 +86,7 @@ pub struct SynchronizeReply {
 }
 
 /// The answer to a pre-vote or a vote request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum VoteDecision {
     Granted,
     /// The voter leads the group.

@@ -1,12 +1,11 @@
 //! The witness register of a group, and the calls that a replica makes on it.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::{BootId, Epoch, Generation, Pair, ProcessId, ReplicaId, StoreId, Term};
 
 /// The state that the witness stores for one group. It never holds a log index.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Register {
     pub store_id: StoreId,
     pub generation: Generation,
@@ -46,7 +45,7 @@ impl Register {
 }
 
 /// The fields by which the successive values of one register are ordered (R12, R13).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RegisterRank {
     pub generation: Generation,
     pub term: Term,
@@ -54,7 +53,7 @@ pub struct RegisterRank {
 }
 
 /// A vote names one process of a candidate (R10).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Vote {
     pub replica_id: ReplicaId,
     pub boot_id: BootId,
@@ -67,7 +66,7 @@ impl From<ProcessId> for Vote {
 }
 
 /// The full replicas that hold every entry committed in `last_epoch`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReplicationSet {
     Both(Pair),
     Alone(ReplicaId),

@@ -48,3 +48,27 @@ impl fmt::Display for FormatVersion {
     newest = FormatVersion::NEWEST
 )]
 pub struct UnsupportedFormatVersion(pub u32);
+
+/// Implements `Serialize` and `Deserialize` for each type on the left through the definition on the right, which
+/// derives them with `#[serde(remote = "...")]`.
+///
+/// The definition alone fixes the bytes, and no value is converted or copied. A field or a variant that is added to
+/// the type in memory does not compile until the definition names it.
+#[macro_export]
+macro_rules! implement_serde {
+    ($($value:ty => $definition:ty),* $(,)?) => {$(
+        impl serde::Serialize for $value {
+            #[inline]
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                <$definition>::serialize(self, serializer)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $value {
+            #[inline]
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <$definition>::deserialize(deserializer)
+            }
+        }
+    )*};
+}

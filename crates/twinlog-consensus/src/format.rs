@@ -1,0 +1,238 @@
+//! The stored and sent form of the consensus values, which format versions 1 and 2 share.
+//!
+//! The encoding is postcard, so the order of the fields and variants below, and of those in `identifiers.rs`, is the
+//! format. It is frozen, and `tests/format.rs` holds its golden bytes. A later version can add a variant at the end of
+//! an enum. A new field is `#[serde(skip)]` here, and needs a definition of its own for the version that stores it.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::*;
+
+twinlog_format::implement_serde!(
+    Entry => EntryV1,
+    EntryPayload => EntryPayloadV1,
+    EpochStart => EpochStartV1,
+    LogPosition => LogPositionV1,
+    EpochRun => EpochRunV1,
+    LogSummary => LogSummaryV1,
+    Message => MessageV1,
+    MessageBody => MessageBodyV1,
+    Append => AppendV1,
+    Acknowledgement => AcknowledgementV1,
+    SynchronizeReply => SynchronizeReplyV1,
+    VoteDecision => VoteDecisionV1,
+    HardState => HardStateV1,
+    Ballot => BallotV1,
+    Verification => VerificationV1,
+    StopReason => StopReasonV1,
+    Register => RegisterV1,
+    RegisterRank => RegisterRankV1,
+    Vote => VoteV1,
+    ReplicationSet => ReplicationSetV1,
+);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Entry")]
+struct EntryV1 {
+    index: LogIndex,
+    epoch: Epoch,
+    payload: EntryPayload,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "EntryPayload")]
+enum EntryPayloadV1 {
+    Command(Bytes),
+    EpochStart(Box<EpochStart>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "EpochStart")]
+struct EpochStartV1 {
+    pair: Pair,
+    is_solo: bool,
+    generation: Generation,
+    store_id: StoreId,
+    two_copy_index: LogIndex,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "LogPosition")]
+struct LogPositionV1 {
+    epoch: Epoch,
+    index: LogIndex,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "EpochRun")]
+struct EpochRunV1 {
+    first_index: LogIndex,
+    epoch: Epoch,
+    start: EpochStart,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "LogSummary")]
+struct LogSummaryV1 {
+    compacted_index: LogIndex,
+    last_index: LogIndex,
+    runs: Vec<EpochRun>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Message")]
+struct MessageV1 {
+    generation: Generation,
+    term: Term,
+    body: MessageBody,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "MessageBody")]
+enum MessageBodyV1 {
+    Append(Append),
+    Acknowledge(Acknowledgement),
+    Synchronize { session: u64 },
+    SynchronizeReply(Box<SynchronizeReply>),
+    VerificationTarget { nonce: u64, position: LogPosition },
+    Verified,
+    NotLeading,
+    Unavailable,
+    PreVote { last_position: LogPosition },
+    PreVoteReply { decision: VoteDecision },
+    RequestVote { last_position: LogPosition },
+    VoteReply { candidate_boot_id: BootId, decision: VoteDecision },
+    TransferLeadership,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Append")]
+struct AppendV1 {
+    previous: LogPosition,
+    commit_index: LogIndex,
+    read_round: u64,
+    #[serde(deserialize_with = "deserialize_entries")]
+    entries: Entries,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Acknowledgement")]
+struct AcknowledgementV1 {
+    durable_index: LogIndex,
+    read_round: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "SynchronizeReply")]
+struct SynchronizeReplyV1 {
+    session: u64,
+    commit_position: LogPosition,
+    uncommitted_run_ends: Vec<LogPosition>,
+    verification_nonce: Option<u64>,
+    new_store_id: Option<StoreId>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "VoteDecision")]
+enum VoteDecisionV1 {
+    Granted,
+    Leading,
+    Contested,
+    Unable,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "HardState")]
+struct HardStateV1 {
+    generation: Generation,
+    term: Term,
+    ballot: Ballot,
+    verification: Verification,
+    initial_pair: Option<Pair>,
+    newest_register: Option<(StoreId, RegisterRank)>,
+    stop_reason: Option<StopReason>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Ballot")]
+enum BallotV1 {
+    Unused,
+    Cast(Vote),
+    Withheld,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Verification")]
+enum VerificationV1 {
+    Verified,
+    Unverified,
+    Old,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "StopReason")]
+enum StopReasonV1 {
+    Retired,
+    Superseded { generation: Generation },
+    CommittedEntryConflict { index: LogIndex },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Register")]
+struct RegisterV1 {
+    store_id: StoreId,
+    generation: Generation,
+    term: Term,
+    voted_for: Option<Vote>,
+    last_epoch: Epoch,
+    replication_set: ReplicationSet,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RegisterRank")]
+struct RegisterRankV1 {
+    generation: Generation,
+    term: Term,
+    last_epoch: Epoch,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Vote")]
+struct VoteV1 {
+    replica_id: ReplicaId,
+    boot_id: BootId,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ReplicationSet")]
+enum ReplicationSetV1 {
+    Both(Pair),
+    Alone(ReplicaId),
+}
+
+/// Decodes entries one by one. The `Deserialize` of `SmallVec` would reserve memory for the announced length.
+fn deserialize_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error> {
+    struct EntriesVisitor;
+
+    impl<'de> Visitor<'de> for EntriesVisitor {
+        type Value = Entries;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a sequence of log entries")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Entries, A::Error> {
+            let mut entries = Entries::new();
+            while let Some(entry) = sequence.next_element()? {
+                entries.push(entry);
+            }
+            Ok(entries)
+        }
+    }
+
+    deserializer.deserialize_seq(EntriesVisitor)
+}
