@@ -74,7 +74,7 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
             let records = results.into_iter().map(|result| result.record.map(convert_record)).collect();
             (header, Body::Get { records, end_offset })
         }
-        WireReply::Read(api::ReadReply { header, records, end_offset, two_copy_offset, start_offset }) => {
+        WireReply::Read(api::ReadReply { header, records, end_offset, two_copy_offset, start_offset, .. }) => {
             let records = records.into_iter().map(convert_record).collect();
             (header, Body::Read(Page { records, start_offset, end_offset, two_copy_offset }))
         }

@@ -59,6 +59,7 @@ impl ErrorCode {
             | Self::BalanceOverflow
             | Self::NotABalance
             | Self::ResultDiscarded
+            | Self::IdempotencyMismatch
             | Self::UpgradeNotFinalized
             | Self::ProducerExpired => Code::FailedPrecondition,
             Self::SequenceGap => Code::Aborted,

@@ -60,6 +60,7 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
     check_limit("the record count", append.records.len(), MAX_APPEND_RECORDS)?;
     check_limit("the condition count", append.conditions.len(), MAX_CONDITIONS)?;
     check_limit("min_copies", append.min_copies as usize, 2)?;
+    require!(append.idempotency_key.is_empty(), "idempotency_key is not implemented");
     let mut total_bytes = 0;
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
@@ -76,6 +77,7 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
 }
 
 fn validate_record(index: usize, record: &NewRecord) -> Result<(), Error> {
+    require!(!record.expires && record.headers.is_empty(), "records[{index}]: expires and headers are not implemented");
     let value_bytes = record.value.len();
     if record.tombstone || record.add.is_some() {
         require!(!record.tombstone || record.add.is_none(), "records[{index}]: tombstone and add are both set");

@@ -1,82 +1,10 @@
-//! Checksums and the encodings that all disk formats share.
+//! The encodings that all disk formats share.
 
 use bytes::{BufMut, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
+pub use twinlog_codec::{DecodeError, compute_checksum};
+pub(crate) use twinlog_codec::{Decoder, put_varint};
 use twinlog_consensus::{Entry, EntryPayload, Epoch, LogIndex, Subterm, Term};
-
-/// Bytes that do not follow their format. The text names the part that is wrong.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct DecodeError(pub(crate) &'static str);
-
-/// Returns the CRC-32C of `bytes`.
-pub fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
-
-/// Appends `value` as LEB128.
-#[inline]
-pub(crate) fn put_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
-
-/// A bounds-checked cursor. Fixed-width integers are little-endian.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Decoder<'a> {
-    pub remaining: &'a [u8],
-}
-
-impl<'a> Decoder<'a> {
-    const TRUNCATED: DecodeError = DecodeError("a field extends past the end of the data");
-
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self { remaining: bytes }
-    }
-
-    #[inline(always)]
-    pub fn read_bytes(&mut self, length: u64) -> Result<&'a [u8], DecodeError> {
-        let length = usize::try_from(length).map_err(|_| Self::TRUNCATED)?;
-        self.remaining.split_off(..length).ok_or(Self::TRUNCATED)
-    }
-
-    #[inline(always)]
-    pub fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], DecodeError> {
-        let (array, remaining) = self.remaining.split_first_chunk().ok_or(Self::TRUNCATED)?;
-        self.remaining = remaining;
-        Ok(*array)
-    }
-
-    #[inline(always)]
-    pub fn read_u8(&mut self) -> Result<u8, DecodeError> {
-        self.read_array().map(u8::from_le_bytes)
-    }
-
-    #[inline(always)]
-    pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
-        self.read_array().map(u32::from_le_bytes)
-    }
-
-    pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
-        self.read_array().map(u64::from_le_bytes)
-    }
-
-    #[inline(always)]
-    pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.read_u8()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(DecodeError("a varint is longer than 10 bytes"))
-    }
-}
 
 /// Appends `value` in the postcard encoding.
 pub(crate) fn put_value(output: &mut Vec<u8>, value: &impl Serialize) {
@@ -126,4 +54,12 @@ pub(crate) fn decode_entries(bytes: &Bytes) -> impl Iterator<Item = Result<Entry
     std::iter::from_fn(move || {
         (!decoder.remaining.is_empty()).then(|| read_entry(&mut decoder).inspect_err(|_| decoder.remaining = &[]))
     })
+}
+
+/// Returns the approximate encoded size of an entry's payload.
+pub(crate) fn get_payload_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Command(bytes) => bytes.len(),
+        EntryPayload::EpochStart(start) => size_of_val(&**start),
+    }
 }

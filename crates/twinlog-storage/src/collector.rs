@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use twinlog_consensus::Entry;
 
-use crate::command::{get_payload_bytes, iterate_records};
+use twinlog_state_machine::iterate_records;
+
+use crate::codec::get_payload_bytes;
 use crate::{ReadLimits, Record};
 
 /// Collects at least one entry, and then entries up to a number of payload bytes.

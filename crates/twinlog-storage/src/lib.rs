@@ -5,12 +5,10 @@
 
 mod codec;
 mod collector;
-mod command;
 mod config;
 mod disk;
 mod error;
 mod file_system;
-mod group_state;
 mod job;
 mod memory;
 mod offline;
@@ -21,7 +19,6 @@ mod types;
 mod wal;
 
 pub use codec::{DecodeError, compute_checksum};
-pub use command::{Command, CommandEncoder, ProducerId, ProducerIds, ProducerTag, RecordRef, Records};
 pub use config::StorageConfig;
 pub use disk::node_file::NodeFile;
 pub use error::{OpenError, StorageError};
@@ -29,12 +26,12 @@ pub use file_system::{
     DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
     SimulatedFileSystem,
 };
-pub use group_state::{GroupState, Producer, ProducerResult};
 pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, Lane};
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::Storage;
 pub use twinlog_format::FormatVersion;
+pub use twinlog_state_machine::{Command, CommandEncoder, LatestRecord, ProducerId, ProducerTag, Record, RecordRef};
 pub use types::*;
 pub use wal::fuzzing::replay_wal_bytes;
 

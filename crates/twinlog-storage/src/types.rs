@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
 
-use crate::{NodeFile, StorageError};
+use crate::{LatestRecord, NodeFile, Record, StorageError};
 
 /// Numbers the writes of a node, over all groups. Writes become durable in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,23 +20,6 @@ pub enum Lookup<T> {
     Ready(T),
     /// Exactly one later [`Event`] with this ticket carries the result.
     Pending(Ticket),
-}
-
-/// A committed record. Its bytes share larger buffers, so copy whatever is kept for long.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record {
-    pub offset: u64,
-    pub key: Bytes,
-    pub value: Bytes,
-    pub is_tombstone: bool,
-}
-
-/// The latest record of a key that has not been deleted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LatestRecord {
-    pub offset: u64,
-    /// Empty for [`KeyDetail::Version`].
-    pub value: Bytes,
 }
 
 /// What a key lookup returns.

@@ -7,11 +7,12 @@ use prost::Message;
 use twinlog_consensus::{CommitMode, GroupId, LogIndex, Term};
 use twinlog_proto::limits::MAX_UNCONFIRMED_RESULTS;
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
-use twinlog_storage::{
-    KeyDetail, LatestRecord, Lookup, ProducerId, ProducerResult, ProducerTag, RecordRef, StorageError, Ticket,
+use twinlog_state_machine::{
+    AppliedState, LatestRecord, LatestRecords, ProducerId, ProducerResult, ProducerTag, RecordRef, evaluate_append,
+    list_examined_keys,
 };
+use twinlog_storage::{KeyDetail, Lookup, StorageError, Ticket};
 
-use super::conditions::{LatestRecords, evaluate_append, list_examined_keys};
 use super::errors::convert_storage_error;
 use super::release::ReplyBasis;
 use super::{Call, DiskRead};
@@ -179,7 +180,7 @@ impl Group {
         }
     }
 
-    fn get_tail_state(&self) -> &twinlog_storage::GroupState {
+    fn get_tail_state(&self) -> &AppliedState {
         &self.tail.as_ref().expect("only a leader serves calls").state
     }
 
@@ -191,15 +192,14 @@ impl Group {
         read_result: Option<bool>,
         new_producer_proof: &mut Option<(Term, u64)>,
     ) -> Result<(), EarlyExit> {
-        let tail = self.tail.as_mut().expect("only a leader serves calls");
-        let expired_count = tail.state.get_expired_producer_count();
+        let expired_count = self.get_tail_state().get_expired_producer_count();
         if expired_count == 0
             || *new_producer_proof == Some((self.replica.get_epoch().term, expired_count))
-            || tail.state.get_producer(producer_id).is_some()
+            || self.get_tail_state().get_producer(producer_id).is_some()
         {
             return Ok(());
         }
-        let is_expired = tail.get_overlay(&mut host.storage, self.id).expired_producers.contains(&producer_id)
+        let is_expired = self.get_overlay(host).expired_producers.contains(&producer_id)
             || read_result
                 .map_or_else(|| get_ready_value(host.storage.read_producer_expiry(self.id, producer_id)), Ok)?;
         if is_expired {
@@ -266,7 +266,7 @@ impl Group {
             if has_balance { KeyDetail::Value { max_bytes: MAX_EXAMINED_VALUE_BYTES } } else { KeyDetail::Version };
         let applied_records =
             read_result.map_or_else(|| get_ready_value(host.storage.read_keys(self.id, &keys, detail)), Ok)?;
-        let overlay = self.tail.as_mut().expect("only a leader serves calls").get_overlay(&mut host.storage, self.id);
+        let overlay = self.get_overlay(host);
         let latest_records = keys.into_iter().zip(applied_records).filter_map(|(key, applied_record)| {
             Some((&key[..], overlay.records.get(key).cloned().unwrap_or(applied_record)?))
         });

@@ -2,11 +2,15 @@
 
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_storage::{Record, StorageError, Ticket};
+use twinlog_state_machine::{LatestRecord, Record};
+use twinlog_storage::{StorageError, Ticket};
 
 use super::errors::convert_storage_error;
-use super::{Call, Caller, append, conditions};
+use super::{Call, Caller, append};
 use crate::Shard;
+
+/// The result of a key lookup in storage.
+pub(crate) type KeyLookupResult = Result<Vec<Option<LatestRecord>>, StorageError>;
 
 /// A call that waits for a disk read.
 pub(super) enum DiskRead {
@@ -41,7 +45,7 @@ impl Shard {
         }
     }
 
-    pub(crate) fn handle_keys_read(&mut self, ticket: Ticket, result: conditions::KeyLookupResult) {
+    pub(crate) fn handle_keys_read(&mut self, ticket: Ticket, result: KeyLookupResult) {
         match self.host.calls.disk_reads.remove(&ticket) {
             Some((group_id, DiskRead::Append(append))) => {
                 self.resume_append(

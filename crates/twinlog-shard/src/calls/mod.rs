@@ -7,7 +7,6 @@
 
 mod admission;
 mod append;
-mod conditions;
 mod disk_reads;
 mod dispatch;
 mod errors;
@@ -20,11 +19,12 @@ use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
 use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply};
-use twinlog_storage::{CommandEncoder, Ticket};
+use twinlog_state_machine::CommandEncoder;
+pub(crate) use twinlog_state_machine::LogTail;
+use twinlog_storage::Ticket;
 use twinlog_witness::ProbeTicket;
 
 use self::disk_reads::DiskRead;
-pub(crate) use self::log_tail::LogTail;
 use self::read::{LongPoll, UnconfirmedRead};
 use self::release::PendingReply;
 use crate::host::Host;

@@ -8,7 +8,7 @@ use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_T
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
 use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError};
 
-use super::conditions::KeyLookupResult;
+use super::disk_reads::KeyLookupResult;
 use super::errors::convert_storage_error;
 use super::{Call, Caller, DiskRead};
 use crate::Shard;
@@ -53,18 +53,15 @@ impl Host {
         result: KeyLookupResult,
     ) {
         let log = self.storage.get_log(group_id).ok_or(StorageError::UnknownGroup(group_id));
-        let reply = log.and_then(|log| {
-            let results = call.request.keys.into_iter().zip(result?).map(|(key, latest)| api::KeyResult {
-                record: latest.map(|latest| api::Record {
-                    offset: latest.offset,
-                    key,
-                    value: latest.value,
-                    tombstone: false,
-                }),
+        let reply =
+            log.and_then(|log| {
+                let results =
+                    call.request.keys.into_iter().zip(result?).map(|(key, latest)| api::KeyResult {
+                        record: latest.map(|latest| latest.into_api_record(key)),
+                    });
+                let end_offset = log.get_state().get_next_offset();
+                Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
             });
-            let end_offset = log.get_state().get_next_offset();
-            Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
-        });
         self.send_reply(
             call.caller,
             reply.unwrap_or_else(|error| Reply::Error(convert_storage_error(error).with_header(header))),
@@ -84,14 +81,7 @@ impl Host {
             }
         };
         let records = records.into_iter().take_while(|record| record.offset < reply.end_offset);
-        reply.records = records
-            .map(|Record { offset, key, value, is_tombstone }| api::Record {
-                offset,
-                key,
-                value,
-                tombstone: is_tombstone,
-            })
-            .collect();
+        reply.records = records.map(api::Record::from).collect();
         self.send_reply(caller, Reply::Read(reply));
     }
 }
@@ -180,7 +170,7 @@ impl Group {
         }
         let two_copy_offset = self.get_two_copy_offset(host);
         let reply =
-            api::ReadReply { header: Some(header), records: Vec::new(), end_offset, two_copy_offset, start_offset };
+            api::ReadReply { header: Some(header), end_offset, two_copy_offset, start_offset, ..Default::default() };
         let apply_default = |limit: u32, default: usize| if limit == 0 { default } else { limit as usize };
         let limits = ReadLimits {
             max_records: apply_default(request.max_records, DEFAULT_READ_RECORDS),

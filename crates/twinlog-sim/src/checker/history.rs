@@ -98,7 +98,13 @@ impl History {
                 value = balance.to_string().into();
             }
             let offset = end_offset + u64::from(index);
-            records.push(Record { offset, key: new_record.key.clone(), value, tombstone: new_record.tombstone });
+            records.push(Record {
+                offset,
+                key: new_record.key.clone(),
+                value,
+                tombstone: new_record.tombstone,
+                ..Default::default()
+            });
         }
         Ok(records)
     }
@@ -126,7 +132,13 @@ impl History {
                     if !key.is_empty() {
                         self.offsets_by_key.entry(key.clone()).or_default().push(offset);
                     }
-                    self.records.push(Record { offset, key, value, tombstone: record.is_tombstone });
+                    self.records.push(Record {
+                        offset,
+                        key,
+                        value,
+                        tombstone: record.is_tombstone,
+                        ..Default::default()
+                    });
                 }
                 producer.map_or(Ok(()), |producer| self.log_outcome(index, producer))?;
             }

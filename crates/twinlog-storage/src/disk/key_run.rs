@@ -8,12 +8,12 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use twinlog_consensus::Entry;
+use twinlog_state_machine::{IndexRow, ProducerId, visit_index_rows};
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
 use super::pacer::Pacer;
 use super::{Disk, JobError, ReadError};
 use crate::codec::{DecodeError, compute_checksum};
-use crate::command::{Command, ProducerId, get_command};
 
 const ROW_BYTES: usize = 24;
 const ROWS_PER_PAGE: u64 = 170;
@@ -76,19 +76,15 @@ impl KeyHasher {
     }
 
     /// Visits the rows that `entry` adds to the key index, in order.
-    pub fn visit_rows(&self, entry: &Entry, visit: impl FnMut(KeyRow)) {
-        match get_command(entry) {
-            Some(Command::Append { records, .. }) => records
-                .filter(|(_, record)| !record.key.is_empty())
-                .map(|(offset, record)| (self.hash_key(record.key), Version::new(offset, record.is_tombstone)))
-                .for_each(visit),
-            Some(Command::ExpireProducers(producer_ids)) => {
-                producer_ids
-                    .map(|producer_id| (self.hash_producer(producer_id), Version::PRODUCER_EXPIRY))
-                    .for_each(visit);
+    pub fn visit_rows(&self, entry: &Entry, mut visit: impl FnMut(KeyRow)) {
+        visit_index_rows(entry, |row| match row {
+            IndexRow::Record { key, offset, is_tombstone } => {
+                visit((self.hash_key(key), Version::new(offset, is_tombstone)))
             }
-            _ => {}
-        }
+            IndexRow::ExpiredProducer(producer_id) => {
+                visit((self.hash_producer(producer_id), Version::PRODUCER_EXPIRY))
+            }
+        });
     }
 }
 

@@ -5,6 +5,7 @@ use std::{io, ops::ControlFlow, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, LogIndex};
+use twinlog_state_machine::iterate_records;
 
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyRun, write_run};
@@ -12,7 +13,6 @@ use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::command::iterate_records;
 use crate::{DecodeError, OpenMode, Record};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use twinlog_consensus::{Entry, EntryPayload, LogIndex};
+use twinlog_consensus::{Entry, LogIndex};
+use twinlog_state_machine::{CommandEncoder, compact_entry, get_entry_offsets, iterate_records};
 
 use super::damage::{KeptDamage, drop_damage};
 use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
@@ -10,7 +11,7 @@ use super::layout::{Layout, LayoutWriter};
 use super::pacer::Pacer;
 use super::segment::{Segment, SegmentBuilder, scan_paced};
 use super::{Disk, JobError, ReadError};
-use crate::command::{Command, CommandEncoder, get_command, get_payload_bytes, iterate_records};
+use crate::codec::get_payload_bytes;
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
@@ -168,14 +169,14 @@ pub(super) fn compact_entries(
     let disk = writer.segments.disk;
     let is_kept_whole = |entry: &Entry| {
         entry.index > layout.compacted_index
-            && matches!(get_command(entry), Some(Command::Append { records, .. }) if records.get_offsets().end > trim_offset)
+            && get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_offset)
     };
     let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
     let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones)?;
 
     let mut encoder = CommandEncoder::default();
     let retained: Vec<_> =
-        trimmed.iter().filter_map(|entry| retain_records(entry, &latest_offsets, &mut encoder)).collect();
+        trimmed.iter().filter_map(|entry| compact_entry(entry, &latest_offsets, &mut encoder)).collect();
     let mut segments = Vec::new();
     for part in [&retained, kept] {
         let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
@@ -199,7 +200,7 @@ fn find_latest_records(
     tombstones: Tombstones,
 ) -> Result<Vec<u64>, ReadError> {
     let mut rows: Vec<KeyRow> = Vec::new();
-    for entry in entries.iter().filter(|entry| matches!(get_command(entry), Some(Command::Append { .. }))) {
+    for entry in entries.iter().filter(|entry| get_entry_offsets(entry).is_some()) {
         disk.key_hasher.visit_rows(entry, |row| rows.push(row));
     }
     rows.sort_unstable();
@@ -216,18 +217,4 @@ fn find_latest_records(
     let mut offsets: Vec<_> = retained.map(|((_, version), _)| version.get_offset()).collect();
     offsets.sort_unstable();
     Ok(offsets)
-}
-
-/// Returns what is left of a trimmed entry.
-fn retain_records(entry: &Entry, latest_offsets: &[u64], encoder: &mut CommandEncoder) -> Option<Entry> {
-    match get_command(entry)? {
-        Command::Append { timestamp_ms, records, .. } => {
-            let mut retained = records.filter(|(offset, _)| latest_offsets.binary_search(offset).is_ok()).peekable();
-            retained.peek()?;
-            let command = encoder.encode_sparse_append(timestamp_ms, records.get_offsets(), None, retained);
-            Some(Entry { index: entry.index, epoch: entry.epoch, payload: EntryPayload::Command(command) })
-        }
-        Command::ExpireProducers(_) => Some(entry.clone()),
-        Command::Refusal { .. } | Command::Trim { .. } => None,
-    }
 }

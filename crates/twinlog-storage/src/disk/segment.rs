@@ -5,12 +5,12 @@ use std::{io, ops::ControlFlow, ops::Range};
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, LogIndex};
+use twinlog_state_machine::summarize_entry;
 
 use super::data_file::{DataWriter, Extent, ExtentReader, WRITE_BYTES};
 use super::pacer::Pacer;
 use super::{Disk, ReadError};
-use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, put_entry};
-use crate::command::{Command, get_command, get_payload_bytes};
+use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
 
 const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.
@@ -87,11 +87,14 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             index_checksum: 0,
         });
         segment.last_index = entry.index;
-        if let Some(Command::Append { timestamp_ms, records, .. }) = get_command(entry) {
+        let summary = summarize_entry(entry);
+        if let Some(timestamp_ms) = summary.timestamp_ms {
             let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
             segment.timestamps_ms = Some((first.min(timestamp_ms), last.max(timestamp_ms)));
-            segment.record_count += records.count() as u64;
-            self.end_offset = records.get_offsets().end;
+        }
+        segment.record_count += summary.record_count;
+        if let Some(offsets) = summary.offsets {
+            self.end_offset = offsets.end;
         }
         put_entry(&mut self.block, entry);
         if self.block.len() as u64 >= config.block_bytes {

@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, prefetch_value};
+use twinlog_state_machine::{AppliedState, LogView, iterate_records, verify_entry};
 
 use super::Arena;
 use super::key_table::KeyTable;
 use super::memtable::{LogEnd, Memtable, Slot};
-use crate::codec::{decode_value, encode_value};
 use crate::collector::RecordCollector;
-use crate::command::{Command, get_command, iterate_records};
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::{Checkpoint, StoredReplica};
-use crate::{DecodeError, DiskStatus, GroupState, RetentionLimits, StorageError, WriteSequence};
+use crate::{DecodeError, DiskStatus, RetentionLimits, StorageError, WriteSequence};
 
 /// The most applied entries that a key lookup may have to index first.
 const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
@@ -37,7 +36,7 @@ pub enum CommitPrefetchStep {
 pub struct GroupLog {
     pub(crate) memtable: Memtable,
     summary: LogSummary,
-    state: GroupState,
+    state: AppliedState,
     applied: LogEnd,
     /// True if the replica has changed since its state was last captured for a checkpoint.
     pub(super) is_dirty: bool,
@@ -52,7 +51,7 @@ pub struct GroupLog {
 impl GroupLog {
     pub(super) fn load(stored: StoredReplica, arena: &mut Arena) -> Result<Self, DecodeError> {
         let checkpoint = stored.checkpoint.clone();
-        let state: GroupState = decode_value(&checkpoint.state)?;
+        let state = AppliedState::decode(&checkpoint.state)?;
         if checkpoint.summary.validate().is_err() || checkpoint.summary.get_last_index() != stored.layout.last_index {
             return Err(DecodeError("the summary of a checkpoint does not match its segments"));
         }
@@ -101,17 +100,15 @@ impl GroupLog {
                 }
             }
             CommitPrefetchStep::Results => {
-                if let Some(Command::Append { producer: Some(tag), .. }) =
-                    self.get_unapplied_entries().next().and_then(get_command)
-                {
-                    self.state.prefetch_results(tag.producer_id);
+                if let Some(entry) = self.get_unapplied_entries().next() {
+                    self.state.prefetch_for_entry(entry);
                 }
             }
         }
     }
 
     /// Returns the state at the applied index.
-    pub fn get_state(&self) -> &GroupState {
+    pub fn get_state(&self) -> &AppliedState {
         &self.state
     }
 
@@ -222,10 +219,7 @@ impl GroupLog {
         self.check_index(entry.index, end.index.get_next(), end.index.get_next())?;
         let group_id = self.get_group_id();
         let describe_error = |error| StorageError::InvalidEntry { group_id, index: entry.index, error };
-        if let EntryPayload::Command(bytes) = &entry.payload
-            && let Command::Append { records, .. } = Command::verify(bytes).map_err(describe_error)?
-            && records.get_offsets().start != end.offset
-        {
+        if verify_entry(entry).map_err(describe_error)?.is_some_and(|offsets| offsets.start != end.offset) {
             return Err(describe_error(DecodeError("its first offset is not the next offset of the log")));
         }
         self.summary
@@ -256,9 +250,7 @@ impl GroupLog {
         for entry in
             self.memtable.get_entries_after(self.applied.index).take((commit_index.0 - self.applied.index.0) as usize)
         {
-            if let Some(command) = get_command(entry) {
-                self.state.apply(entry.index, &command);
-            }
+            self.state.apply_entry(entry);
         }
         let previous = std::mem::replace(&mut self.applied, self.memtable.get_end_at(commit_index));
         let has_backlog = |indexed_index: LogIndex| commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT;
@@ -322,7 +314,7 @@ impl GroupLog {
             hard_state: self.hard_state.clone(),
             disk_status: self.disk_status,
             summary,
-            state: encode_value(&self.state),
+            state: self.state.encode(),
             start_offset: self.state.get_start_offset(),
             unapplied_entries: self.get_unapplied_entries().cloned().collect(),
         };
@@ -334,5 +326,15 @@ impl GroupLog {
         let result = update(Arc::make_mut(&mut self.stored.layout));
         self.summary.compact(self.stored.layout.compacted_index);
         result
+    }
+}
+
+impl LogView for GroupLog {
+    fn get_applied_state(&self) -> (LogIndex, &AppliedState) {
+        (self.applied.index, &self.state)
+    }
+
+    fn get_entries_after(&self, index: LogIndex) -> impl Iterator<Item = &Entry> {
+        self.memtable.get_entries_after(index)
     }
 }

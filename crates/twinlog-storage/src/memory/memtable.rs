@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{Entry, EntryPayload, LogIndex, prefetch_address};
+use twinlog_state_machine::get_entry_offsets;
 
 use super::Arena;
-use crate::command::{Command, get_command, get_payload_bytes};
+use crate::codec::get_payload_bytes;
 
 /// The memory of one entry besides its payload: its slot, spare capacity and a row of the key table.
 pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 160;
@@ -116,8 +117,8 @@ impl Memtable {
     pub fn push_entry(&mut self, entry: &Entry, arena: &mut Arena) {
         self.end.index = entry.index;
         self.end.byte_count += get_payload_bytes(entry) as u64;
-        if let Some(Command::Append { records, .. }) = get_command(entry) {
-            self.end.offset = records.get_offsets().end;
+        if let Some(offsets) = get_entry_offsets(entry) {
+            self.end.offset = offsets.end;
         }
         let entry = copy_entry(entry, arena);
         if self.checkpoint_number == arena.checkpoint_number {
@@ -154,7 +155,7 @@ impl Memtable {
 
 fn copy_entry(entry: &Entry, arena: &mut Arena) -> Entry {
     let payload = match &entry.payload {
-        EntryPayload::Command(bytes) => EntryPayload::Command(arena.copy_bytes(bytes)),
+        EntryPayload::Command(bytes) => EntryPayload::Command(arena.payloads.copy_bytes(bytes)),
         start @ EntryPayload::EpochStart(_) => start.clone(),
     };
     Entry { index: entry.index, epoch: entry.epoch, payload }

@@ -5,14 +5,14 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId, LogIndex};
+use twinlog_state_machine::AppliedState;
 
 use super::memtable::Slot;
 use super::{Arena, GroupLog};
-use crate::codec::encode_value;
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::LayoutExtension;
 use crate::disk::manifest::{ArchivedReplica, Checkpoint, Manifest, StoredReplica, WalStart};
-use crate::{DecodeError, DiskStatus, GroupState, StorageError, WriteSequence};
+use crate::{DecodeError, DiskStatus, StorageError, WriteSequence};
 
 /// Values that take long to drop. A background job drops them.
 pub(crate) type Garbage = Vec<Box<dyn Send>>;
@@ -37,7 +37,7 @@ impl StoredReplica {
     /// Returns a replica with an empty log, which the write `sequence` creates.
     pub fn new_empty(group_id: GroupId, sequence: WriteSequence, hard_state: Bytes) -> Self {
         let checkpoint =
-            Checkpoint { sequence, hard_state, state: encode_value(&GroupState::default()), ..Checkpoint::default() };
+            Checkpoint { sequence, hard_state, state: AppliedState::default().encode(), ..Checkpoint::default() };
         Self { group_id, checkpoint: Arc::new(checkpoint), layout: Arc::default(), staged: None }
     }
 }

@@ -7,7 +7,9 @@ use twinlog_consensus::{
     Entry, EntryPayload, Epoch, EpochStart, Generation, LogIndex, NodeId, Pair, ReplicaId, StorageId, StoreId, Subterm,
     Term,
 };
-use twinlog_storage::{Command, CommandEncoder, GroupState, LatestRecord, ProducerId, ProducerTag, Record, RecordRef};
+use twinlog_state_machine::{
+    AppliedState, Command, CommandEncoder, LatestRecord, ProducerId, ProducerTag, Record, RecordRef,
+};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ModelLog {
@@ -17,7 +19,7 @@ pub struct ModelLog {
 /// The result of applying a prefix of a [`ModelLog`].
 #[derive(Default)]
 pub struct ModelState {
-    pub state: GroupState,
+    pub state: AppliedState,
     pub records: Vec<Record>,
     pub latest_records: BTreeMap<Bytes, LatestRecord>,
     pub expired_producers: Vec<ProducerId>,

@@ -21,7 +21,7 @@ async fn generated_client_works_through_every_node() {
 
         let get = stub.get(GetRequest { group: Some(0), ..GetRequest::new(["absent", "key"]) }).await.unwrap();
         let records: Vec<_> = get.get_ref().results.iter().map(|result| result.record.clone()).collect();
-        let record = Record { offset, key: "key".into(), value: node_id.to_string().into(), tombstone: false };
+        let record = Record { offset, key: "key".into(), value: node_id.to_string().into(), ..Default::default() };
         assert_eq!((records, get.get_ref().end_offset), (vec![None, Some(record.clone())], offset + 1));
         assert_eq!(stub.read(create_read(offset)).await.unwrap().into_inner().records, [record]);
         assert_eq!(

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
+use twinlog_state_machine::AppliedState;
 
 use super::message::{Message, Offer};
 use super::receiver::{Download, Goal};
-use crate::codec::decode_value;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::{Checkpoint, StagedData, StoredReplica};
-use crate::{DecodeError, Event, GroupState, Storage, StorageError, WriteSequence};
+use crate::{DecodeError, Event, Storage, StorageError, WriteSequence};
 
 /// Returns whether `offer` can continue `candidate`, so that only the later entries are transferred.
 fn can_continue(candidate: &StagedData, offer: &Offer) -> bool {
@@ -27,7 +27,7 @@ fn can_continue(candidate: &StagedData, offer: &Offer) -> bool {
 
 impl Storage {
     pub(super) fn handle_offer(&mut self, group_id: GroupId, peer: NodeId, offer: Offer) -> Result<(), DecodeError> {
-        let state: GroupState = decode_value(&offer.state)?;
+        let state = AppliedState::decode(&offer.state)?;
         if offer.summary.validate().is_err() || offer.summary.get_compacted_index() < offer.prefix.compacted_index {
             return Err(DecodeError("the log summary of a snapshot is invalid"));
         }

@@ -31,7 +31,7 @@ pub fn parse_json_record(line: &[u8]) -> anyhow::Result<NewRecord> {
     let JsonRecord { key, key_base64, value, value_base64, tombstone, .. } = serde_json::from_slice(line)?;
     ensure!(value.is_some() || value_base64.is_some() || tombstone, "it has none of value, value_base64 and tombstone");
     let (key, value) = (decode_field("key", key, key_base64)?, decode_field("value", value, value_base64)?);
-    Ok(NewRecord { key, value, tombstone, add: None })
+    Ok(NewRecord { key, value, tombstone, ..Default::default() })
 }
 
 fn decode_field(name: &str, text: Option<String>, base64: Option<String>) -> anyhow::Result<Bytes> {
@@ -124,7 +124,12 @@ mod tests {
         ] {
             let NewRecord { key, value, tombstone, .. } = expected.clone();
             let mut line = Vec::new();
-            write_json_line(&mut line, &ReplyHeader::default(), &Record { offset: 9, key, value, tombstone }).unwrap();
+            write_json_line(
+                &mut line,
+                &ReplyHeader::default(),
+                &Record { offset: 9, key, value, tombstone, ..Default::default() },
+            )
+            .unwrap();
             assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
             assert_eq!(parse_json_record(&line).unwrap(), expected);
         }

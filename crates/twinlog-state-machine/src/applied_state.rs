@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{LogIndex, prefetch_front, prefetch_value};
+use twinlog_codec::DecodeError;
+use twinlog_consensus::{Entry, LogIndex, prefetch_front, prefetch_value};
 
-use crate::command::{Command, ProducerId, ProducerTag};
+use crate::{Command, ProducerId, ProducerTag, get_command};
 
 /// The state that results from applying a prefix of a group's log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupState {
+pub struct AppliedState {
     next_offset: u64,
     start_offset: u64,
     expired_producer_count: u64,
@@ -37,7 +39,32 @@ pub struct ProducerResult {
     pub outcome: Box<[u8]>,
 }
 
-impl GroupState {
+impl AppliedState {
+    /// Returns the encoding that checkpoints and snapshots hold.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("the state has known lengths").into_boxed_slice().into()
+    }
+
+    /// Decodes the output of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        postcard::from_bytes(bytes).map_err(|_| DecodeError("the state of a group is malformed"))
+    }
+
+    /// Applies the next entry of the log.
+    #[inline]
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        if let Some(command) = get_command(entry) {
+            self.apply(entry.index, &command);
+        }
+    }
+
+    /// Starts to load what [`Self::apply_entry`] needs. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_for_entry(&self, entry: &Entry) {
+        if let Some(Command::Append { producer: Some(tag), .. }) = get_command(entry) {
+            self.prefetch_results(tag.producer_id);
+        }
+    }
+
     /// Applies the command of the entry at `index`.
     #[inline]
     pub fn apply(&mut self, index: LogIndex, command: &Command<'_>) {

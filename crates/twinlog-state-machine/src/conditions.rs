@@ -4,22 +4,20 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use twinlog_proto::v1::{self as api, ErrorCode, condition::Kind};
-use twinlog_storage::{LatestRecord, StorageError};
 
-/// The result of a key lookup in storage.
-pub(crate) type KeyLookupResult = Result<Vec<Option<LatestRecord>>, StorageError>;
+use crate::LatestRecord;
 
 /// The latest record of each key that an append examines. Absent and deleted keys are missing.
-pub(super) type LatestRecords<'a> = BTreeMap<&'a [u8], LatestRecord>;
+pub type LatestRecords<'a> = BTreeMap<&'a [u8], LatestRecord>;
 
 /// Returns the keys whose latest record decides the outcome of `request`.
-pub(super) fn list_examined_keys(request: &api::AppendRequest) -> Vec<&Bytes> {
+pub fn list_examined_keys(request: &api::AppendRequest) -> Vec<&Bytes> {
     let balance_keys = request.records.iter().filter(|record| record.add.is_some()).map(|record| &record.key);
     request.conditions.iter().filter_map(api::Condition::get_key).chain(balance_keys).collect()
 }
 
 /// Returns the resulting balance of each record with `add`, or the refusal of the whole append.
-pub(super) fn evaluate_append(
+pub fn evaluate_append(
     request: &api::AppendRequest,
     next_offset: u64,
     latest_records: &LatestRecords<'_>,

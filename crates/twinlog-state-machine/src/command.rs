@@ -3,9 +3,7 @@
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, Decoder, compute_checksum, put_varint};
-use crate::memory::Arena;
-use twinlog_consensus::{Entry, EntryPayload};
+use twinlog_codec::{ByteArena, DecodeError, Decoder, compute_checksum, put_varint};
 
 const CHECKSUM_BYTES: usize = 4;
 const KIND_APPEND: u8 = 1;
@@ -116,39 +114,6 @@ impl<'a> Command<'a> {
     }
 }
 
-/// Returns the command of an entry that storage has accepted, or `None` for the start of an epoch.
-#[inline(always)]
-pub(crate) fn get_command(entry: &Entry) -> Option<Command<'_>> {
-    match &entry.payload {
-        EntryPayload::Command(bytes) => Command::parse(bytes).ok(),
-        EntryPayload::EpochStart(_) => None,
-    }
-}
-
-/// Returns the approximate encoded size of an entry's payload.
-pub(crate) fn get_payload_bytes(entry: &Entry) -> usize {
-    match &entry.payload {
-        EntryPayload::Command(bytes) => bytes.len(),
-        EntryPayload::EpochStart(start) => size_of_val(&**start),
-    }
-}
-
-/// Iterates over the records of an entry from `from_offset`. They share the entry's payload.
-pub(crate) fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<Item = crate::Record> {
-    let append = match (&entry.payload, get_command(entry)) {
-        (EntryPayload::Command(bytes), Some(Command::Append { records, .. })) => Some((bytes, records)),
-        _ => None,
-    };
-    append.into_iter().flat_map(move |(bytes, records)| {
-        records.skip_while(move |(offset, _)| *offset < from_offset).map(|(offset, record)| crate::Record {
-            offset,
-            key: bytes.slice_ref(record.key),
-            value: bytes.slice_ref(record.value),
-            is_tombstone: record.is_tombstone,
-        })
-    })
-}
-
 #[inline(always)]
 fn read_producer_tag<'a>(decoder: &mut Decoder<'a>) -> Result<ProducerTag<'a>, DecodeError> {
     let producer_id = ProducerId(u128::from_le_bytes(decoder.read_array()?));
@@ -209,7 +174,7 @@ impl Iterator for ProducerIds<'_> {
 #[derive(Debug, Default)]
 pub struct CommandEncoder {
     scratch: Vec<u8>,
-    arena: Arena,
+    arena: ByteArena,
 }
 
 impl CommandEncoder {
