@@ -59,7 +59,9 @@
 
 mod client;
 mod config;
-mod dispatcher;
+// Public only for the simulator, which drives it without sockets.
+#[doc(hidden)]
+pub mod dispatcher;
 mod driver;
 mod subscription;
 

@@ -1,4 +1,5 @@
-//! Open-loop clients that retry, hedge, pipeline and replay their requests.
+//! The open-loop load, and clients that do what the client library does not: they set their own sequences, call
+//! deposed leaders, and replay old requests.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -110,17 +111,23 @@ impl Simulation {
     }
 
     /// Starts a burst of requests, and schedules the next one.
-    pub(crate) fn create_operations(&mut self) {
+    pub(crate) fn create_operations(&mut self) -> Result<(), Violation> {
         let request_rate = self.clients.request_rate;
         if request_rate <= 0.0 {
-            return self.schedule(HEDGE_DELAY, Event::CreateOperation);
+            self.schedule(HEDGE_DELAY, Event::CreateOperation);
+            return Ok(());
         }
         let group = self.random.random_range(0..self.config.group_count);
         let key = (self.random.random_range(0..self.config.client_count), group);
         let burst_size = choose(&mut self.random, &[1, 1, 1, 2, 5]);
+        let uses_library = self.config.library_share > 0.0 && self.random.random_bool(self.config.library_share);
         for _ in 0..burst_size {
             let history = self.checker.get_history(group as usize);
             let mut request = draw_request(&mut self.random, group, history, &self.config);
+            if uses_library {
+                self.submit_library_call(key.0, group, request)?;
+                continue;
+            }
             if let Request::Append(append) = &mut request
                 && self.random.random_ratio(4, 5)
             {
@@ -132,6 +139,7 @@ impl Simulation {
         }
         let gap_s = -(1.0 - self.random.random::<f64>()).ln() * f64::from(burst_size) / request_rate;
         self.schedule(Duration::from_secs_f64(gap_s), Event::CreateOperation);
+        Ok(())
     }
 
     fn add_operation(&mut self, session_key: SessionKey, request: Request, is_scripted: bool) -> OperationId {
@@ -176,9 +184,13 @@ impl Simulation {
     }
 
     pub(crate) fn deliver_call(&mut self, operation_id: OperationId, node_id: u32) {
+        let timeout_ms = if self.random.random_ratio(1, 20) { 1 } else { choose(&mut self.random, &[400, 3000]) };
+        self.deliver_call_with_timeout(operation_id, node_id, timeout_ms);
+    }
+
+    pub(crate) fn deliver_call_with_timeout(&mut self, operation_id: OperationId, node_id: u32, timeout_ms: u32) {
         self.clients.call_count += 1;
         let id = self.clients.call_count;
-        let timeout_ms = if self.random.random_ratio(1, 20) { 1 } else { choose(&mut self.random, &[400, 3000]) };
         let request = self.checker.get_request(operation_id).clone();
         let Some(process) = self.nodes[node_id as usize].process.as_deref_mut() else { return };
         tracing::trace!(time = ?self.now, node_id, operation = operation_id, ?request, "a call arrives");

@@ -6,7 +6,7 @@ use twinlog_proto::v1::call_reply::Result as CallResult;
 use twinlog_shard::{Input, Lane};
 use twinlog_storage::Job;
 
-use crate::{FaultId, checker::OperationId, link::ConnectionId, store::StoreRequest};
+use crate::{FaultId, checker::OperationId, library_client::LibraryEvent, link::ConnectionId, store::StoreRequest};
 
 /// Identifies one run of a node's process. Events for an earlier run are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +62,7 @@ pub(crate) enum Event {
         node_id: u32,
         result: Box<CallResult>,
     },
+    Library(LibraryEvent),
     EndFault(FaultId),
     RunController,
 }

@@ -1,7 +1,7 @@
 //! Deterministic simulation of whole twinlog clusters.
 //!
-//! The real shard, consensus, storage and witness scheduler run on a simulated clock, network, store
-//! and disk. One thread executes one event at a time, and one seed determines every choice.
+//! The real shard, consensus, storage, witness scheduler and client dispatcher run on a simulated clock, network,
+//! store and disk. One thread executes one event at a time, and one seed determines every choice.
 //! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
 
 mod checker;
@@ -11,6 +11,7 @@ mod convergence;
 mod disk;
 mod event;
 mod fault;
+mod library_client;
 mod limits;
 mod link;
 mod network;

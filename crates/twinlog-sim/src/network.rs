@@ -56,11 +56,18 @@ impl Simulation {
 
     /// Sends a request or a reply. Across a cut it is lost, or arrives after the cut has ended.
     pub(crate) fn send_message(&mut self, sender: Target, receiver: Target, event: Event) {
-        if !self.is_cut(sender, receiver) {
+        if !self.is_cut(sender, receiver) || self.random.random() {
+            self.send_reliable_message(sender, receiver, event);
+        }
+    }
+
+    /// Sends a message on a connection. Across a cut it arrives after the cut has ended.
+    pub(crate) fn send_reliable_message(&mut self, sender: Target, receiver: Target, event: Event) {
+        if self.is_cut(sender, receiver) {
+            self.stalled_messages.push((sender, receiver, event));
+        } else {
             let latency = self.draw_network_latency(sender, receiver);
             self.schedule(latency, event);
-        } else if self.random.random() {
-            self.stalled_messages.push((sender, receiver, event));
         }
     }
 

@@ -392,8 +392,7 @@ impl Simulation {
         };
         tracing::trace!(operation = attempt.operation_id, ?result, "a shard replies");
         self.checker.check_reply(&attempt, &result, contact)?;
-        let event = Event::DeliverReply { operation_id: attempt.operation_id, node_id, result: Box::new(result) };
-        self.send_message(Target::Node(node_id), Target::Clients, event);
+        self.send_result(attempt.operation_id, node_id, result);
         Ok(())
     }
 

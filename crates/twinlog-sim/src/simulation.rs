@@ -13,6 +13,7 @@ use crate::{
     checker::Checker,
     client::Clients,
     event::{Event, EventQueue},
+    library_client::LibraryClients,
     link::Links,
     node::Node,
     operator::Operator,
@@ -35,6 +36,7 @@ pub struct Simulation {
     pub(crate) links: Links,
     pub(crate) store: Store,
     pub(crate) clients: Clients,
+    pub(crate) library: LibraryClients,
     pub(crate) operator: Operator,
     pub(crate) checker: Checker,
     /// Every version of the metadata. A node's disk holds only the number of its version.
@@ -80,6 +82,7 @@ impl Simulation {
             links: Links::default(),
             store: Store::default(),
             clients: Clients::new(&config),
+            library: LibraryClients::default(),
             operator: Operator::default(),
             checker: Checker::new(config.group_count as usize),
             metadata_versions: BTreeMap::new(),
@@ -91,6 +94,7 @@ impl Simulation {
             config,
         };
         simulation.initialize_cluster()?;
+        simulation.create_library_clients();
         simulation.schedule(Duration::ZERO, Event::CreateOperation);
         Ok(simulation)
     }
@@ -191,10 +195,11 @@ impl Simulation {
             Event::DeliverStoreReply { process, request_time, input } => {
                 self.deliver_store_reply(process, request_time, input);
             }
-            Event::CreateOperation => self.create_operations(),
+            Event::CreateOperation => self.create_operations()?,
             Event::RetryOperation { operation_id, attempt_count } => self.retry_operation(operation_id, attempt_count),
             Event::DeliverCall { operation_id, node_id } => self.deliver_call(operation_id, node_id),
             Event::DeliverReply { operation_id, node_id, result } => self.handle_reply(operation_id, node_id, *result),
+            Event::Library(event) => self.handle_library_event(event)?,
             Event::EndFault(fault_id) => self.end_fault(fault_id),
             Event::RunController => self.run_controller()?,
         }

@@ -1,13 +1,16 @@
 //! Checks what replicas append and commit: promises 1, 2 and 5, and the log's side of R16.
 
-use std::collections::{BTreeMap, btree_map};
+use std::{
+    collections::{BTreeMap, btree_map},
+    slice,
+};
 
 use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
-use twinlog_proto::v1::call::Request;
+use twinlog_proto::v1::{AppendRequest, call::Request};
 use twinlog_storage::{Command, GroupLog, ProducerId, Storage, WriteSequence};
 
-use super::{Checker, EntryId, GroupModel, History, Operation, Proposal};
+use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
 use crate::{
     Violation,
     violation::{require, violation},
@@ -193,8 +196,8 @@ impl GroupModel {
 fn check_append(history: &History, command: &Command, operations: &mut [Operation]) -> Result<(), Violation> {
     let Command::Append { records, .. } = *command else { return Ok(()) };
     let offset = history.get_end_offset();
-    let operation_id = records.clone().next().and_then(|(_, record)| record.value.first_chunk().copied());
-    let operation = operation_id.and_then(|id| operations.get_mut(u64::from_le_bytes(id) as usize));
+    let operation_id = records.clone().next().and_then(|(_, record)| read_operation_id(record.value));
+    let operation = operation_id.and_then(|id| operations.get_mut(id));
     let Some(operation @ Operation { request: Request::Append(_), .. }) = operation else {
         return Err(violation!(RequestOutcome, "no client sent the append at offset {offset}"));
     };
@@ -202,22 +205,22 @@ fn check_append(history: &History, command: &Command, operations: &mut [Operatio
     let earlier_offset = operation.committed_offset.replace(offset);
     require!(earlier_offset.is_none(), RequestOutcome, "the append at offset {offset} repeats {earlier_offset:?}");
     require!(
-        operation.possible_attempt_count > 0 && !operation.has_logged_refusal,
+        operation.possible_attempt_count > 0 && !operation.is_finally_refused,
         RequestOutcome,
         "the append at offset {offset} was reported as not applied"
     );
+    let sent_requests =
+        if operation.transmissions.is_empty() { slice::from_ref(request) } else { &operation.transmissions };
+    let generation = history.entry_ids.last().map_or(0, |id| id.generation.0);
+    let is_allowed = |sent: &AppendRequest| {
+        sent.generation == generation
+            && (sent.after_sequence <= sent.confirmed_sequence
+                || history.has_outcome(ProducerId::from_name(&sent.producer_id), sent.after_sequence))
+    };
     require!(
-        request.generation == history.entry_ids.last().map_or(0, |id| id.generation.0),
+        sent_requests.iter().any(is_allowed),
         RequestOutcome,
-        "the append at offset {offset} is for generation {}",
-        request.generation
-    );
-    require!(
-        request.after_sequence <= request.confirmed_sequence
-            || history.has_outcome(ProducerId::from_name(&request.producer_id), request.after_sequence),
-        RequestOutcome,
-        "the append at offset {offset} precedes its after_sequence {}",
-        request.after_sequence
+        "the append at offset {offset} is not for generation {generation}, or precedes its after_sequence: {sent_requests:?}"
     );
     let expected = history.evaluate_append(request, offset);
     let is_equal = expected.as_ref().is_ok_and(|expected| {

@@ -2,7 +2,9 @@
 //!
 //! After each step of a node, `commit` compares its logs with one reference history per group, and
 //! `reply` compares each reply with that history. The commit order is known, so no search is needed.
+//! `claims` compares the results of the client library with both.
 
+mod claims;
 mod commit;
 mod history;
 mod reply;
@@ -24,6 +26,8 @@ pub(crate) type OperationId = usize;
 pub(crate) struct Checker {
     groups: Vec<GroupModel>,
     operations: Vec<Operation>,
+    /// For each library client, group and generation, the first offset of each successful append.
+    acknowledged_offsets: BTreeMap<(usize, usize, u64), BTreeMap<OperationId, u64>>,
 }
 
 struct GroupModel {
@@ -46,13 +50,20 @@ struct Proposal {
 struct Operation {
     group: usize,
     request: Request,
-    /// The end offset when the first attempt reached a shard.
-    first_end_offset: Option<u64>,
+    /// The operation that tracks the outcome: this one, or the append of which this is one transmission.
+    call_id: OperationId,
+    /// The requests that a dispatcher has sent for this append.
+    transmissions: Vec<AppendRequest>,
+    /// The library client that promises to apply its appends in the order of their submission.
+    ordering_client: Option<usize>,
+    /// The newest generation in which an attempt reached a shard, and the end offset when the first of those did.
+    first_attempt: Option<(Generation, u64)>,
     /// The attempts that reached a shard and were not answered "not applied".
     possible_attempt_count: u32,
     /// The first offset of an append that has committed.
     committed_offset: Option<u64>,
-    has_logged_refusal: bool,
+    /// A refusal was logged, or a dispatcher has told its caller "not applied".
+    is_finally_refused: bool,
 }
 
 impl Checker {
@@ -63,7 +74,11 @@ impl Checker {
             fences: Vec::new(),
             max_allowed_generation: Generation(1),
         };
-        Self { groups: (0..group_count).map(create_group).collect(), operations: Vec::new() }
+        Self {
+            groups: (0..group_count).map(create_group).collect(),
+            operations: Vec::new(),
+            acknowledged_offsets: BTreeMap::new(),
+        }
     }
 
     /// Returns the newest generation in which the group has committed, and its history.
@@ -78,13 +93,21 @@ impl Checker {
         if let Request::Append(AppendRequest { records, .. }) = &mut request {
             records[0].value = [&(operation_id as u64).to_le_bytes(), &records[0].value[..]].concat().into();
         }
+        self.push_operation(group, request)
+    }
+
+    fn push_operation(&mut self, group: usize, request: Request) -> OperationId {
+        let operation_id = self.operations.len();
         self.operations.push(Operation {
             group,
             request,
-            first_end_offset: None,
+            call_id: operation_id,
+            transmissions: Vec::new(),
+            ordering_client: None,
+            first_attempt: None,
             possible_attempt_count: 0,
             committed_offset: None,
-            has_logged_refusal: false,
+            is_finally_refused: false,
         });
         operation_id
     }
@@ -102,6 +125,11 @@ impl Checker {
         let allowed = &mut self.groups[group].max_allowed_generation;
         *allowed = generation.max(*allowed);
     }
+}
+
+/// Returns the ID with which [`Checker::add_operation`] has prefixed the value of a record.
+fn read_operation_id(value: &[u8]) -> Option<OperationId> {
+    value.first_chunk().map(|bytes| u64::from_le_bytes(*bytes) as OperationId)
 }
 
 impl GroupModel {

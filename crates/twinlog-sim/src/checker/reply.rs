@@ -36,20 +36,30 @@ pub(crate) struct Contact {
 impl Checker {
     /// Records that an attempt of an operation reaches a shard now.
     pub fn start_attempt(&mut self, operation_id: OperationId, now: Duration) -> Attempt {
-        let operation = &mut self.operations[operation_id];
+        let call_id = self.operations[operation_id].call_id;
+        let operation = &mut self.operations[call_id];
         let (generation, history) = self.groups[operation.group].get_newest_history();
         let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
         operation.possible_attempt_count += 1;
-        operation.first_end_offset.get_or_insert(end_offset);
+        if operation.first_attempt.is_none_or(|(first_generation, _)| first_generation < generation) {
+            operation.first_attempt = Some((generation, end_offset));
+        }
         Attempt { operation_id, arrival_time: now, generation, start_offset, end_offset }
     }
 
     /// Checks the reply to `attempt`. The storage of the answering node must have been observed first.
     pub fn check_reply(&mut self, attempt: &Attempt, result: &CallResult, contact: Contact) -> Result<(), Violation> {
-        let operation = &mut self.operations[attempt.operation_id];
+        let call_id = self.operations[attempt.operation_id].call_id;
+        if let CallResult::Error(error) = result {
+            self.operations[call_id].possible_attempt_count -= u32::from(error.is_not_applied());
+            self.operations[call_id].is_finally_refused |= error.logged;
+        }
+        let operation = &self.operations[attempt.operation_id];
         let group = &self.groups[operation.group];
         let verdict = match result {
-            CallResult::Error(error) => check_error(group, operation, attempt, error),
+            CallResult::Error(error) => {
+                check_error(group, &self.operations[call_id], &operation.request, attempt, error)
+            }
             _ => check_success(group, operation, attempt, result, contact),
         };
         verdict.map_err(|Violation { property, message }| {
@@ -177,14 +187,11 @@ fn check_read(
 
 fn check_error(
     group: &GroupModel,
-    operation: &mut Operation,
+    operation: &Operation,
+    request: &Request,
     attempt: &Attempt,
     error: &Error,
 ) -> Result<(), Violation> {
-    if error.is_not_applied() {
-        operation.possible_attempt_count -= 1;
-    }
-    operation.has_logged_refusal |= error.logged;
     require!(
         operation.committed_offset.is_none() || (operation.possible_attempt_count > 0 && !error.logged),
         RequestOutcome,
@@ -192,7 +199,7 @@ fn check_error(
         operation.committed_offset
     );
     let (generation, history) = group.get_newest_history();
-    let is_justified = match (error.code(), &operation.request) {
+    let is_justified = match (error.code(), request) {
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),
@@ -230,7 +237,10 @@ fn is_refusal_justified(
 ) -> bool {
     let is_logged = history.has_outcome(ProducerId::from_name(&request.producer_id), request.sequence);
     // A logged refusal can stem from an earlier attempt.
-    let min_end_offset = operation.first_end_offset.filter(|_| error.logged).unwrap_or(attempt.end_offset);
+    let min_end_offset = match operation.first_attempt {
+        Some((_, first_end_offset)) if error.logged => first_end_offset,
+        _ => attempt.end_offset,
+    };
     (request.producer_id.is_empty() || (error.logged && is_logged))
         && (min_end_offset..=history.get_end_offset())
             .any(|offset| history.evaluate_append(request, offset) == Err(refusal))
