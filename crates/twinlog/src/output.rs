@@ -1,17 +1,19 @@
 //! Writes to standard output without the panic of `println!` on a closed pipe.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, BufWriter, StdoutLock, Write};
+use std::os::fd::AsFd;
 
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
-/// The reader of standard output has exited, as `head` does. The command then ends with status 0.
+/// The reader of standard output has exited, as `head` does. A command that only displays data then ends with status 0.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct StdoutClosed;
 
-/// Converts an error of a write to standard output.
+/// Converts an error of a write to standard output, for a command that only displays data.
 pub fn convert_stdout_error(error: io::Error) -> anyhow::Error {
     match error.kind() {
         io::ErrorKind::BrokenPipe => StdoutClosed.into(),
@@ -19,14 +21,31 @@ pub fn convert_stdout_error(error: io::Error) -> anyhow::Error {
     }
 }
 
+/// Converts an error of a write to standard output, for a command whose status 0 means that its output is complete.
+pub fn convert_incomplete_output_error(error: io::Error) -> anyhow::Error {
+    anyhow::Error::new(error).context("the output is incomplete: cannot write to standard output")
+}
+
+/// Flushes standard output to its device if it is a regular file. Some file systems report a full disk only then.
+pub fn sync_stdout() -> io::Result<()> {
+    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if file.metadata()?.is_file() {
+        file.sync_all()?;
+    }
+    Ok(())
+}
+
 /// Locks standard output for bulk output. The caller flushes the writer.
 pub fn open_buffered_stdout() -> BufWriter<StdoutLock<'static>> {
     BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock())
 }
 
-/// Prints `text` and a line feed.
+/// Prints `text` and a line feed. A closed pipe is ignored, so it changes neither the rest of a command nor its status.
 pub fn print_line(text: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{text}").map_err(convert_stdout_error)
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.map_err(convert_stdout_error),
+    }
 }
 
 /// Prints `value` as one line of JSON.

@@ -62,3 +62,10 @@ fn dump_names_the_cause_of_a_failure() {
         );
     }
 }
+
+#[test]
+fn dump_of_records_includes_those_that_have_outlived_a_trim() {
+    let lines = read_lines(run_dump(copy_fixture().path(), &["--group", "0", "--json", "--records"]));
+    let entry: Value = serde_json::from_str(&lines[0]).unwrap();
+    assert_eq!((&entry["records"][0]["offset"], &entry["records"][0]["key_base64"]), (&json!(33), &json!("a2V5LTU=")));
+}

@@ -14,6 +14,7 @@ use super::{ClusterOptions, faults::ignore_missing, process::ProcessHandle};
 use crate::workload::{ClusterShape, Endpoint, Fault, RACK_NAMES, WITNESS_PROCESS_COUNT};
 
 const FILE_NAME: &str = "cluster.json";
+const NODE_CONFIG_FILE_NAME: &str = "node.toml";
 const FORMAT_VERSION: u32 = 1;
 const CERTIFICATE_DAYS: u32 = 3650;
 const MEMORY_DIRECTORY: &str = "/dev/shm";
@@ -121,11 +122,16 @@ impl ClusterFile {
         for path in data_directories.chain(tls_directory) {
             ignore_missing(fs::remove_dir_all(&path)).with_context(|| format!("cannot delete {}", path.display()))?;
         }
+        ignore_missing(fs::remove_file(directory.join(NODE_CONFIG_FILE_NAME)))?;
         Ok(fs::remove_file(directory.join(FILE_NAME))?)
     }
 
     /// Plans the processes of a new cluster, and writes the files that they read. `directory` must be absolute.
     pub(super) fn create_layout(directory: &Path, options: &ClusterOptions, ports: &[u16]) -> Result<Self> {
+        let node_config_path = directory.join(NODE_CONFIG_FILE_NAME);
+        if node_config_path.exists() {
+            bail!("{} exists, but {} has no {FILE_NAME}", node_config_path.display(), directory.display());
+        }
         for subdirectory in ["logs", "faults"] {
             fs::create_dir_all(directory.join(subdirectory))?;
         }
@@ -149,8 +155,6 @@ impl ClusterFile {
             witness.prefix = format!("twinlog-local-{:016x}", rand::random::<u64>());
         }
         witness.validate()?;
-        let node_config_path = directory.join("node.toml");
-        fs::write(&node_config_path, toml::to_string(&std::collections::BTreeMap::from([("witness", &witness)]))?)?;
         let marker_parent = Some(PathBuf::from(MEMORY_DIRECTORY)).filter(|path| path.is_dir());
         let marker_dir = marker_parent
             .unwrap_or_else(std::env::temp_dir)
@@ -180,6 +184,7 @@ impl ClusterFile {
         if let Some(entry) = processes.iter().find(|entry| entry.data_dir.exists()) {
             bail!("{} exists, but {} has no {FILE_NAME}", entry.data_dir.display(), directory.display());
         }
+        fs::write(&node_config_path, toml::to_string(&std::collections::BTreeMap::from([("witness", &witness)]))?)?;
         Ok(Self {
             version: FORMAT_VERSION,
             endpoints,

@@ -21,7 +21,7 @@ pub struct Arguments {
     #[arg(long)]
     group: u32,
     /// The first index to print. Trimmed entries hold only the latest records of keys, and may differ between copies
-    /// [default: the first entry that is not trimmed]
+    /// [default: the first entry that is not trimmed, or with --records the first that is stored]
     #[arg(long, value_name = "INDEX")]
     from_index: Option<u64>,
     /// Print the replica that a forced recovery has retired
@@ -51,7 +51,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .with_context(|| format!("cannot read an archived replica in {directory}"))?;
     } else {
         let log = reader.get_log(group_id).with_context(|| format!("cannot read a replica in {directory}"))?;
-        reader.visit_entries(group_id, from_index.unwrap_or(log.get_first_index()), print_entry)?;
+        // The latest records of keys can be in trimmed entries.
+        let default_index = if arguments.records { LogIndex(0) } else { log.get_first_index() };
+        reader.visit_entries(group_id, from_index.unwrap_or(default_index), print_entry)?;
     }
     result?;
     stdout.flush().map_err(convert_stdout_error)?;

@@ -1,70 +1,13 @@
 //! The data commands, as a shell runs them.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
-use std::process::{Command, Output, Stdio};
+use std::io::{BufRead, BufReader};
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::support::{PROGRAM, run_program};
+use crate::shell::{Shell, assert_failure};
+use crate::support::run_program;
 use crate::*;
-
-/// Runs commands on one cluster, which they find through `TWINLOG_ENDPOINTS`, in a temporary directory.
-struct Shell {
-    cluster: TestCluster,
-    directory: tempfile::TempDir,
-}
-
-impl Shell {
-    async fn start() -> Self {
-        Self { cluster: TestCluster::start(2, 4).await, directory: tempfile::tempdir().unwrap() }
-    }
-
-    fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
-        command.args(arguments.split(' ')).env("TWINLOG_ENDPOINTS", self.cluster.get_layout().endpoints.join(","));
-        command.current_dir(&self.directory).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        command
-    }
-
-    fn run_with_input(&self, arguments: &str, input: &[u8]) -> Output {
-        let mut child = self.create_command(arguments).spawn().unwrap();
-        let _closed_after_an_error = child.stdin.take().unwrap().write_all(input);
-        child.wait_with_output().unwrap()
-    }
-
-    #[track_caller]
-    fn get_bytes(&self, arguments: &str, input: &[u8]) -> Vec<u8> {
-        let output = self.run_with_input(arguments, input);
-        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
-        output.stdout
-    }
-
-    #[track_caller]
-    fn get_text(&self, arguments: &str) -> String {
-        convert_to_text(&self.get_bytes(arguments, b""))
-    }
-
-    #[track_caller]
-    fn get_json(&self, arguments: &str) -> Value {
-        serde_json::from_str(&self.get_text(&format!("{arguments} --json"))).unwrap()
-    }
-
-    #[track_caller]
-    fn assert_fails(&self, arguments: &str, expected_text: &str) {
-        assert_failure(&self.run_with_input(arguments, b""), expected_text);
-    }
-}
-
-#[track_caller]
-fn assert_failure(output: &Output, expected_text: &str) {
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        matches!(output.status.code(), Some(1 | 2)) && message.contains(expected_text),
-        "{}: {message}",
-        output.status
-    );
-}
 
 #[tokio::test]
 async fn append_get_read_and_trim_print_text_and_json() {
@@ -120,7 +63,7 @@ async fn export_and_import_preserve_binary_records_over_many_pages() {
 
     let output = shell.run_with_input("append --group 2 --records-file -", b"{\"value\":\"a\"}\nkey,value\n");
     assert_failure(&output, "stopped after appending the first 0 lines: line 2 is invalid");
-    let mut child = shell.create_command("export --group 0").spawn().unwrap();
+    let mut child = shell.create_command("read --group 0").spawn().unwrap();
     drop(child.stdout.take());
     let output = child.wait_with_output().unwrap();
     assert!(output.status.success() && output.stderr.is_empty(), "a closed pipe caused {output:?}");

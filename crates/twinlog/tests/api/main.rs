@@ -3,10 +3,13 @@
 mod calls;
 mod commands;
 mod damage;
+mod exports;
+mod imports;
 mod ledger;
 mod request_limits;
 mod retention;
 mod retries;
+mod shell;
 mod subscriptions;
 #[path = "../support/mod.rs"]
 mod support;

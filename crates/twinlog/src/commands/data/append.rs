@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -11,6 +12,7 @@ use serde_json::json;
 use twinlog_client::limits::MAX_VALUE_BYTES;
 use twinlog_client::{AppendReply, AppendRequest, Condition, NewRecord};
 
+use super::import::Resumption;
 use super::record_format::create_json_reply;
 use super::{CommonArguments, convert_to_bytes, import};
 use crate::output::{print_json, print_line};
@@ -40,10 +42,17 @@ pub struct Arguments {
     /// With --add, refuse a resulting balance below this
     #[arg(long, value_name = "BALANCE", allow_negative_numbers = true)]
     minimum: Option<i64>,
-    /// Append the records of a JSON Lines file as written by `export`, or of standard input for `-`
+    /// Append the records of a JSON Lines file as written by `export`, or of standard input for `-`. After an
+    /// interruption, the same command continues a file where it stopped
     #[arg(long, group = "content", value_name = "FILE", requires = "group")]
     #[arg(conflicts_with_all = ["key", "if_version", "if_absent", "if_next_offset", "producer_id"])]
     records_file: Option<PathBuf>,
+    /// With --records-file, continue an interrupted run, or fail if there is none. A pipe continues only with this
+    #[arg(long, conflicts_with = "restart")]
+    resume: bool,
+    /// With --records-file, append every line, although an interrupted run has appended some
+    #[arg(long)]
+    restart: bool,
     /// Refuse unless the key's latest record has this offset
     #[arg(long, requires = "key", value_name = "OFFSET", conflicts_with = "if_absent")]
     if_version: Option<u64>,
@@ -88,6 +97,18 @@ impl Arguments {
         }
     }
 
+    fn select_resumption(&self, input: &File) -> io::Result<Resumption> {
+        Ok(if self.resume {
+            Resumption::Required
+        } else if self.restart {
+            Resumption::Discarded
+        } else if input.metadata()?.is_file() {
+            Resumption::Automatic
+        } else {
+            Resumption::Offered
+        })
+    }
+
     fn create_record(&self, key: Bytes) -> anyhow::Result<NewRecord> {
         Ok(match (&self.value, &self.value_file, self.add) {
             (Some(value), _, _) => NewRecord::put(key, convert_to_bytes(value)),
@@ -105,19 +126,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_json = arguments.common.output.json;
     if let Some(path) = &arguments.records_file {
         let input = open_input(path)?;
+        let resumption = arguments.select_resumption(&input)?;
         return arguments
             .common
-            .run_with_client(async |client| import::append_records(&client, input, request).await?.print(is_json));
+            .run_with_client(async |client| import::append_records(client, input, request, resumption, is_json).await);
     }
+    ensure!(!arguments.resume && !arguments.restart, "--resume and --restart require --records-file");
     request.records.push(arguments.create_record(key)?);
-    arguments.common.run_with_client(async |client| print_reply(&client.append(request).await?, is_json))
+    arguments.common.run_with_client(async |client| {
+        let reply = client.append(request).await?;
+        print_reply(&reply, is_json).with_context(|| format!("the record is appended at offset {}", reply.first_offset))
+    })
 }
 
-fn open_input(path: &Path) -> anyhow::Result<Box<dyn Read>> {
+fn open_input(path: &Path) -> anyhow::Result<File> {
     if path == Path::new("-") {
-        return Ok(Box::new(io::stdin()));
+        return Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?.into());
     }
-    Ok(Box::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?))
+    File::open(path).with_context(|| format!("cannot open {}", path.display()))
 }
 
 /// Reads at most one byte more than the limit, so that an endless input is refused at once.

@@ -1,17 +1,16 @@
 //! `twinlog export`.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
 use super::CommonArguments;
+use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
 use super::record_format::write_json_line;
-use crate::output::{OUTPUT_BUFFER_BYTES, convert_stdout_error, open_buffered_stdout, print_json, print_line};
+use crate::output::{convert_incomplete_output_error, open_buffered_stdout, print_json, print_line, sync_stdout};
 
 /// Write a group, or a range of its offsets, as JSON Lines
 ///
@@ -33,46 +32,27 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let output_file = arguments.output_file.as_deref().filter(|path| *path != Path::new("-"));
-    if let Some(path) = output_file.filter(|path| path.exists()) {
-        ensure!(path.is_file(), "--output {} is not a regular file", path.display());
-        ensure!(arguments.force, "--output {} exists: pass --force to replace it", path.display());
-    }
+    let output_file = output_file.map(|path| OutputFile::create(path, arguments.force)).transpose()?;
     arguments.common.run_with_client(async |client| {
-        let reader = RangeReader::start(client, &arguments.range).await?;
-        let Some(path) = output_file else {
-            return write_records(reader, &mut open_buffered_stdout(), convert_stdout_error).await.map(drop);
+        let mut reader = RangeReader::start(client, &arguments.range).await?;
+        let Some(file) = output_file else {
+            write_records(&mut reader, &mut open_buffered_stdout(), convert_incomplete_output_error).await?;
+            return sync_stdout().map_err(convert_incomplete_output_error);
         };
-        let record_count = write_file(reader, path).await?;
-        let group = arguments.range.group;
+        let record_count = write_records(&mut reader, &mut file.create_writer(), |error| file.convert_error(error)).await?;
+        let path = file.finish()?;
+        let (group, generation) = (arguments.range.group, reader.get_generation());
         if arguments.common.output.json {
-            print_json(&json!({ "group": group, "record_count": record_count, "output": path.to_string_lossy() }))
+            print_json(&json!({ "group": group, "generation": generation, "record_count": record_count, "output": path.to_string_lossy() }))
         } else {
-            print_line(format_args!("exported {record_count} records of group {group} to {}", path.display()))
+            print_line(format_args!("exported {record_count} records of group {group} to {} (generation {generation})", path.display()))
         }
     })
 }
 
-/// Writes `PATH.partial`, flushes it and renames it, so that a truncated archive never has the final name.
-async fn write_file(reader: RangeReader, path: &Path) -> anyhow::Result<u64> {
-    let partial_path = path.with_added_extension("partial");
-    let convert_error = |error| anyhow::Error::new(error).context(format!("cannot write {}", partial_path.display()));
-    let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, File::create(&partial_path).map_err(convert_error)?);
-    let result = async {
-        let record_count = write_records(reader, &mut writer, convert_error).await?;
-        writer.get_ref().sync_all().map_err(convert_error)?;
-        fs::rename(&partial_path, path).with_context(|| format!("cannot create {}", path.display()))?;
-        // A trim may follow, so the new name must survive a power loss.
-        File::open(std::path::absolute(path)?.with_file_name("."))
-            .and_then(|directory| directory.sync_all())
-            .with_context(|| format!("cannot flush the directory of {}", path.display()))?;
-        Ok(record_count)
-    };
-    result.await.inspect_err(|_| drop(fs::remove_file(&partial_path)))
-}
-
 /// Returns the number of records. The progress bar is drawn only if standard error is a terminal.
 async fn write_records(
-    mut reader: RangeReader,
+    reader: &mut RangeReader,
     writer: &mut impl Write,
     convert_error: impl Fn(io::Error) -> anyhow::Error,
 ) -> anyhow::Result<u64> {

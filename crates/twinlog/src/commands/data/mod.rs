@@ -5,6 +5,7 @@ pub mod export;
 pub mod get;
 mod import;
 pub mod locate;
+mod output_file;
 mod range_reader;
 pub mod read;
 mod record_format;

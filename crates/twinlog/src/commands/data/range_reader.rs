@@ -8,23 +8,23 @@ use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
 use twinlog_client::{Client, Error, ReadReply, ReadRequest};
 
 /// Selects a range of one group's records.
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct RangeArguments {
     /// The group
     #[arg(long, value_name = "G")]
     pub group: u32,
     /// The first offset [default: the lowest one that is not trimmed]
     #[arg(long, value_name = "OFFSET")]
-    from: Option<u64>,
-    /// Stop before this offset [default: the end of the log when the command starts]
+    pub from: Option<u64>,
+    /// Stop before this offset. Fails if the log ends earlier [default: the end of the log when the command starts]
     #[arg(long, value_name = "OFFSET")]
-    to: Option<u64>,
+    pub to: Option<u64>,
     /// Stop after this many records
     #[arg(long, visible_alias = "limit", value_name = "N")]
-    count: Option<u64>,
+    pub count: Option<u64>,
     /// Fail unless the group has this generation
     #[arg(long, value_name = "N")]
-    generation: Option<u64>,
+    pub generation: Option<u64>,
 }
 
 /// Returns the pages of a range, all of one generation. It fetches one page ahead.
@@ -34,6 +34,8 @@ pub struct RangeReader {
     generation: u64,
     /// The offsets that have not been returned. The first page limits the end to that of the log.
     remaining: Range<u64>,
+    /// The offset that the log must have reached, or 0.
+    required_end_offset: u64,
     next_page: Option<JoinHandle<Result<ReadReply, Error>>>,
 }
 
@@ -47,9 +49,16 @@ impl RangeReader {
         ensure!(start <= to, "--to is {to}, which is below the first offset {start}");
         let remaining = start..to.min(start.saturating_add(arguments.count.unwrap_or(u64::MAX)));
         let generation = arguments.generation.unwrap_or(0);
-        let mut reader = Self { client, group: arguments.group, generation, remaining, next_page: None };
+        let required_end_offset = arguments.to.unwrap_or(0);
+        let mut reader =
+            Self { client, group: arguments.group, generation, remaining, required_end_offset, next_page: None };
         reader.request_page();
         Ok(reader)
+    }
+
+    /// Returns the generation of the returned pages.
+    pub fn get_generation(&self) -> u64 {
+        self.generation
     }
 
     /// Returns the number of records after the last returned page.
@@ -61,6 +70,13 @@ impl RangeReader {
     pub async fn read_page(&mut self) -> anyhow::Result<Option<ReadReply>> {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let mut page = request.await??;
+        ensure!(
+            self.required_end_offset <= page.end_offset,
+            "--to is {}, but the log of group {} ends at offset {}",
+            self.required_end_offset,
+            self.group,
+            page.end_offset
+        );
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);
         page.records.retain(|record| record.offset < self.remaining.end);

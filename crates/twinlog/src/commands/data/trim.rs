@@ -1,7 +1,7 @@
 //! `twinlog trim`.
 
 use serde_json::json;
-use twinlog_client::TrimRequest;
+use twinlog_client::{Error, ErrorCode, TrimRequest};
 
 use super::CommonArguments;
 use super::record_format::create_json_reply;
@@ -26,7 +26,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { group, before, generation, common } = arguments;
     common.run_with_client(async |client| {
-        let reply = client.trim(TrimRequest { group, before_offset: before, generation, no_forward: false }).await?;
+        let request = TrimRequest { group, before_offset: before, generation, no_forward: false };
+        let reply = client.trim(request).await.map_err(explain_error)?;
         if common.output.json {
             let fields = json!({ "start_offset": reply.start_offset });
             print_json(&create_json_reply(&reply.header.unwrap_or_default(), fields))
@@ -34,4 +35,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_line(format_args!("group {group} starts at offset {}", reply.start_offset))
         }
     })
+}
+
+fn explain_error(error: Error) -> anyhow::Error {
+    match error.code() {
+        ErrorCode::GenerationMismatch => anyhow::anyhow!(
+            "{error}\na forced recovery reuses offsets: if this range was exported in another generation, export it \
+             again, and pass the generation that the export prints"
+        ),
+        _ => error.into(),
+    }
 }

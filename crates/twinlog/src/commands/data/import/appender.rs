@@ -1,0 +1,216 @@
+//! Appends batches one after the other, each exactly once over all runs that share a progress file.
+//!
+//! A batch is recorded with its producer ID and sequence before it is sent. After an interruption it is sent again
+//! with those, and the group deduplicates it.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord};
+
+use super::input::Batch;
+use super::progress::{PendingBatch, Progress, ProgressFile};
+use crate::commands::data::range_reader::{RangeArguments, RangeReader};
+
+/// After this long without an append, a run asks for the end of the log again. That keeps a search of the log short.
+const OFFSET_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What one run has appended.
+#[derive(Clone, Copy, Default, serde::Serialize)]
+pub struct AppendedRecords {
+    pub record_count: u64,
+    pub first_offset: Option<u64>,
+    /// The lowest `copies` of any batch.
+    pub copies: Option<u32>,
+}
+
+pub struct BatchAppender {
+    client: Client,
+    /// The fields of each request other than its records, generation and producer.
+    template: AppendRequest,
+    file: ProgressFile,
+    progress: Progress,
+    producer_id: String,
+    last_sequence: u64,
+    appended: AppendedRecords,
+    last_append_time: Instant,
+}
+
+impl BatchAppender {
+    pub fn new(client: Client, template: AppendRequest, file: ProgressFile, progress: Progress) -> Self {
+        let (producer_id, appended) = (create_producer_id(), AppendedRecords::default());
+        Self {
+            client,
+            template,
+            file,
+            progress,
+            producer_id,
+            last_sequence: 0,
+            appended,
+            last_append_time: Instant::now(),
+        }
+    }
+
+    pub fn get_progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    pub fn get_appended_records(&self) -> AppendedRecords {
+        self.appended
+    }
+
+    /// Appends the batch that follows the appended lines. It must be the pending batch if there is one.
+    pub async fn append_batch(&mut self, batch: &Batch) -> anyhow::Result<()> {
+        if let Some(pending) = self.progress.pending.clone()
+            && self.send_batch(batch, pending, Attempt::Repeated).await?
+        {
+            return Ok(());
+        }
+        if self.last_append_time.elapsed() >= OFFSET_REFRESH_INTERVAL {
+            self.progress.min_next_offset = get_log_end(&self.client, self.get_group()).await?.offset;
+        }
+        // The first attempt finds the producer expired if the input has paused for long.
+        for _ in 0..2 {
+            self.last_sequence += 1;
+            let pending =
+                PendingBatch { end: batch.end, producer_id: self.producer_id.clone(), sequence: self.last_sequence };
+            self.file.save_progress(&Progress { pending: Some(pending.clone()), ..self.progress.clone() })?;
+            self.progress.pending = Some(pending.clone());
+            if self.send_batch(batch, pending, Attempt::First).await? {
+                return Ok(());
+            }
+            (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
+        }
+        anyhow::bail!("not applied: the group has expired a new producer ID")
+    }
+
+    /// Returns true if `batch` is appended, and false if it never will be as `pending`, but can be with other fields.
+    async fn send_batch(&mut self, batch: &Batch, pending: PendingBatch, attempt: Attempt) -> anyhow::Result<bool> {
+        let request = AppendRequest {
+            records: batch.records.clone(),
+            producer_id: pending.producer_id,
+            sequence: pending.sequence,
+            confirmed_sequence: pending.sequence - 1,
+            generation: self.progress.generation,
+            ..self.template.clone()
+        };
+        let error = match self.client.append(request).await {
+            Ok(reply) => {
+                self.record_append(batch, reply.first_offset, reply.copies);
+                return Ok(true);
+            }
+            Err(error) => error,
+        };
+        // Unless it is logged, an error says nothing about the attempts of an earlier run.
+        let is_refused = error.logged || (attempt == Attempt::First && error.is_not_applied());
+        if is_refused {
+            self.progress.pending = None;
+        }
+        match error.code() {
+            ErrorCode::ProducerExpired => self.search_log(batch).await,
+            ErrorCode::GenerationMismatch => Err(error).context(
+                "the group had a forced recovery, which may have lost appended lines: compare the group with the \
+                 input, and append what it lacks with --restart",
+            ),
+            _ if is_refused && attempt == Attempt::Repeated => Ok(false),
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Returns whether the log holds `batch`. An expired producer appends nothing more, so that answer is final.
+    async fn search_log(&mut self, batch: &Batch) -> anyhow::Result<bool> {
+        let range = RangeArguments {
+            group: self.get_group(),
+            from: Some(self.progress.min_next_offset),
+            to: None,
+            count: None,
+            generation: Some(self.progress.generation),
+        };
+        let reader = RangeReader::start(self.client.clone(), &range).await?;
+        let location = find_records(reader, &batch.records)
+            .await
+            .context("outcome unknown: the producer ID has expired, and the log cannot be searched for these lines")?;
+        match location {
+            Some((first_offset, copies)) => self.record_append(batch, first_offset, copies),
+            None => self.progress.pending = None,
+        }
+        Ok(location.is_some())
+    }
+
+    fn get_group(&self) -> u32 {
+        self.template.group.unwrap_or_default()
+    }
+
+    fn record_append(&mut self, batch: &Batch, first_offset: u64, copies: u32) {
+        let record_count = batch.records.len() as u64;
+        self.progress.appended = batch.end;
+        self.progress.min_next_offset = first_offset + record_count;
+        self.progress.pending = None;
+        self.last_append_time = Instant::now();
+        self.appended.record_count += record_count;
+        self.appended.first_offset.get_or_insert(first_offset);
+        self.appended.copies = Some(self.appended.copies.map_or(copies, |lowest| lowest.min(copies)));
+    }
+
+    /// Ends a run that has appended its whole input.
+    pub fn finish_run(self) -> anyhow::Result<()> {
+        self.file.delete_file()
+    }
+
+    /// Ends a run before the end of its input. Returns whether it has left something to continue.
+    pub fn suspend_run(self) -> anyhow::Result<bool> {
+        let has_progress = self.progress.appended.line_count > 0 || self.progress.pending.is_some();
+        if has_progress {
+            self.file.save_progress(&self.progress)?;
+        } else {
+            self.file.delete_file()?;
+        }
+        Ok(has_progress)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    First,
+    /// An earlier run may have sent the batch.
+    Repeated,
+}
+
+/// The next offset of a group, and the generation to which it belongs.
+pub struct LogEnd {
+    pub generation: u64,
+    pub offset: u64,
+}
+
+pub async fn get_log_end(client: &Client, group: u32) -> Result<LogEnd, Error> {
+    // Any get reveals both.
+    let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
+    Ok(LogEnd { generation: reply.header.unwrap_or_default().generation, offset: reply.end_offset })
+}
+
+fn create_producer_id() -> String {
+    format!("import-{:032x}", rand::random::<u128>())
+}
+
+/// Returns the first offset and the copies of the first consecutive records of `reader` that equal `expected_records`.
+async fn find_records(mut reader: RangeReader, expected_records: &[NewRecord]) -> anyhow::Result<Option<(u64, u32)>> {
+    let hasher = RandomState::new();
+    let expected_hashes: VecDeque<u64> =
+        expected_records.iter().map(|record| hasher.hash_one((&record.key, &record.value, record.tombstone))).collect();
+    let mut recent_hashes = VecDeque::new();
+    while let Some(page) = reader.read_page().await? {
+        for record in &page.records {
+            if recent_hashes.len() == expected_hashes.len() {
+                recent_hashes.pop_front();
+            }
+            recent_hashes.push_back(hasher.hash_one((&record.key, &record.value, record.tombstone)));
+            if recent_hashes == expected_hashes {
+                let copies = if record.offset < page.two_copy_offset { 2 } else { 1 };
+                return Ok(Some((record.offset + 1 - expected_hashes.len() as u64, copies)));
+            }
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,186 @@
+//! `twinlog append --records-file`: appends JSON Lines in batches, and continues an interrupted run.
+
+mod appender;
+mod input;
+mod progress;
+
+use std::fs::File;
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::sync::mpsc;
+use twinlog_client::{AppendRequest, Client};
+use twinlog_net::listen_for_termination;
+
+use self::appender::{AppendedRecords, BatchAppender, get_log_end};
+use self::input::{Batch, InputPosition, InputReader};
+use self::progress::{InputIdentity, Progress, ProgressFile, create_progress_directory};
+use crate::output::{print_json, print_line};
+
+/// What a run does about an interrupted run that had the same group and first line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Resumption {
+    /// Continues it.
+    Automatic,
+    /// Continues it, and fails if there is none.
+    Required,
+    /// Only mentions it. A pipe can deliver new records that equal earlier ones, and skipping those would lose them.
+    Offered,
+    /// Deletes its progress.
+    Discarded,
+}
+
+/// The result of a complete run.
+#[derive(Default, serde::Serialize)]
+struct ImportSummary {
+    group: u32,
+    #[serde(flatten)]
+    appended: AppendedRecords,
+    /// The lines that earlier runs are known to have appended.
+    skipped_line_count: u64,
+}
+
+impl ImportSummary {
+    fn print(&self, is_json: bool) -> anyhow::Result<()> {
+        if is_json {
+            return print_json(self);
+        }
+        let AppendedRecords { record_count, first_offset, copies } = self.appended;
+        let location =
+            first_offset.zip(copies).map(|(offset, copies)| format!(" from offset {offset}, copies {copies}"));
+        print_line(format_args!("group {}, {record_count} records{}", self.group, location.unwrap_or_default()))
+    }
+}
+
+/// Appends the records of `input` with the other fields of `template`, and prints a summary. An error says how many
+/// lines are appended.
+pub async fn append_records(
+    client: Client,
+    input: File,
+    template: AppendRequest,
+    resumption: Resumption,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let group = template.group.unwrap_or_default();
+    let mut reader = InputReader::new(input);
+    let Some(first_line_hash) = reader.hash_next_line()? else {
+        ensure!(resumption != Resumption::Required, "--resume: the input is empty");
+        return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
+    };
+    let identity = InputIdentity { cluster_id: client.get_metadata().cluster_id, group, first_line_hash };
+    let (file, progress) = open_run(&client, identity, template.generation, resumption).await?;
+    let pending_batch = skip_appended_lines(&mut reader, &progress)?;
+    let skipped_line_count = progress.appended.line_count;
+
+    let mut appender = BatchAppender::new(client, template, file, progress);
+    if let Err(error) = append_batches(&mut appender, pending_batch, reader).await {
+        return Err(suspend_run(appender, resumption, error));
+    }
+    // If this fails, the progress file stays, so that a repeated command appends nothing.
+    let summary = ImportSummary { group, appended: appender.get_appended_records(), skipped_line_count };
+    summary.print(is_json).context("every line is appended")?;
+    appender.finish_run()
+}
+
+/// Returns the progress of the run to continue, or that of a new run in `generation` (0 for the current one).
+async fn open_run(
+    client: &Client,
+    identity: InputIdentity,
+    generation: u64,
+    resumption: Resumption,
+) -> anyhow::Result<(ProgressFile, Progress)> {
+    let directory = create_progress_directory()?;
+    match (ProgressFile::find_interrupted(&directory, identity)?, resumption) {
+        (Some(run), Resumption::Automatic | Resumption::Required) => return Ok(run),
+        (Some((_, progress)), Resumption::Offered) => eprintln!(
+            "warning: an interrupted run with the same first line has appended {} lines; without --resume, this run \
+             starts at line 1",
+            progress.appended.line_count
+        ),
+        (Some((file, _)), Resumption::Discarded) => file.delete_file()?,
+        (None, Resumption::Required) => bail!(
+            "--resume: {} has no interrupted run with this first line in group {}",
+            directory.display(),
+            identity.group
+        ),
+        (None, _) => {}
+    }
+    let log_end = get_log_end(client, identity.group).await.context("stopped after appending the first 0 lines")?;
+    let progress = Progress {
+        generation: if generation == 0 { log_end.generation } else { generation },
+        appended: InputPosition::default(),
+        min_next_offset: log_end.offset,
+        pending: None,
+    };
+    Ok((ProgressFile::create(&directory, identity)?, progress))
+}
+
+/// Moves `reader` past the lines that earlier runs have sent, and returns the batch whose outcome is unknown.
+fn skip_appended_lines(reader: &mut InputReader, progress: &Progress) -> anyhow::Result<Option<Batch>> {
+    let describe_mismatch = || {
+        format!(
+            "an interrupted run {}, but this input differs in those lines: restore them, or pass --restart to append \
+             every line of this input",
+            describe_progress(progress)
+        )
+    };
+    ensure!(reader.skip_lines(progress.appended)?, describe_mismatch());
+    let pending_batch = match &progress.pending {
+        Some(pending) => Some(reader.reread_batch(pending.end)?.with_context(describe_mismatch)?),
+        None => None,
+    };
+    if progress.appended.line_count > 0 || pending_batch.is_some() {
+        eprintln!("continuing an interrupted run after line {}", progress.appended.line_count);
+    }
+    Ok(pending_batch)
+}
+
+/// Appends `pending_batch` and the rest of `reader`. SIGINT and SIGTERM stop it between two batches.
+async fn append_batches(
+    appender: &mut BatchAppender,
+    pending_batch: Option<Batch>,
+    mut reader: InputReader,
+) -> anyhow::Result<()> {
+    let mut termination = std::pin::pin!(listen_for_termination()?);
+    // A thread parses the next batch meanwhile. It may block on a pipe, so nothing waits for its end.
+    let (sender, mut receiver) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        let mut result = pending_batch.map_or_else(|| reader.read_batch(), |batch| Ok(Some(batch)));
+        while matches!(result, Ok(Some(_))) && !sender.is_closed() {
+            let _closed = sender.blocking_send(result);
+            result = reader.read_batch();
+        }
+        let _closed = sender.blocking_send(result);
+    });
+    let style = ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?;
+    let progress_bar = ProgressBar::new_spinner().with_style(style);
+    loop {
+        let result = tokio::select! {
+            biased;
+            () = &mut termination => bail!("interrupted by a signal"),
+            result = receiver.recv() => result.context("the thread that reads the records has failed")?,
+        };
+        let Some(batch) = result? else { return Ok(()) };
+        let first_line_number = appender.get_progress().appended.line_count + 1;
+        let describe_lines = || format!("lines {first_line_number} to {}", batch.end.line_count);
+        appender.append_batch(&batch).await.with_context(describe_lines)?;
+        progress_bar.set_position(appender.get_appended_records().record_count);
+    }
+}
+
+/// Saves the progress, and returns `error` with the position at which the run has stopped.
+fn suspend_run(appender: BatchAppender, resumption: Resumption, error: anyhow::Error) -> anyhow::Error {
+    let position = describe_progress(appender.get_progress());
+    let advice = match (appender.suspend_run(), resumption) {
+        (Ok(false), _) => String::new(),
+        (Ok(true), Resumption::Automatic | Resumption::Required) => "\nto continue, run the same command again".into(),
+        (Ok(true), _) => "\nto continue, run the command again with the same input and --resume".into(),
+        (Err(save_error), _) => format!("\n{save_error:#}"),
+    };
+    anyhow::anyhow!("{position}: {error:#}{advice}")
+}
+
+fn describe_progress(progress: &Progress) -> String {
+    let pending = progress.pending.as_ref().map(|pending| format!(", and maybe up to line {}", pending.end.line_count));
+    format!("stopped after appending the first {} lines{}", progress.appended.line_count, pending.unwrap_or_default())
+}

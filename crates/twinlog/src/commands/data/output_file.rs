@@ -1,0 +1,79 @@
+//! An output file that has its final name only when it is complete and durable.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use tempfile::TempPath;
+
+use crate::output::OUTPUT_BUFFER_BYTES;
+
+/// The file `PATH.partial`, which is locked against other processes, and deleted unless it is finished.
+pub struct OutputFile {
+    /// Declared before `file`, so that the path is deleted while the lock is held.
+    partial_path: TempPath,
+    file: File,
+    path: PathBuf,
+    may_replace: bool,
+}
+
+impl OutputFile {
+    /// Fails if `path` exists, unless `may_replace` is set.
+    pub fn create(path: &Path, may_replace: bool) -> anyhow::Result<Self> {
+        if path.exists() {
+            ensure!(path.is_file(), "--output {} is not a regular file", path.display());
+            ensure!(may_replace, "--output {} exists: pass --force to replace it", path.display());
+        }
+        let partial_path = path.with_added_extension("partial");
+        let file = open_exclusively(&partial_path)
+            .with_context(|| format!("cannot write {}", partial_path.display()))?
+            .with_context(|| format!("another process is writing {}", partial_path.display()))?;
+        Ok(Self { partial_path: TempPath::try_from_path(partial_path)?, file, path: path.to_owned(), may_replace })
+    }
+
+    /// Returns a buffered writer, which the caller flushes.
+    pub fn create_writer(&self) -> impl Write {
+        BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, &self.file)
+    }
+
+    /// Adds the file's name to the error of a write.
+    pub fn convert_error(&self, error: io::Error) -> anyhow::Error {
+        anyhow::Error::new(error).context(format!("cannot write {}", self.partial_path.display()))
+    }
+
+    /// Flushes and renames the file, and returns its path. A trim may follow, so the name survives a power loss too.
+    pub fn finish(self) -> anyhow::Result<PathBuf> {
+        self.file.sync_all().map_err(|error| self.convert_error(error))?;
+        let Self { partial_path, path, may_replace, .. } = self;
+        let result = if may_replace { partial_path.persist(&path) } else { partial_path.persist_noclobber(&path) };
+        result.map_err(io::Error::from).with_context(|| format!("cannot create {}", path.display()))?;
+        File::open(std::path::absolute(&path)?.with_file_name("."))
+            .and_then(|directory| directory.sync_all())
+            .with_context(|| format!("cannot flush the directory of {}", path.display()))?;
+        Ok(path)
+    }
+}
+
+/// Opens, locks and empties `path`. Returns `None` if another process uses it.
+fn open_exclusively(path: &Path) -> io::Result<Option<File>> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    if !lock_existing_file(&file, path)? {
+        return Ok(None);
+    }
+    file.set_len(0)?;
+    Ok(Some(file))
+}
+
+/// Locks `file`, which was opened at `path`. Returns false if another process holds the lock, or has renamed or
+/// deleted the file before it released the lock.
+pub fn lock_existing_file(file: &File, path: &Path) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Ok(false),
+        Err(TryLockError::Error(error)) => return Err(error),
+    }
+    let inode = file.metadata()?.ino();
+    Ok(path.metadata().is_ok_and(|metadata| metadata.ino() == inode))
+}

@@ -1,0 +1,190 @@
+//! `append --records-file` after each kind of interruption.
+
+use std::fs;
+use std::io::Write;
+use std::ops::Range;
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+use twinlog_harness::wait::wait_until;
+
+use crate::shell::{Shell, assert_failure};
+use crate::*;
+
+const APPEND_FILE: &str = "append --group 0 --records-file records.jsonl --timeout 2m";
+const APPEND_PIPE: &str = "append --group 0 --records-file - --timeout 2m";
+
+fn format_lines(numbers: Range<u64>) -> String {
+    numbers.map(|number| format!("{{\"value\":\"{number}\"}}\n")).collect()
+}
+
+fn write_records_file(shell: &Shell, text: &str) {
+    fs::write(shell.directory.path().join("records.jsonl"), text).unwrap();
+}
+
+async fn wait_for_end_offset(client: &Client, min_end_offset: u64) {
+    let has_grown = async || client.get_offset_range(0).await.unwrap().end >= min_end_offset;
+    wait_until("the lines to be appended", CONDITION_TIMEOUT, has_grown).await.unwrap();
+}
+
+/// Starts `arguments` on an open pipe, and waits until it has appended the lines 0 to 9.
+async fn start_piped_append(shell: &Shell, client: &Client, arguments: &str) -> Child {
+    let mut child = shell.create_command(arguments).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(format_lines(0..10).as_bytes()).unwrap();
+    wait_for_end_offset(client, 10).await;
+    child
+}
+
+fn kill_child(mut child: Child) {
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+async fn assert_log_values(client: &Client, expected_numbers: impl Iterator<Item = u64>) {
+    let values = list_values(&read_log(client, 0).await);
+    let expected_values: Vec<_> = expected_numbers.map(|number| number.to_string()).collect();
+    assert!(values == expected_values, "the log has {} records, expected {}", values.len(), expected_values.len());
+}
+
+/// Waits until group 0 has expired every producer that it has now. This appends no record.
+async fn wait_for_producer_expiry(client: &Client) {
+    let refused_append = AppendRequest {
+        producer_id: "latest".to_owned(),
+        sequence: 1,
+        conditions: vec![Condition::require_next_offset(u64::MAX)],
+        ..create_put("key", "value")
+    };
+    let is_expired =
+        async || client.append(refused_append.clone()).await.unwrap_err().code() == ErrorCode::ProducerExpired;
+    wait_until("the producers to expire", CONDITION_TIMEOUT, is_expired).await.unwrap();
+}
+
+async fn start_with_short_producer_timeout() -> Shell {
+    let settings = ["shard.maintenance_interval=100ms", "shard.producer_idle_timeout=1s"];
+    Shell::new(start_with_settings(&settings, ClusterSetup::default()).await)
+}
+
+#[tokio::test]
+async fn file_is_appended_once_however_often_the_command_is_killed() {
+    const LINE_COUNT: u64 = 600_000;
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    write_records_file(&shell, &format_lines(0..LINE_COUNT));
+    let mut kill_count = 0;
+    loop {
+        let end_offset = client.get_offset_range(0).await.unwrap().end;
+        let mut child = shell.create_command(APPEND_FILE).spawn().unwrap();
+        // The last lines are appended without a kill, which could otherwise follow the complete run.
+        if kill_count == 8 || end_offset >= LINE_COUNT / 2 {
+            assert!(child.wait().unwrap().success());
+            break;
+        }
+        while client.get_offset_range(0).await.unwrap().end == end_offset {
+            assert_eq!(child.try_wait().unwrap(), None);
+        }
+        kill_child(child);
+        kill_count += 1;
+    }
+    assert_log_values(&client, 0..LINE_COUNT).await;
+    shell.assert_fails(&format!("{APPEND_FILE} --resume"), "no interrupted run");
+}
+
+#[tokio::test]
+async fn signal_stops_at_a_named_line_from_which_resume_continues() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let mut child = start_piped_append(&shell, &client, APPEND_PIPE).await;
+    let _open_pipe = child.stdin.take();
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_failure(&output, "stopped after appending the first 10 lines: interrupted by a signal");
+    assert_failure(&output, "--resume");
+
+    let resume_command = format!("{APPEND_PIPE} --resume");
+    let other_lines = format_lines(0..5) + &format_lines(6..20);
+    assert_failure(&shell.run_with_input(&resume_command, other_lines.as_bytes()), "this input differs");
+    let summary = shell.get_bytes(&resume_command, format_lines(0..20).as_bytes());
+    assert!(summary.starts_with(b"group 0, 10 records from offset 10"));
+    assert_log_values(&client, 0..20).await;
+}
+
+#[tokio::test]
+async fn pipe_without_resume_skips_no_line() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    let output = shell.run_with_input(APPEND_PIPE, format_lines(0..10).as_bytes());
+    assert!(convert_to_text(&output.stderr).contains("without --resume"), "{output:?}");
+    assert_log_values(&client, (0..10).chain(0..10)).await;
+}
+
+#[tokio::test]
+async fn corrected_file_continues_at_its_invalid_line_and_a_complete_one_is_appended_again() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let invalid_lines = format!("{}{{\"key\":\"{}\",\"value\":\"\"}}\n", format_lines(0..3000), "k".repeat(1025));
+    write_records_file(&shell, &invalid_lines);
+    for _ in 0..2 {
+        shell.assert_fails(APPEND_FILE, "the first 2048 lines: line 3001 is invalid: the key size in bytes is 1025");
+    }
+    write_records_file(&shell, &format_lines(0..4000));
+    assert_eq!(shell.get_json(APPEND_FILE)["skipped_line_count"], 2048);
+    assert_log_values(&client, 0..4000).await;
+
+    write_records_file(&shell, &invalid_lines);
+    shell.assert_fails(APPEND_FILE, "the first 2048 lines");
+    write_records_file(&shell, &format_lines(0..5));
+    shell.assert_fails(APPEND_FILE, "pass --restart");
+    shell.get_text(&format!("{APPEND_FILE} --restart"));
+    assert_log_values(&client, (0..4000).chain(0..2048).chain(0..5)).await;
+}
+
+#[tokio::test]
+async fn applied_batch_is_found_in_the_log_after_its_producer_has_expired() {
+    let shell = start_with_short_producer_timeout().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    wait_for_producer_expiry(&client).await;
+    write_records_file(&shell, &format_lines(0..20));
+    shell.get_text(APPEND_FILE);
+    assert_log_values(&client, 0..20).await;
+}
+
+#[tokio::test]
+async fn lost_batch_is_appended_after_its_producer_has_expired() {
+    let shell = start_with_short_producer_timeout().await;
+    let client = shell.cluster.connect_client().await;
+    let mut child = start_piped_append(&shell, &client, "append --group 0 --records-file -").await;
+    shell.cluster.inject("pause --target nodes").await;
+    child.stdin.as_mut().unwrap().write_all(format_lines(10..20).as_bytes()).unwrap();
+    assert_failure(&child.wait_with_output().unwrap(), "and maybe up to line");
+    shell.cluster.inject("kill --target nodes").await;
+    shell.cluster.heal_faults().await.unwrap();
+    wait_for_producer_expiry(&client).await;
+    assert_log_values(&client, 0..10).await;
+    shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..30).as_bytes());
+    assert_log_values(&client, 0..30).await;
+}
+
+#[tokio::test]
+async fn pipe_continues_after_an_idle_time_that_expires_its_producer() {
+    let shell = start_with_short_producer_timeout().await;
+    let client = shell.cluster.connect_client().await;
+    let mut child = start_piped_append(&shell, &client, APPEND_PIPE).await;
+    wait_for_producer_expiry(&client).await;
+    child.stdin.as_mut().unwrap().write_all(format_lines(0..10).as_bytes()).unwrap();
+    assert!(child.wait_with_output().unwrap().status.success());
+    assert_log_values(&client, (0..10).chain(0..10)).await;
+}
+
+#[tokio::test]
+async fn run_does_not_continue_over_the_gap_that_a_forced_recovery_has_left() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    shell.cluster.inject("kill --target node:1").await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    shell.recover_group_from_node_1().await;
+    write_records_file(&shell, &format_lines(0..20));
+    shell.assert_fails(APPEND_FILE, "the group had a forced recovery");
+    assert_log_values(&client, 0..0).await;
+}
