@@ -35,12 +35,12 @@ impl ClusterEditor {
         Ok((stored, reports))
     }
 
-    /// Returns the identity of the node at `address`, unless another running node has its node ID.
+    /// Returns the identity of the node at `address`, unless another running process has its node ID.
     pub async fn get_joining_node(&self, address: &str) -> Result<NodeInfo, ClusterError> {
         let info = self.admin.get_node_info(address).await?;
         let (_, reports) = self.load_cluster().await?;
         match reports.get(&info.node_id).and_then(|report| report.as_ref().ok()?.info.as_ref()) {
-            Some(running) if running.storage_id != info.storage_id => Err(ClusterError::DuplicateNode {
+            Some(running) if running.boot_id != info.boot_id => Err(ClusterError::DuplicateNode {
                 node_id: info.node_id,
                 first_address: running.client_address.clone(),
                 second_address: info.client_address,

@@ -52,16 +52,19 @@ impl NodeContext {
         NodeInfo { cluster_id: metadata.cluster_id, metadata_version: metadata.version, ..self.info.clone() }
     }
 
-    /// Returns the cluster metadata. Until the node has it, the shard does not exist and every call fails.
+    /// Returns the cluster metadata. Until the node has metadata that lists it at its own address, the shard does
+    /// not exist and every call fails.
     pub fn get_metadata(&self) -> Result<Arc<ClusterMetadata>, Error> {
-        self.metadata.get_current().ok_or_else(|| {
+        let metadata = self.metadata.get_current().ok_or_else(|| {
             let message = format!(
                 "node {} belongs to no cluster yet: it waits for the metadata in the witness store, or for \
                  `twinlog cluster init` or `twinlog cluster add-node`",
                 self.info.node_id
             );
             Error::not_applied(ErrorCode::Unavailable, message)
-        })
+        })?;
+        self.metadata.check_address(&metadata).map_err(|cause| Error::not_applied(ErrorCode::Unavailable, cause))?;
+        Ok(metadata)
     }
 
     /// Succeeds if the node has joined a cluster and is not stopping. A ready node serves or forwards every call.
@@ -88,9 +91,11 @@ impl NodeContext {
     /// Returns the status of the process and, once the cluster is initialized, of the shard.
     pub async fn get_node_status(&self, request: GetNodeStatusRequest) -> Result<NodeStatus, Error> {
         let mut status = NodeStatus::default();
-        if self.metadata.get_current().is_some() {
+        if let Some(Err(cause)) = self.metadata.get_current().map(|metadata| self.metadata.check_address(&metadata)) {
+            status.inactive_reason = cause;
+        } else if self.metadata.get_current().is_some() {
             match self.execute_admin_request(AdminRequest::GetNodeStatus(request)).await? {
-                AdminReply::NodeStatus(reply) => status = reply,
+                AdminReply::NodeStatus(reply) => status = *reply,
                 _ => return Err(create_reply_type_error()),
             }
         }

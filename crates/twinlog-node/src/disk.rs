@@ -14,7 +14,7 @@ use twinlog_storage::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{NodeConfig, NodeError};
+use crate::{NodeConfig, NodeError, data_directory::check_directory_owner};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 
@@ -25,6 +25,7 @@ pub(crate) fn open_storage(
     disk_faults: Option<Arc<DiskFaults>>,
 ) -> Result<(Storage, Recovery), NodeError> {
     let marker_path = resolve_marker_path(config)?;
+    check_directory_owner(&config.data_dir)?;
     let mut file_system: SharedFileSystem = Arc::new(RealFileSystem::open(&config.data_dir, &marker_path)?);
     if !is_memory_backed(&marker_path) {
         tracing::warn!(

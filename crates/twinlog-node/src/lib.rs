@@ -10,6 +10,7 @@ mod client_threads;
 mod config;
 mod context;
 mod controller;
+mod data_directory;
 mod disk;
 mod error;
 mod event;

@@ -29,6 +29,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct MetadataCache {
     node_id: u32,
     peer_address: String,
+    /// Unset if the directory had no metadata at the start, because it is then no copy of a running node's.
+    client_address: Option<String>,
     /// Its lock serializes updates.
     node_file: Mutex<NodeFile>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
@@ -45,19 +47,18 @@ impl MetadataCache {
         });
         let metadata = metadata.transpose().map_err(NodeError::InvalidCachedMetadata)?;
         if let Some(descriptor) = metadata.as_ref().and_then(|metadata| metadata.find_node(info.node_id))
-            && (&descriptor.rack, &descriptor.client_address, &descriptor.peer_address)
-                != (&info.rack, &info.client_address, &info.peer_address)
+            && descriptor.rack != info.rack
         {
             tracing::error!(
                 descriptor.rack,
-                descriptor.client_address,
-                descriptor.peer_address,
-                "the cluster metadata describes this node differently than its configuration, and others use the metadata"
+                configured_rack = info.rack,
+                "the cluster metadata lists this node in another rack than its configuration, and placement uses the metadata"
             );
         }
         Ok(Self {
             node_id: info.node_id,
             peer_address: info.peer_address.clone(),
+            client_address: metadata.is_some().then(|| info.client_address.clone()),
             node_file: Mutex::new(node_file),
             current: watch::Sender::new(metadata),
             refresh_request: Notify::new(),
@@ -68,6 +69,24 @@ impl MetadataCache {
     /// Returns the metadata, or `None` before the node has joined a cluster.
     pub fn get_current(&self) -> Option<Arc<ClusterMetadata>> {
         self.current.borrow().clone()
+    }
+
+    /// Fails if `metadata` lists this node at another address, as it does for a copy of a data directory (R17).
+    pub fn check_address(&self, metadata: &ClusterMetadata) -> Result<(), String> {
+        let Some(listed) = metadata.find_node(self.node_id) else { return Ok(()) };
+        let client_address = self.client_address.as_ref().unwrap_or(&listed.client_address);
+        let addresses = [
+            ("peer_address", &listed.peer_address, &self.peer_address),
+            ("client_address", &listed.client_address, client_address),
+        ];
+        match addresses.into_iter().find(|(_, listed_address, own_address)| listed_address != own_address) {
+            None => Ok(()),
+            Some((name, listed_address, own_address)) => Err(format!(
+                "the metadata lists node {} with {name} {listed_address}, but this process has {own_address}, so it \
+                 serves nothing; if the node has moved, run `twinlog cluster add-node {client_address} --no-rebalance`",
+                self.node_id
+            )),
+        }
     }
 
     /// Returns a receiver of every later version.

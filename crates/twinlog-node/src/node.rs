@@ -11,7 +11,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::{BootId, NodeId, ProcessId, ReplicaId, StorageId};
 use twinlog_net::{ConnectionLimits, FaultInjector, Listener, Network, Role, parse_address};
-use twinlog_proto::v1::NodeInfo;
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo};
 use twinlog_shard::{Input, Shard, ShardSetup};
 use twinlog_storage::{DiskFaults, DiskStatus, OpenOptions, RecoveredReplica, Storage};
 use twinlog_witness::Witness;
@@ -23,6 +23,7 @@ use crate::{
     config::convert_to_bytes,
     context::NodeContext,
     controller::start_controller,
+    data_directory::watch_data_directory,
     disk::{follow_disk_faults, open_storage},
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
@@ -44,6 +45,7 @@ pub struct Node {
     metrics_address: Option<SocketAddr>,
     shard_task: AbortOnDropHandle<Result<(), NodeError>>,
     server_task: AbortOnDropHandle<Result<(), NodeError>>,
+    directory_task: AbortOnDropHandle<Result<(), NodeError>>,
     _auxiliary_tasks: JoinSet<()>,
     _client_threads: ClientThreads,
 }
@@ -72,6 +74,8 @@ impl Node {
         let storage_config = config.clone();
         let recovery_task = tokio::task::spawn_blocking(move || open_storage(&storage_config, options, disk_faults));
         let (storage, recovery) = convert_task_result(recovery_task.await)?;
+
+        let directory_task = AbortOnDropHandle::new(tokio::spawn(watch_data_directory(config.data_dir.clone())?));
 
         // Listening starts after recovery, so that peers and clients are refused until the node can answer.
         let client_threads = ClientThreads::start(config.client_threads.into()).map_err(NodeError::SpawnThread)?;
@@ -128,6 +132,7 @@ impl Node {
             ),
             context,
             metrics_address,
+            directory_task,
             _auxiliary_tasks: auxiliary_tasks,
             _client_threads: client_threads,
         })
@@ -150,9 +155,9 @@ impl Node {
             stop.await;
             tracing::info!("stopping gracefully");
             context.stopping.cancel();
-            match context.metadata.get_current() {
-                Some(_) => context.events.send_event(Event::Input(Input::BeginShutdown)),
-                None => context.draining.cancel(),
+            match context.get_metadata() {
+                Ok(_) => context.events.send_event(Event::Input(Input::BeginShutdown)),
+                Err(_) => context.draining.cancel(),
             }
             context.draining.cancelled().await;
         };
@@ -161,6 +166,7 @@ impl Node {
             () = hand_over_groups => {}
             result = &mut self.shard_task => return convert_task_result(result),
             result = &mut self.server_task => return convert_task_result(result),
+            result = &mut self.directory_task => return convert_task_result(result),
         }
         match timeout(DRAIN_TIMEOUT, &mut self.server_task).await {
             Ok(result) => convert_task_result(result)?,
@@ -231,11 +237,15 @@ struct ShardLauncher {
 }
 
 impl ShardLauncher {
-    /// Waits for the cluster metadata, then creates the shard and runs it.
+    /// Waits for cluster metadata that does not list the node at another address, then creates the shard and runs it.
     async fn run_shard(self, event_receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
         let mut metadata_updates = self.context.metadata.subscribe();
-        let first_metadata =
-            metadata_updates.wait_for(Option::is_some).await.ok().and_then(|metadata| metadata.clone());
+        let cache = self.context.metadata.clone();
+        let is_usable = |metadata: &Option<Arc<ClusterMetadata>>| {
+            let Some(metadata) = metadata else { return false };
+            cache.check_address(metadata).inspect_err(|cause| tracing::error!(cause, "the node is inactive")).is_ok()
+        };
+        let first_metadata = metadata_updates.wait_for(is_usable).await.ok().and_then(|metadata| metadata.clone());
         let Some(metadata) = first_metadata else { return Ok(()) };
         let events = self.context.events.clone();
         let (node_id, boot_id) = (NodeId(self.context.info.node_id), BootId(self.context.info.boot_id));
@@ -249,13 +259,15 @@ impl ShardLauncher {
         let _controller = start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver)
             .map_err(NodeError::SpawnThread)?;
         let peers = PeerTransport::new(self.network, identity, self.peer_listener, events.clone());
-        let _metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
+        let metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
             while metadata_updates.changed().await.is_ok() {
                 if let Some(metadata) = metadata_updates.borrow_and_update().clone() {
+                    cache.check_address(&metadata).map_err(NodeError::Fatal)?;
                     controller_metadata.send_replace(metadata.clone());
                     events.send_event(Event::Input(Input::Metadata(metadata)));
                 }
             }
+            Ok(())
         }));
         let clock = Clock::new();
         let setup = ShardSetup {
@@ -270,6 +282,11 @@ impl ShardLauncher {
             disk_status: self.disk_status,
         };
         let shard = Shard::new(setup, clock.read_time());
-        EventLoop::new(shard, clock, self.context, peers, self.witness).run(event_receiver).await
+        let event_loop = EventLoop::new(shard, clock, self.context, peers, self.witness);
+        tokio::select! {
+            biased;
+            result = event_loop.run(event_receiver) => result,
+            result = metadata_task => convert_task_result(result),
+        }
     }
 }

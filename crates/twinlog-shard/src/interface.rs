@@ -127,7 +127,7 @@ pub enum AdminRequest {
 /// The result of an [`AdminRequest`].
 #[derive(Clone, Debug)]
 pub enum AdminReply {
-    NodeStatus(api::NodeStatus),
+    NodeStatus(Box<api::NodeStatus>),
     Read(api::ReadReply),
     ReplicaStatus(api::ReplicaStatus),
 }

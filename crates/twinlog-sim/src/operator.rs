@@ -53,7 +53,7 @@ impl Simulation {
             let request_id =
                 self.send_admin_request(node_id, AdminRequest::GetNodeStatus(GetNodeStatusRequest::default()))?;
             let report = match self.operator.replies.remove(&request_id) {
-                Some(Ok(AdminReply::NodeStatus(status))) => Ok(status),
+                Some(Ok(AdminReply::NodeStatus(status))) => Ok(*status),
                 _ => Err("no answer".to_owned()),
             };
             reports.insert(node_id, report);

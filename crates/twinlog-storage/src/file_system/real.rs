@@ -3,8 +3,10 @@
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
-    path::{Path, PathBuf},
+    path::Path,
 };
+
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 
 use super::{File, FileSystem, OpenMode};
 use crate::OpenError;
@@ -13,8 +15,8 @@ use crate::wal::restart_marker::MARKER_BYTES;
 /// A data directory that this process holds an exclusive lock on.
 #[derive(Debug)]
 pub struct RealFileSystem {
-    path: PathBuf,
-    /// Holds the lock, which ends with the process.
+    /// Holds the lock, which ends with the process. Names are resolved relative to it, so that no write reaches
+    /// a disk that is mounted at the directory's path later.
     directory: fs::File,
     restart_marker: Option<fs::File>,
 }
@@ -54,7 +56,7 @@ impl RealFileSystem {
             fs::TryLockError::WouldBlock => OpenError::Locked(data_directory.to_owned()),
             fs::TryLockError::Error(error) => describe_path_error(data_directory)(error),
         })?;
-        Ok(Self { path: data_directory.to_owned(), directory, restart_marker: None })
+        Ok(Self { directory, restart_marker: None })
     }
 
     fn get_restart_marker(&self) -> io::Result<&fs::File> {
@@ -75,45 +77,42 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 
 impl FileSystem for RealFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let is_new = mode.is_creating();
-        let file = fs::File::options()
-            .read(true)
-            .write(mode != OpenMode::Read)
-            .create(is_new)
-            .truncate(is_new)
-            .open(self.path.join(name))
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?;
+        let mut flags = OFlags::CLOEXEC | if mode == OpenMode::Read { OFlags::RDONLY } else { OFlags::RDWR };
+        flags.set(OFlags::CREATE | OFlags::TRUNC, mode.is_creating());
+        let file: fs::File = rustix::fs::openat(&self.directory, name, flags, Mode::from_raw_mode(0o666))
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?
+            .into();
         #[cfg(target_os = "linux")]
         if matches!(mode, OpenMode::Write | OpenMode::Create) {
             // A file system without direct I/O refuses the flag. Buffered writes are equally correct.
-            let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+            let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
         }
         Ok(Box::new(RealFile { file, is_cached: mode == OpenMode::CreateCached }))
     }
 
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.directory)? {
             let entry = entry?;
-            let metadata = match entry.metadata() {
+            let status = match rustix::fs::statat(&self.directory, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW) {
                 // Another job has renamed or removed the file since the directory was read.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(rustix::io::Errno::NOENT) => continue,
                 result => result?,
             };
             // Skips directories, such as the `lost+found` of a mount point.
-            if !metadata.is_dir() {
-                files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
+            if FileType::from_raw_mode(status.st_mode) != FileType::Directory {
+                files.push((entry.file_name().to_string_lossy().into_owned(), status.st_size as u64));
             }
         }
         Ok(files)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(old_name), self.path.join(new_name))
+        Ok(rustix::fs::renameat(&self.directory, old_name, &self.directory, new_name)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -44,9 +44,18 @@ impl RestartMarker {
     }
 
     /// Compares the marker with a disk whose WAL ends at `sequence`, in a frame of `writer_boot_id`.
+    ///
+    /// The marker proves nothing about another disk, such as the empty directory below a mount point, or about a
+    /// disk that has been written further under another marker.
     pub fn check_disk(&self, storage_id: StorageId, writer_boot_id: BootId, sequence: WriteSequence) -> DiskStatus {
-        let is_same_history =
-            storage_id == self.storage_id && [self.writer_boot_id, self.boot_id].contains(&writer_boot_id);
-        if is_same_history && sequence >= self.sequence { DiskStatus::Intact } else { DiskStatus::Old }
+        if storage_id != self.storage_id {
+            DiskStatus::Unverified
+        } else if sequence < self.sequence {
+            DiskStatus::Old
+        } else if [self.writer_boot_id, self.boot_id].contains(&writer_boot_id) {
+            DiskStatus::Intact
+        } else {
+            DiskStatus::Unverified
+        }
     }
 }

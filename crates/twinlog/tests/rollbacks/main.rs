@@ -1,0 +1,7 @@
+//! Copied nodes, old disks, stores that went back in time, and an operator's mistakes at a start (R10, R17).
+
+mod addresses;
+mod fixture;
+mod starts;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,107 @@
+//! An operator's mistakes at the start of a node. None may cost a forced recovery.
+
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
+
+use twinlog_proto::v1::{GroupState, NodeStatus};
+
+use crate::{fixture::*, support::TestCluster};
+
+/// The user `nobody`.
+const OTHER_USER_ID: u32 = 65_534;
+
+/// Hides the data directory of the stopped node 0, and returns where it is now.
+fn unmount_disk(cluster: &TestCluster) -> PathBuf {
+    let disk = cluster.get_directory().join("unmounted-disk");
+    fs::rename(&cluster.get_node(0).data_dir, &disk).unwrap();
+    disk
+}
+
+fn mount_disk(cluster: &TestCluster, disk: PathBuf) {
+    fs::rename(&cluster.get_node(0).data_dir, cluster.get_directory().join("mount-point")).unwrap();
+    fs::rename(disk, &cluster.get_node(0).data_dir).unwrap();
+}
+
+fn has_joined(status: &NodeStatus) -> bool {
+    status.info.as_ref().is_some_and(|info| info.cluster_id != 0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_resumes_after_a_start_without_its_disk() {
+    let (cluster, _) = TestCluster::start_with_survivor().await;
+    let reboot = cluster.inject("kill --target node:0 --reboot").await;
+    let disk = unmount_disk(&cluster);
+    let command = NodeCommand::new(cluster.get_node(0));
+    let process = command.start_process();
+    cluster.wait_for_node(&command.address, has_joined).await;
+    assert_no_service(&command.address).await;
+    drop(process);
+
+    mount_disk(&cluster, disk);
+    cluster.undo_fault(reboot).await.unwrap();
+    wait_for_balance(&command.address, 100).await;
+}
+
+/// The peer refills the empty mount point meanwhile, and the pair then names that directory instead of the disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_that_is_mounted_below_a_running_node_is_untouched_and_rejoins() {
+    let cluster = TestCluster::start(2, 1).await;
+    let reboot = cluster.inject("kill --target node:0 --reboot").await;
+    cluster.set_balance(1, 100).await;
+    let disk = unmount_disk(&cluster);
+    let mut process = NodeCommand::new(cluster.get_node(0)).start_process();
+    let is_paired = |status: &NodeStatus| status.replicas[0].state() == GroupState::Paired;
+    cluster.wait_for_node(&cluster.get_node(1).address, is_paired).await;
+
+    let list_files = |directory: &PathBuf| {
+        let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+        let mut files: Vec<_> = entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect();
+        files.sort();
+        files
+    };
+    let expected_files = list_files(&disk);
+    mount_disk(&cluster, disk);
+    assert!(process.wait_for_failure().await.contains("was replaced or mounted after the start"));
+    assert!(list_files(&cluster.get_node(0).data_dir) == expected_files, "the process has written to the disk");
+
+    cluster.undo_fault(reboot).await.unwrap();
+    cluster.wait_for_node(&cluster.get_node(0).address, has_joined).await;
+    wait_for_balance(&cluster.get_node(0).address, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_resumes_after_a_start_with_another_marker_file() {
+    let (cluster, _) = TestCluster::start_with_survivor().await;
+    let kill = cluster.inject("kill --target node:0").await;
+    let mut command = NodeCommand::new(cluster.get_node(0));
+    command.set_flag("--marker-file", cluster.get_directory().join("other.marker").display());
+    let process = command.start_process();
+    cluster.set_balance(0, 30).await;
+    drop(process);
+
+    cluster.undo_fault(kill).await.unwrap();
+    wait_for_balance(&command.address, 30).await;
+}
+
+/// Only root can change an owner. Under any other user the test requires that the check refuses nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn root_is_refused_on_the_directory_of_another_user() {
+    let (cluster, _) = TestCluster::start_with_survivor().await;
+    cluster.inject("kill --target node:0 --reboot").await;
+    let node = cluster.get_node(0);
+    let node_file = node.data_dir.join("node");
+    if fs::metadata(&node_file).unwrap().uid() != 0 {
+        let _process = NodeCommand::new(node).start_process();
+        wait_for_balance(&node.address, 100).await;
+        return;
+    }
+    let empty_directory = cluster.get_directory().join("empty");
+    fs::create_dir(&empty_directory).unwrap();
+    for (data_directory, owned_path) in [(&node.data_dir, &node_file), (&empty_directory, &empty_directory)] {
+        std::os::unix::fs::chown(owned_path, Some(OTHER_USER_ID), None).unwrap();
+        let mut command = NodeCommand::new(node);
+        command.set_flag("--data-dir", data_directory.display());
+        assert!(command.start_process().wait_for_failure().await.contains("belongs to user 65534"));
+        assert!(!node.marker_file.as_ref().unwrap().exists());
+    }
+    assert_eq!(fs::read_dir(empty_directory).unwrap().count(), 0);
+}
