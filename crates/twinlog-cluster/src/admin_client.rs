@@ -90,14 +90,29 @@ impl AdminClient {
     }
 
     /// Asks every node of `metadata` for its status, in parallel.
-    ///
+    pub async fn collect_reports(&self, metadata: &ClusterMetadata) -> NodeReports {
+        let nodes: Vec<_> = metadata.nodes.iter().collect();
+        self.request_reports(metadata.cluster_id, &nodes, &GetNodeStatusRequest::default()).await
+    }
+
+    /// Asks `nodes` for their status without their replicas, which costs their shards little.
+    pub(crate) async fn collect_health_reports(&self, cluster_id: u64, nodes: &[&NodeDescriptor]) -> NodeReports {
+        self.request_reports(cluster_id, nodes, &GetNodeStatusRequest::new_without_replicas()).await
+    }
+
     /// The wait exceeds the report timeout only before the first answer and while answers keep arriving. Both show a
     /// busy machine rather than dead nodes.
-    pub async fn collect_reports(&self, metadata: &ClusterMetadata) -> NodeReports {
+    async fn request_reports(
+        &self,
+        cluster_id: u64,
+        nodes: &[&NodeDescriptor],
+        request: &GetNodeStatusRequest,
+    ) -> NodeReports {
         let start_time = Instant::now();
-        let nodes = metadata.nodes.iter();
-        let mut calls: FuturesUnordered<_> =
-            nodes.map(async |node| (node.node_id, self.get_report(metadata, node).await)).collect();
+        let mut calls = FuturesUnordered::new();
+        for &node in nodes {
+            calls.push(async move { (node.node_id, self.get_report(cluster_id, node, request.clone()).await) });
+        }
         let mut reports = NodeReports::new();
         let mut deadline = start_time + REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         while let Ok(Some((node_id, report))) = timeout_at(deadline, calls.next()).await {
@@ -106,20 +121,26 @@ impl AdminClient {
             }
             reports.insert(node_id, report);
         }
-        for node in &metadata.nodes {
+        for node in nodes {
             reports.entry(node.node_id).or_insert_with(|| Err(format!("no answer within {REPORT_TIMEOUT:?}")));
         }
         reports
     }
 
-    async fn get_report(&self, metadata: &ClusterMetadata, node: &NodeDescriptor) -> Result<NodeStatus, String> {
+    async fn get_report(
+        &self,
+        cluster_id: u64,
+        node: &NodeDescriptor,
+        request: GetNodeStatusRequest,
+    ) -> Result<NodeStatus, String> {
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
-        let status = self.fetch_status(&node.client_address, call_timeout).await.map_err(|error| match error {
-            ClusterError::Node { reason, .. } => reason,
-            error => error.to_string(),
-        })?;
+        let status =
+            self.fetch_status(&node.client_address, request, call_timeout).await.map_err(|error| match error {
+                ClusterError::Node { reason, .. } => reason,
+                error => error.to_string(),
+            })?;
         match &status.info {
-            Some(info) if (info.cluster_id, info.node_id) != (metadata.cluster_id, node.node_id) => Err(format!(
+            Some(info) if (info.cluster_id, info.node_id) != (cluster_id, node.node_id) => Err(format!(
                 "{} answers as node {} of cluster {:016x}",
                 node.client_address, info.node_id, info.cluster_id
             )),
@@ -135,11 +156,16 @@ impl AdminClient {
 
     /// Returns the status of every replica of the node at `address`.
     pub async fn get_node_status(&self, address: &str) -> Result<NodeStatus, ClusterError> {
-        self.fetch_status(address, REPORT_TIMEOUT).await
+        self.fetch_status(address, GetNodeStatusRequest::default(), REPORT_TIMEOUT).await
     }
 
-    async fn fetch_status(&self, address: &str, call_timeout: Duration) -> Result<NodeStatus, ClusterError> {
-        let call = |channel| async move { create_stub(channel).get_node_status(GetNodeStatusRequest::default()).await };
+    async fn fetch_status(
+        &self,
+        address: &str,
+        request: GetNodeStatusRequest,
+        call_timeout: Duration,
+    ) -> Result<NodeStatus, ClusterError> {
+        let call = |channel| async move { create_stub(channel).get_node_status(request).await };
         self.call_node(address, call_timeout, call).await
     }
 

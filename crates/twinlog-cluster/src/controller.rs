@@ -1,12 +1,7 @@
 //! The controller: it completes moves, empties draining nodes and rebuilds the replicas of dead nodes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
@@ -14,12 +9,13 @@ use tokio::{
 };
 use twinlog_proto::v1::{ClusterMetadata, NodeState};
 
-use crate::{ClusterEditor, ClusterError, MoveGoal, MoveLimits, placement::split_into_racks};
+use crate::{
+    ClusterEditor, ClusterError, MoveGoal, MoveLimits, NodeReports, dead_nodes::DeadNodeDetector,
+    node_health::find_node_faults, placement::split_into_racks,
+};
 
 /// The number of nodes of each rack that run the controller.
 const CONTROLLERS_PER_RACK: usize = 2;
-/// A rack in which more than one node, and more than one in this many, is silent has failed as a whole.
-const RACK_FAILURE_DIVISOR: usize = 5;
 
 /// The `[controller]` table of a node's configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +23,7 @@ const RACK_FAILURE_DIVISOR: usize = 5;
 pub struct ControllerConfig {
     /// Whether this node may run the controller.
     pub enabled: bool,
-    /// How long a node must stay silent before its replicas are rebuilt elsewhere in its rack.
+    /// How long a node must be unable to work before its replicas are rebuilt elsewhere in its rack.
     #[serde(with = "humantime_serde")]
     pub dead_node_timeout: Duration,
     /// The time between two rounds of the controller.
@@ -86,11 +82,10 @@ async fn run_round(
         *detector = DeadNodeDetector::default();
         return Ok(());
     }
-    // GetNodeInfo does not involve a node's shard, so an idle controller never delays a commit.
     let used_nodes: Vec<_> = metadata.nodes.iter().filter(|node| used_node_ids.contains(&node.node_id)).collect();
-    let infos = join_all(used_nodes.iter().map(|node| editor.admin.get_node_info(&node.client_address))).await;
-    let silent_node_ids = used_nodes.iter().zip(infos).filter(|(_, info)| info.is_err()).map(|(node, _)| node.node_id);
-    let dead_node_ids = detector.update(&racks, &silent_node_ids.collect(), Instant::now(), config.dead_node_timeout);
+    let reports = editor.admin.collect_health_reports(metadata.cluster_id, &used_nodes).await;
+    let failed_node_ids = list_failed_nodes(metadata, &reports, detector);
+    let dead_node_ids = detector.record_poll(&racks, &failed_node_ids, Instant::now(), config.dead_node_timeout);
     let has_work = !dead_node_ids.is_empty()
         || used_nodes.iter().any(|node| node.state() == NodeState::Draining)
         || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
@@ -110,61 +105,17 @@ async fn run_round(
     Ok(())
 }
 
-/// Finds the nodes that stay silent while their rack works. A restart only delays its verdict.
-#[derive(Default)]
-struct DeadNodeDetector {
-    silent_since: BTreeMap<u32, Instant>,
-}
-
-impl DeadNodeDetector {
-    /// Records one poll, and returns the nodes that have been silent for `dead_node_timeout`.
-    fn update(
-        &mut self,
-        racks: &[Vec<u32>; 2],
-        silent_node_ids: &BTreeSet<u32>,
-        now: Instant,
-        dead_node_timeout: Duration,
-    ) -> BTreeSet<u32> {
-        let mut silent_since = BTreeMap::new();
-        for rack in racks {
-            let silent_in_rack: Vec<u32> = rack.iter().copied().filter(|id| silent_node_ids.contains(id)).collect();
-            // The timers restart after the failure of a rack, so that its nodes have time to boot.
-            if silent_in_rack.len() <= (rack.len() / RACK_FAILURE_DIVISOR).max(1) {
-                let get_start = |node_id| (node_id, self.silent_since.get(&node_id).copied().unwrap_or(now));
-                silent_since.extend(silent_in_rack.into_iter().map(get_start));
-            }
+/// Returns the nodes that cannot work now, or have restarted since the previous round.
+fn list_failed_nodes(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    detector: &mut DeadNodeDetector,
+) -> BTreeSet<u32> {
+    let mut failed_node_ids: BTreeSet<u32> = find_node_faults(metadata, reports).into_keys().collect();
+    for info in reports.values().flatten().filter_map(|status| status.info.as_ref()) {
+        if detector.record_boot_id(info.node_id, info.boot_id) {
+            failed_node_ids.insert(info.node_id);
         }
-        self.silent_since = silent_since;
-        self.silent_since.iter().filter(|(_, since)| now - **since >= dead_node_timeout).map(|(id, _)| *id).collect()
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the dead nodes after `polls`, each a time in seconds and the silent nodes. The timeout is 60 s.
-    fn detect_dead_nodes(polls: &[(u64, &[u32])]) -> Vec<u32> {
-        let (mut detector, start) = (DeadNodeDetector::default(), Instant::now());
-        let mut dead_node_ids = BTreeSet::new();
-        for (time_s, silent_node_ids) in polls {
-            let (racks, now) = ([vec![0, 2, 4], vec![1, 3, 5]], start + Duration::from_secs(*time_s));
-            dead_node_ids =
-                detector.update(&racks, &silent_node_ids.iter().copied().collect(), now, Duration::from_secs(60));
-        }
-        dead_node_ids.into_iter().collect()
-    }
-
-    #[test]
-    fn node_is_dead_after_an_uninterrupted_silence() {
-        assert_eq!(detect_dead_nodes(&[(0, &[3]), (60, &[3])]), [3]);
-        assert_eq!(detect_dead_nodes(&[(0, &[3]), (30, &[]), (60, &[3])]), [0; 0]);
-    }
-
-    #[test]
-    fn failure_of_a_rack_makes_no_node_dead() {
-        assert_eq!(detect_dead_nodes(&[(0, &[1, 3, 5]), (600, &[1, 3, 5])]), [0; 0]);
-        assert_eq!(detect_dead_nodes(&[(0, &[1, 3, 5]), (600, &[5]), (659, &[5])]), [0; 0]);
-        assert_eq!(detect_dead_nodes(&[(0, &[1, 3, 5]), (600, &[5]), (660, &[5])]), [5]);
-    }
+    failed_node_ids
 }

@@ -5,11 +5,13 @@
 
 mod admin_client;
 mod controller;
+mod dead_nodes;
 mod editor;
 mod error;
 mod init;
 mod membership;
 mod move_planner;
+mod node_health;
 mod placement;
 mod recovery;
 mod status;
@@ -22,9 +24,11 @@ pub use error::ClusterError;
 pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use membership::MetadataChange;
 pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, plan_moves};
+pub use node_health::NodeFault;
 pub use placement::create_placement;
 pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
 pub use status::{
-    ClusterStatus, GroupCounts, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup, summarize_reports,
+    ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup,
+    summarize_reports,
 };
 pub use store_rebuild::{StoreCondition, build_rebuilt_metadata};

@@ -1,9 +1,14 @@
 //! Combines the reports of the nodes into the state of the cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
+
+use crate::node_health::{NodeFault, find_node_faults};
 
 /// The status of each node by node ID, or the reason why the node did not answer.
 pub type NodeReports = BTreeMap<u32, Result<NodeStatus, String>>;
@@ -28,6 +33,7 @@ pub struct ClusterStatus {
     /// The groups that are solo or catching up, those with the most exposed bytes first.
     pub single_copy_groups: Vec<SingleCopyGroup>,
     pub unavailable_groups: Vec<UnavailableGroup>,
+    pub lost_records: Vec<LostRecords>,
 }
 
 /// The number of groups in each state.
@@ -50,19 +56,21 @@ pub struct NodeSummary {
     pub is_reachable: bool,
     /// Why the node did not answer.
     pub error: Option<String>,
+    /// Why the node cannot do its work, by its own report and those of its peers.
+    pub fault: Option<NodeFault>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
-    /// The replicas with a damaged block that has not been repaired yet.
-    pub damaged_replica_count: u64,
+    /// The replicas with damaged data that has not been repaired yet.
+    pub damaged_replica_count: usize,
     pub replica_count: usize,
     pub leader_count: usize,
-    /// True if every group keeps or regains a leader without this node. It holds for one node at a time.
+    /// True if every group keeps or regains a leader with intact data without this node. It holds for one node at a time.
     pub is_safe_to_stop: bool,
-    /// The groups that would be unavailable while this node is stopped.
+    /// The groups that would be unavailable, or lack records, while this node is stopped.
     pub dependent_groups: Vec<u32>,
 }
 
-/// A group that commits on one replica.
+/// A group that commits on one replica, or has a damaged one.
 #[derive(Clone, Debug, Serialize)]
 pub struct SingleCopyGroup {
     pub group: u32,
@@ -71,7 +79,7 @@ pub struct SingleCopyGroup {
     /// The Unix time at which the group lost its second copy.
     pub since_unix_ms: u64,
     pub exposed_bytes: u64,
-    /// Set if the second copy may need an operator: the register is lost, or a replica has stopped.
+    /// Set if the second copy may need an operator: the register is lost, or a replica has stopped or is damaged.
     pub remark: String,
 }
 
@@ -82,6 +90,13 @@ pub struct UnavailableGroup {
     pub reason: String,
     /// What the operator can do.
     pub action: String,
+}
+
+/// Records of one group that damage has destroyed on every replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LostRecords {
+    pub group: u32,
+    pub offsets: Range<u64>,
 }
 
 impl ClusterStatus {
@@ -129,6 +144,15 @@ pub(crate) fn is_placed(metadata: &ClusterMetadata, leader: &ReplicaStatus) -> b
         .all(|node_id| leader.pair_node_ids.contains(node_id))
 }
 
+/// Returns true if both replicas of the pair count toward commits, and neither is known to be damaged.
+pub(crate) fn has_two_intact_copies(replicas: &GroupReplicas, leader: &ReplicaStatus) -> bool {
+    leader.state() == GroupState::Paired && !leader.pair_node_ids.iter().any(|node_id| is_damaged(replicas, *node_id))
+}
+
+fn is_damaged(replicas: &GroupReplicas, node_id: u32) -> bool {
+    replicas.get(&node_id).is_some_and(|replica| replica.damaged)
+}
+
 /// Computes the state of every group and node from `reports`.
 pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> ClusterStatus {
     let mut nodes = summarize_nodes(metadata, reports);
@@ -142,13 +166,15 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         nodes: Vec::new(),
         single_copy_groups: Vec::new(),
         unavailable_groups: Vec::new(),
+        lost_records: Vec::new(),
     };
     for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
-        let required_node_ids = match find_leader(&replicas) {
+        let required_node_ids: BTreeSet<u32> = match find_leader(&replicas) {
             Some((leader_node_id, leader)) => {
                 status.count_available_group(metadata, &replicas, leader_node_id);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
-                find_required_nodes(&nodes, &replicas, leader_node_id, leader)
+                let committing_node_ids = find_committing_nodes(&nodes, &replicas, leader_node_id, leader);
+                committing_node_ids.into_iter().chain(find_repair_sources(&replicas, leader)).collect()
             }
             None => {
                 status.groups.unavailable += 1;
@@ -174,17 +200,25 @@ impl ClusterStatus {
         self.moving_group_count += usize::from(!is_placed(metadata, leader));
         self.displaced_leader_count +=
             usize::from(metadata.groups[leader.group as usize].primary_node_id != leader_node_id);
-        if leader.state() == GroupState::Paired {
+        for range in &leader.lost_ranges {
+            self.lost_records.push(LostRecords { group: leader.group, offsets: range.start_offset..range.end_offset });
+        }
+        if has_two_intact_copies(replicas, leader) {
             self.groups.paired += 1;
             return;
         }
-        let is_catching_up = leader.state() == GroupState::CatchingUp;
+        let is_catching_up = leader.state() != GroupState::Solo;
         *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
         self.exposed_bytes += leader.exposed_bytes;
-        let blocked_replicas =
-            replicas.iter().filter(|(_, replica)| replica.register_invalid || replica.role() == ReplicaRole::Stopped);
-        let remarks: Vec<_> =
-            blocked_replicas.map(|(id, replica)| format!("node {id}: {}", replica.blocked_reason)).collect();
+        let mut remarks = Vec::new();
+        for (node_id, replica) in replicas {
+            if replica.register_invalid || replica.role() == ReplicaRole::Stopped {
+                remarks.push(format!("node {node_id}: {}", replica.blocked_reason));
+            }
+            if replica.damaged {
+                remarks.push(format!("node {node_id}: damaged data"));
+            }
+        }
         self.single_copy_groups.push(SingleCopyGroup {
             group: leader.group,
             leader_node_id,
@@ -197,6 +231,7 @@ impl ClusterStatus {
 }
 
 fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, NodeSummary> {
+    let mut faults = find_node_faults(metadata, reports);
     let summaries = metadata.nodes.iter().map(|node| {
         let report = reports.get(&node.node_id);
         let status = report.and_then(|report| report.as_ref().ok());
@@ -207,10 +242,13 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             is_draining: node.state() == NodeState::Draining,
             is_reachable: status.is_some(),
             error: report.and_then(|report| report.as_ref().err().cloned()),
+            fault: faults.remove(&node.node_id),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
             damaged_replica_count: status
-                .and_then(|status| status.gauges.get("storage_damaged_groups").copied())
-                .unwrap_or(0),
+                .iter()
+                .flat_map(|status| &status.replicas)
+                .filter(|replica| replica.damaged)
+                .count(),
             replica_count: status.map_or(0, |status| status.replicas.len()),
             leader_count: 0,
             is_safe_to_stop: true,
@@ -221,8 +259,16 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
     summaries.collect()
 }
 
+/// Returns the nodes that may hold the only intact copy of a block: every replica beside a damaged one of the pair,
+/// also one that is behind or is leaving.
+fn find_repair_sources(replicas: &GroupReplicas, leader: &ReplicaStatus) -> Vec<u32> {
+    let has_damaged_peer =
+        |node_id: &u32| leader.pair_node_ids.iter().any(|other| other != node_id && is_damaged(replicas, *other));
+    replicas.keys().copied().filter(has_damaged_peer).collect()
+}
+
 /// Returns the nodes without which an available group would stop committing.
-fn find_required_nodes(
+fn find_committing_nodes(
     nodes: &BTreeMap<u32, NodeSummary>,
     replicas: &GroupReplicas,
     leader_node_id: u32,
@@ -233,7 +279,7 @@ fn find_required_nodes(
     }
     let can_commit_alone = |node_id: &u32| {
         replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.register_invalid)
-            && nodes.get(node_id).is_some_and(|node| !node.is_store_unreachable)
+            && nodes.get(node_id).is_some_and(|node| !node.is_store_unreachable && node.fault.is_none())
     };
     let pair = &leader.pair_node_ids;
     pair.iter()
@@ -352,6 +398,19 @@ pub(crate) mod tests {
         let mut reports = create_healthy_reports(&metadata);
         get_node(&mut reports, 1).store_unreachable = true;
         assert_eq!(get_safe_node_ids(&summarize_reports(&metadata, &reports)), [1]);
+    }
+
+    #[test]
+    fn damaged_replica_is_no_second_copy() {
+        for damaged_node_id in [0, 1] {
+            let metadata = create_metadata(1, 1);
+            let mut reports = create_healthy_reports(&metadata);
+            get_node(&mut reports, damaged_node_id).replicas[0].damaged = true;
+            let status = summarize_reports(&metadata, &reports);
+            assert_eq!(status.groups, GroupCounts { total: 1, catching_up: 1, ..GroupCounts::default() });
+            assert_eq!(status.single_copy_groups[0].remark, format!("node {damaged_node_id}: damaged data"));
+            assert_eq!(get_safe_node_ids(&status), [damaged_node_id]);
+        }
     }
 
     #[test]

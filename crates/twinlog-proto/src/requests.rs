@@ -4,9 +4,9 @@ use bytes::Bytes;
 
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetReply, GetRequest, KeyVersion,
-    NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, TrimReply, TrimRequest, call::Request, call_reply,
-    condition::Kind,
+    AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetNodeStatusRequest, GetReply,
+    GetRequest, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, TrimReply, TrimRequest,
+    call::Request, call_reply, condition::Kind,
 };
 
 impl NewRecord {
@@ -23,6 +23,14 @@ impl NewRecord {
     /// Creates a record that adds `delta` to the balance of `key`, unless the result is below `minimum`.
     pub fn add_to_balance(key: impl Into<Bytes>, delta: i64, minimum: Option<i64>) -> Self {
         Self { key: key.into(), add: Some(BalanceChange { delta, minimum }), ..Self::default() }
+    }
+}
+
+impl GetNodeStatusRequest {
+    /// Creates a request for the status of a node without that of its replicas.
+    pub fn new_without_replicas() -> Self {
+        // No group has this ID.
+        Self { groups: vec![u32::MAX] }
     }
 }
 

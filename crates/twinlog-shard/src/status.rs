@@ -98,6 +98,8 @@ impl Group {
                 .unwrap_or_default(),
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             register_invalid: status.register_error.is_some(),
+            damaged: host.storage.is_damaged(self.id),
+            lost_ranges: Vec::new(),
             superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
             ..Default::default()
         }

@@ -60,7 +60,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         let groups = &node.context(ClusterError::UnknownNode { node_id })?.dependent_groups;
         ensure!(
             groups.is_empty(),
-            "node {node_id} is not safe to stop: {} groups would be unavailable ({})",
+            "node {node_id} is not safe to stop: {} groups would be unavailable or lack records ({})",
             groups.len(),
             format_group_list(groups)
         );
@@ -91,7 +91,8 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {
         nodes.sort_by_key(|node| {
-            (node.is_reachable, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
+            let is_working = node.is_reachable && node.fault.is_none();
+            (is_working, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
         });
     }
     let header = format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "STATE"]);
@@ -111,6 +112,9 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     });
     let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "EXPOSED", "FOR", "REMARK"]);
     print_table(&header, single_copy_rows, row_limit)?;
+
+    let lost_rows = status.lost_records.iter().map(|lost| format!("{:<6} {:?}", lost.group, lost.offsets));
+    print_table("GROUP  LOST OFFSETS", lost_rows, row_limit)?;
 
     let mut groups_by_cause: BTreeMap<_, Vec<u32>> = BTreeMap::new();
     for group in &status.unavailable_groups {
@@ -135,7 +139,11 @@ fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_li
 }
 
 fn format_node(node: &NodeSummary) -> String {
-    let mut state = node.error.as_ref().map_or_else(|| "up".to_owned(), |error| format!("unreachable ({error})"));
+    let mut state = match (&node.error, &node.fault) {
+        (Some(error), _) => format!("unreachable ({error})"),
+        (None, Some(fault)) => format!("failed ({fault})"),
+        (None, None) => "up".to_owned(),
+    };
     let remarks = [
         (node.is_draining, ", draining"),
         (node.is_store_unreachable, ", no witness contact"),
