@@ -88,7 +88,12 @@ impl Storage {
         self.checkpoint.rate_sample = (self.now, self.checkpoint.logged_bytes);
         let append_rate = (self.checkpoint.logged_bytes - sample_bytes) * 1000 / elapsed.as_millis() as u64;
         let excess_bytes = self.replicas.memtable_bytes.saturating_sub(2 * checkpoint_bytes);
-        self.disk.demand_bytes_per_second.store(append_rate * 3 / 2 + 2 * excess_bytes, Relaxed);
+        let mut demand = append_rate * 3 / 2 + 2 * excess_bytes;
+        if self.space.is_full() {
+            // No append waits for a flush, and all wait for compaction.
+            demand = demand.max(self.disk.config.transfer_bytes_per_second / 2);
+        }
+        self.disk.demand_bytes_per_second.store(demand, Relaxed);
     }
 
     pub(super) fn poll_checkpoint(&mut self) {
@@ -140,6 +145,10 @@ impl Storage {
             self.needs_poll = true;
             return Phase::Capturing { group_ids, captures };
         }
+        if !self.space.can_write_checkpoint(captures.iter().map(|capture| capture.byte_count).sum()) {
+            self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
+            return Phase::Capturing { group_ids, captures };
+        }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
         let write = move |disk: &Disk| {
@@ -171,6 +180,7 @@ impl Storage {
         }
         self.checkpoint.first_file_id = None;
         self.counters.checkpoints += 1;
+        self.space.request_check();
         self.publisher.set_wal_start(self.checkpoint.wal_start);
         Phase::Idle
     }

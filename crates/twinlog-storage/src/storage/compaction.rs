@@ -21,7 +21,7 @@ use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
 use crate::timer::Timer;
-use crate::{Lane, OpenMode, WriteSequence};
+use crate::{GroupLog, Lane, OpenMode, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -57,6 +57,16 @@ impl CompactionState {
         self.passes.remove(&group_id);
     }
 
+    fn has_task(&self, group_id: GroupId) -> bool {
+        self.batch.iter().any(|planned| planned.group_id == group_id)
+    }
+
+    fn add_task(&mut self, log: &GroupLog, task: Task) {
+        let layout = log.stored.layout.clone();
+        self.batch_bytes += task.get_input_bytes(&layout);
+        self.batch.push(PlannedTask { group_id: log.get_group_id(), incarnation: log.incarnation, layout, task });
+    }
+
     fn take_candidate(&mut self) -> Option<GroupId> {
         let group_id = *self.candidates.range(self.next_group_id..).next().or(self.candidates.first())?;
         self.next_group_id = GroupId(group_id.0.wrapping_add(1));
@@ -70,35 +80,79 @@ impl Storage {
         if !self.compaction.retry_timer.poll_ready(self.now) || self.compaction.first_file_id.is_some() {
             return;
         }
+        // The last of the space goes to one batch at a time, and first to the moves, which free whole files.
+        let is_critical = self.space.is_critical();
+        if is_critical && !self.publisher.is_up_to_date() {
+            return;
+        }
+        let mut max_batch_bytes = 2 * self.disk.config.segment_bytes;
+        if self.space.is_full() {
+            max_batch_bytes = max_batch_bytes.min(self.space.get_available_bytes() / 4).max(1);
+        }
         for _ in 0..GROUPS_PER_POLL {
             let state = &mut self.compaction;
-            let is_full =
-                state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= 2 * self.disk.config.segment_bytes;
-            let allows_move = state.candidates.is_empty();
-            // Moves come last, since the other work often empties the sparse files anyway.
-            let group_id =
-                if is_full { None } else { state.take_candidate().or_else(|| state.sparse_files.take_due_group()) };
-            match group_id {
-                Some(group_id) => self.examine_group(group_id, allows_move),
-                None if state.batch.is_empty() => return,
-                None => return self.start_batch(),
+            if state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= max_batch_bytes {
+                self.start_batch();
+                return;
+            }
+            // Otherwise moves come last, since the other work often empties the sparse files anyway.
+            if (is_critical || state.candidates.is_empty())
+                && let Some(group_id) = state.sparse_files.take_due_group()
+            {
+                self.examine_sparse_group(group_id);
+            } else if let Some(group_id) = state.take_candidate() {
+                self.examine_group(group_id);
+            } else {
+                if !state.batch.is_empty() {
+                    self.start_batch();
+                }
+                return;
             }
         }
         self.needs_poll = true;
     }
 
-    fn examine_group(&mut self, group_id: GroupId, allows_move: bool) {
+    /// Returns whether a compaction up to `trim_offset` is running or due.
+    pub(super) fn can_compact_group(&self, log: &GroupLog, trim_offset: u64) -> bool {
+        let group_id = log.get_group_id();
+        let has_pass = self.compaction.passes.contains_key(&group_id)
+            || plan_pass(&log.stored.layout, trim_offset, log.incarnation).is_some();
+        has_pass && !self.scrub.damaged_extents.contains_key(&group_id)
+    }
+
+    /// Returns whether the group's trimmed entries are kept for a peer. A full disk keeps none.
+    fn is_compaction_held(&self, group_id: GroupId) -> bool {
+        self.transfers.is_compaction_held(group_id) && !self.space.is_full()
+    }
+
+    fn examine_sparse_group(&mut self, group_id: GroupId) {
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
+        let state = &mut self.compaction;
+        if !state.has_task(group_id)
+            && !self.scrub.damaged_extents.contains_key(&group_id)
+            && let Some(task) = plan_move(&log.stored.layout, state.sparse_files.get_due_file_ids(), &self.disk.config)
+        {
+            state.add_task(log, task);
+        }
+    }
+
+    fn examine_group(&mut self, group_id: GroupId) {
         self.drop_obsolete_staged_data(group_id);
-        let (config, state) = (&self.disk.config, &mut self.compaction);
-        let Ok(log) = self.replicas.get_log(group_id) else { return state.cancel_pass(group_id) };
-        if state.batch.iter().any(|planned| planned.group_id == group_id) {
+        self.drop_idle_staged_data(group_id);
+        let Ok(log) = self.replicas.get_log(group_id) else { return self.compaction.cancel_pass(group_id) };
+        if self.compaction.has_task(group_id) {
             // The group is examined again when its task ends.
             return;
         }
+        let is_held = self.is_compaction_held(group_id);
+        let (trim_offset, max_trim_offset) = (self.get_compaction_offset(log), self.get_known_trim_offset(log));
+        let (config, state) = (&self.disk.config, &mut self.compaction);
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
         // A merge frees little space, so it must not use up what a compaction needs.
-        let spare_bytes = self.publisher.available_bytes.saturating_sub(config.min_free_disk_bytes);
-        let fits_on_disk = |task: &Task| !self.publisher.is_disk_full && task.get_input_bytes(layout) <= spare_bytes;
+        let batch_bytes = state.batch_bytes;
+        let fits_on_disk = |task: &Task| {
+            !self.space.is_full() && self.space.has_spare_bytes(batch_bytes + task.get_input_bytes(layout))
+        };
         let mut task = plan_run_merge(&layout.runs).filter(fits_on_disk);
         if task.is_none() && !self.scrub.damaged_extents.contains_key(&group_id) {
             if !layout.is_indexed() {
@@ -108,20 +162,19 @@ impl Storage {
                     config,
                     |_| true,
                 )));
-            } else if !self.transfers.is_compaction_held(group_id) {
-                let pass = state.passes.remove(&group_id).filter(|pass| pass.incarnation == incarnation);
-                let pass = pass.or_else(|| plan_pass(layout, log.stored.checkpoint.start_offset, incarnation));
+            } else if !is_held {
+                let is_current =
+                    |pass: &CompactionPass| pass.incarnation == incarnation && pass.trim_offset <= max_trim_offset;
+                let pass = state.passes.remove(&group_id).filter(is_current);
+                let pass = pass.or_else(|| plan_pass(layout, trim_offset, incarnation));
                 task = pass.map(|pass| plan_compaction_step(layout, pass, config));
                 state.passes.extend(pass.map(|pass| (group_id, pass)));
             }
             task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
-            task = task
-                .or_else(|| plan_move(layout, state.sparse_files.get_due_file_ids(), config).filter(|_| allows_move));
         }
         let task = task.or_else(|| self.scrub.plan_damage_drop(group_id, layout, log.stored.checkpoint.start_offset));
         if let Some(task) = task {
-            state.batch_bytes += task.get_input_bytes(layout);
-            state.batch.push(PlannedTask { group_id, incarnation, layout: layout.clone(), task });
+            state.add_task(log, task);
         }
     }
 
@@ -136,6 +189,7 @@ impl Storage {
         };
         self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
             storage.compaction.first_file_id = None;
+            storage.space.request_check();
             storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));
             storage.publisher.is_dirty = true;
             match result {
@@ -160,6 +214,8 @@ impl Storage {
                 return self.report_read_error(group_id, &error);
             }
         };
+        let is_held = self.is_compaction_held(group_id);
+        let max_trim_offset = self.get_log(group_id).map_or(0, |log| self.get_known_trim_offset(log));
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
         if let Task::DropDamage { positions, trim_offset } = &planned.task {
             return self.finish_damage_drop(group_id, &planned.layout, (positions.len(), *trim_offset), output);
@@ -169,8 +225,10 @@ impl Storage {
             self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));
             return;
         };
-        // A transfer that started meanwhile needs the compacted prefix as it was.
-        let pass = self.compaction.passes.remove(&group_id).filter(|_| !self.transfers.is_compaction_held(group_id));
+        // A transfer that started meanwhile needs the compacted prefix as it was, and a forced recovery voids a trim
+        // that only an offer has named.
+        let pass =
+            self.compaction.passes.remove(&group_id).filter(|pass| !is_held && pass.trim_offset <= max_trim_offset);
         let Some(pass) = pass.filter(|_| log.update_layout(|layout| output.apply(&planned.layout, layout))) else {
             return;
         };

@@ -57,7 +57,7 @@ impl Storage {
             (Gauge, "storage_segments", "Segments of all replicas", segment_count),
             (Gauge, "storage_segment_bytes", "Size of all segments", segment_bytes),
             (Gauge, "storage_key_index_bytes", "Size of the key index", run_bytes),
-            (Gauge, "storage_available_bytes", "Free disk space at the last check", self.publisher.available_bytes),
+            (Gauge, "storage_available_bytes", "Free disk space at the last check", self.space.get_available_bytes()),
             (Gauge, "storage_disk_full", "1 while writes are refused for lack of space", pressure.is_disk_full.into()),
             (Gauge, "storage_damaged_groups", "Replicas that wait for a repair", self.scrub.damaged_extents.len() as u64),
             (Gauge, "storage_index_rebuilds", "Replicas whose key index is being rebuilt", rebuild_count),

@@ -9,6 +9,7 @@ mod publish;
 mod reads;
 mod rewrite_plans;
 mod scrub;
+mod space;
 mod sparse_files;
 mod transfer;
 mod wal_queue;
@@ -39,6 +40,7 @@ pub struct Storage {
     wal: wal_queue::WalQueue,
     checkpoint: checkpoint::CheckpointState,
     publisher: publish::Publisher,
+    space: space::SpaceMonitor,
     reads: reads::ReadQueue,
     compaction: compaction::CompactionState,
     scrub: scrub::ScrubState,
@@ -97,6 +99,7 @@ impl Storage {
     fn finish_removal(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
         self.cancel_transfer(group_id);
         self.discard_snapshot(group_id);
+        self.transfers.forget_group(group_id);
         self.publisher.is_dirty = true;
         self.write_record(group_id, record)
     }
@@ -141,6 +144,7 @@ impl Storage {
         (self.now, self.needs_poll) = (now, false);
         if !self.has_failed {
             self.poll_wal();
+            self.poll_space();
             self.poll_reads();
             self.poll_checkpoint();
             self.poll_transfers();
@@ -183,7 +187,7 @@ impl Storage {
             &self.scrub.timer,
             &self.publisher.rewrite_timer,
             &self.publisher.interval_timer,
-            &self.publisher.space_check_timer,
+            &self.space.timer,
             &self.transfers.tick_timer,
             &self.transfers.sender.rate_timer,
             &self.transfers.receiver.rate_timer,
@@ -196,7 +200,7 @@ impl Storage {
         Pressure {
             unflushed_bytes: self.wal.get_unflushed_bytes(),
             is_memory_full: self.replicas.memtable_bytes >= self.disk.config.memory_budget_bytes / 8 * 3,
-            is_disk_full: self.publisher.is_disk_full || self.wal.is_waiting_for_space,
+            is_disk_full: self.space.is_full() || self.wal.is_waiting_for_space,
         }
     }
 
@@ -221,7 +225,7 @@ impl Storage {
         if is_device_error(error) {
             self.stop_after_failure(activity, error);
         } else if is_disk_full_error(error) {
-            self.set_disk_full(true);
+            self.report_full_disk();
         } else {
             tracing::warn!(%error, "{activity} failed and will be tried again");
         }

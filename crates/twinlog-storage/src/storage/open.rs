@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
+use super::space::SpaceMonitor;
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
 use crate::disk::{node_file::Identity, pacer::Pace};
 use crate::recovery::{RecoveredDirectory, recover_directory};
@@ -52,6 +53,7 @@ impl Storage {
             wal: WalQueue::new(writer, &directory),
             checkpoint: CheckpointState::new(&directory, options.boot_id),
             publisher: Publisher::new(directory.wal_start),
+            space: SpaceMonitor::measure(&*file_system, &directory.disk.config, directory.replicas.memtable_bytes)?,
             scrub: ScrubState::new(&directory.disk.config, options.boot_id),
             transfers: super::transfer::Transfers::new(options.boot_id),
             disk: directory.disk,
@@ -67,7 +69,7 @@ impl Storage {
             needs_poll: true,
             has_failed: false,
         };
-        storage.set_available_bytes(file_system.get_available_bytes()?);
+        storage.update_full_state();
         if marker_status != DiskStatus::Intact && last_sequence > WriteSequence(0) {
             storage.write_record(GroupId(0), &WalRecord::Empty);
         }

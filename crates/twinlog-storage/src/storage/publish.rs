@@ -1,8 +1,9 @@
-//! Publishes changed layouts in the manifest, which frees the files that they replaced, and watches the free space.
+//! Publishes changed layouts in the manifest, which frees the files that they replaced.
 
 use std::{io, time::Duration};
 
 use super::Storage;
+use super::space::select_files_to_move;
 use crate::Lane;
 use crate::disk::manifest::{Manifest, WalStart};
 use crate::disk::pacer::{Pace, Pacer};
@@ -11,7 +12,6 @@ use crate::timer::Timer;
 
 /// Changes within this time share one manifest.
 const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Publisher {
@@ -31,11 +31,6 @@ pub(super) struct Publisher {
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
-
-    pub is_disk_full: bool,
-    pub available_bytes: u64,
-    pub space_check_timer: Timer,
-    is_checking_space: bool,
 }
 
 impl Publisher {
@@ -52,8 +47,10 @@ impl Publisher {
         self.durable_wal_start.file_number
     }
 
-    pub fn schedule_space_check(&mut self) {
-        self.space_check_timer.ensure_started(SPACE_CHECK_INTERVAL);
+    /// Returns whether the files that earlier changes have replaced are deleted.
+    pub fn is_up_to_date(&self) -> bool {
+        let is_publishing = self.is_dirty || self.waiting.is_some() || self.is_writing;
+        !is_publishing && !self.is_deleting && self.unused_file_ids.is_empty()
     }
 }
 
@@ -62,7 +59,7 @@ impl Storage {
         let publisher = &mut self.publisher;
         let is_idle = !publisher.is_writing && publisher.waiting.is_none();
         let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
-            || publisher.is_disk_full
+            || self.space.is_full()
             || publisher.has_new_repair;
         let is_due = publisher.rewrite_timer.poll_ready(self.now) || is_urgent;
         if publisher.interval_timer.poll_ready(self.now) && is_due && is_idle && std::mem::take(&mut publisher.is_dirty)
@@ -87,39 +84,33 @@ impl Storage {
         if !self.publisher.is_deleting && !self.publisher.unused_file_ids.is_empty() {
             self.start_deletion();
         }
-        if self.publisher.space_check_timer.poll_expiry(self.now)
-            && !std::mem::replace(&mut self.publisher.is_checking_space, true)
-        {
-            self.start_job(
-                Lane::Background,
-                "check free space",
-                |disk| disk.file_system.get_available_bytes(),
-                |storage, result| {
-                    storage.publisher.is_checking_space = false;
-                    storage.set_available_bytes(result.unwrap_or(storage.publisher.available_bytes));
-                },
-            );
-        }
     }
 
     fn start_manifest_write(&mut self, manifest: Manifest, first_protected_file_id: u64) {
         self.publisher.is_writing = true;
         let wal_start = manifest.wal_start;
-        let publish = move |disk: &_| manifest.publish(disk, first_protected_file_id);
+        let is_disk_full = self.space.is_full();
+        let publish = move |disk: &Disk| {
+            let mut usage = manifest.publish(disk, first_protected_file_id)?;
+            if is_disk_full {
+                select_files_to_move(disk, &manifest, &mut usage)?;
+            }
+            io::Result::Ok((usage, manifest.get_extents().map(|extent| extent.length).sum()))
+        };
         self.start_job(Lane::Background, "publish manifest", publish, move |storage, result| {
             let publisher = &mut storage.publisher;
             publisher.is_writing = false;
             publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
-            publisher.schedule_space_check();
             match result {
-                Ok(usage) => {
+                Ok((usage, data_bytes)) => {
+                    storage.space.record_manifest(&storage.disk.config, data_bytes, usage.manifest_bytes);
                     // The manifest of many thousand groups is large, and must not take much of the disk's time.
                     let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
                     publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
                     publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
                     (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
-                    let (sparse_files, move_delay) =
-                        (&mut storage.compaction.sparse_files, storage.disk.config.move_delay);
+                    let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
+                    let sparse_files = &mut storage.compaction.sparse_files;
                     sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
                 }
                 Err(error) => {
@@ -133,7 +124,7 @@ impl Storage {
     fn start_deletion(&mut self) {
         self.publisher.is_deleting = true;
         let file_ids = std::mem::take(&mut self.publisher.unused_file_ids);
-        let pace = if self.publisher.is_disk_full { Pace::Fixed(u64::MAX) } else { Pace::Compaction };
+        let pace = if self.space.is_full() { Pace::Fixed(u64::MAX) } else { Pace::Compaction };
         let delete = move |disk: &Disk| {
             let mut pacer = Pacer::new(pace);
             file_ids.into_iter().try_for_each(|file_id| {
@@ -146,31 +137,11 @@ impl Storage {
         };
         self.start_job(Lane::Background, "delete files", delete, |storage, result| {
             storage.publisher.is_deleting = false;
-            storage.publisher.schedule_space_check();
+            storage.space.request_check();
             if let Err(error) = result {
                 storage.publisher.is_dirty = true;
                 storage.report_write_error("the deletion of a data file", &error);
             }
         });
-    }
-
-    pub(super) fn set_available_bytes(&mut self, available_bytes: u64) {
-        self.publisher.available_bytes = available_bytes;
-        self.set_disk_full(available_bytes < self.disk.config.min_free_disk_bytes.max(1));
-    }
-
-    pub(super) fn set_disk_full(&mut self, is_disk_full: bool) {
-        let (available_bytes, min_free_disk_bytes) =
-            (self.publisher.available_bytes, self.disk.config.min_free_disk_bytes);
-        match (std::mem::replace(&mut self.publisher.is_disk_full, is_disk_full), is_disk_full) {
-            (false, true) => {
-                tracing::warn!(available_bytes, min_free_disk_bytes, "the disk is full, so writes are refused")
-            }
-            (true, false) => tracing::info!(available_bytes, "the disk has free space again"),
-            _ => {}
-        }
-        if is_disk_full {
-            self.publisher.schedule_space_check();
-        }
     }
 }

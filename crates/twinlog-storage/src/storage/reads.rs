@@ -114,7 +114,10 @@ impl Storage {
         limits: ReadLimits,
     ) -> Result<Option<Vec<Record>>, StorageError> {
         let log = self.replicas.get_log(group_id)?;
-        let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
+        let (mut start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
+        if offset < log.memtable.get_start().offset {
+            start_offset = start_offset.max(log.get_compacted_offset());
+        }
         if !(start_offset..=end_offset).contains(&offset) {
             return Err(StorageError::OffsetOutOfRange { group_id, offset, start_offset, end_offset });
         }

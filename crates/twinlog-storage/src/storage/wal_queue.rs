@@ -9,6 +9,7 @@ use crate::disk::{Disk, pacer::Pace};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
 use crate::wal::format::WalRecord;
+use crate::wal::format_file_name;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
 use crate::{Event, Lane, WriteSequence};
 
@@ -119,7 +120,10 @@ impl Storage {
         // The WAL thread has read this buffer, so it is in another core's cache.
         let spare_bytes = self.wal.records.spare_capacity_mut();
         twinlog_consensus::prefetch_value(&spare_bytes[..spare_bytes.len().min(PREFETCH_BYTES)]);
-        self.checkpoint.logged_bytes += (self.wal.records.len() - previous_length) as u64;
+        let byte_count = (self.wal.records.len() - previous_length) as u64;
+        self.checkpoint.logged_bytes += byte_count;
+        // The record takes space in the WAL, and again in a segment.
+        self.space.record_consumption(2 * byte_count);
         self.needs_poll = true;
         self.wal.last_sequence = self.wal.get_next_sequence();
         self.wal.last_sequence
@@ -144,6 +148,9 @@ impl Storage {
             && !self.wal.is_preparing
         {
             self.start_file_preparation();
+        }
+        if self.space.is_full() {
+            self.delete_unused_file();
         }
     }
 
@@ -199,25 +206,41 @@ impl Storage {
                 if wal.last_empty_sequence != wal.durable_sequence {
                     wal.idle_timer.ensure_started(IDLE_FRAME_DELAY);
                 }
-                self.publisher.schedule_space_check();
             }
             Err(FlushError::DiskFull) => wal.retry_timer.ensure_started(RETRY_DELAY),
             // Dropping the writer guarantees that nothing is flushed again.
             Err(FlushError::Fatal(error)) => return self.stop_after_failure("a flush of the WAL", &error),
         }
         wal.current_file = writer.get_file_info();
-
         wal.writer = Some(writer);
+        if wal.is_waiting_for_space {
+            self.report_full_disk();
+        }
+    }
+
+    /// Deletes a file that recovery no longer needs, unless it is the only one that is left for reuse.
+    fn delete_unused_file(&mut self) {
+        let first_needed_number = self.publisher.get_first_needed_wal_file();
+        if self.wal.full_files.get(1).is_none_or(|file| file.number >= first_needed_number) {
+            return;
+        }
+        let Some(file) = self.wal.full_files.pop_front() else { return };
+        let delete = move |disk: &Disk| disk.file_system.remove_file(&format_file_name(file.number));
+        self.start_job(Lane::Background, "delete WAL file", delete, |storage, result| {
+            storage.space.request_check();
+            if let Err(error) = result {
+                storage.report_write_error("the deletion of a WAL file", &error);
+            }
+        });
     }
 
     /// Prepares the next file. Files grow with the WAL, so that a node with little load stays small.
     fn start_file_preparation(&mut self) {
         let config = &self.disk.config;
         let wal = &mut self.wal;
-        let (number, size) = (
-            wal.current_file.number + 1,
-            (wal.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, config.max_wal_file_bytes),
-        );
+        let number = wal.current_file.number + 1;
+        let max_size = if self.space.is_full() { config.min_wal_file_bytes } else { config.max_wal_file_bytes };
+        let size = (wal.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, max_size);
         let inherited = wal.inherited_files.pop_front();
         // Small files are kept too: deleting a file delays flushes.
         let unused_count =

@@ -169,13 +169,18 @@ impl TestNode {
 
     /// Checks everything that the replica serves against the same prefix of `model`.
     pub fn verify_group(&mut self, group_id: GroupId, model: &ModelLog) {
+        self.verify_group_from(group_id, model, 0);
+    }
+
+    /// Like [`Self::verify_group`], for a replica that may have acted on a trim to `trim_offset` before applying it.
+    pub fn verify_group_from(&mut self, group_id: GroupId, model: &ModelLog, trim_offset: u64) {
         let log = self.storage.get_log(group_id).unwrap();
         let expected = model.compute_state(log.get_applied_index());
         assert_eq!(log.get_state(), &expected.state);
         let unapplied_range = log.get_applied_index().0 as usize..log.get_last_index().0 as usize;
         assert!(log.get_unapplied_entries().eq(&model.entries[unapplied_range]));
 
-        let start_offset = expected.state.get_start_offset();
+        let start_offset = expected.state.get_start_offset().max(trim_offset.min(expected.state.get_next_offset()));
         let records =
             self.read_records(group_id, start_offset, ReadLimits { max_records: usize::MAX, max_bytes: usize::MAX });
         assert_eq!(records.unwrap(), expected.records[start_offset as usize..]);

@@ -44,6 +44,8 @@ struct Member {
     results: Vec<JobResult>,
     reads: BTreeMap<Ticket, (usize, Read)>,
     inbox: Vec<Bytes>,
+    /// Set once either disk has had a limit. A snapshot or a repair passes on what the other member has freed.
+    has_had_capacity_limit: bool,
 }
 
 struct Simulation {
@@ -73,6 +75,7 @@ impl Member {
             disk,
             node,
             model: NodeModel::default(),
+            has_had_capacity_limit: false,
             history,
             results: Vec::new(),
             reads: BTreeMap::new(),
@@ -92,10 +95,24 @@ impl Member {
         self.node.storage.get_log(get_group_id(group)).unwrap().get_applied_index()
     }
 
-    fn verify_groups(&mut self) {
+    fn verify_groups(&mut self, committed: &[ModelLog]) {
         for (group, model) in self.model.iter().enumerate() {
-            model.iter().for_each(|model| self.node.verify_group(get_group_id(group), &model.log));
+            if let Some(model) = model {
+                let trim_offset = self.get_early_trim_offset(group, &committed[group]);
+                self.node.verify_group_from(get_group_id(group), &model.log, trim_offset);
+            }
         }
+    }
+
+    /// Returns the offset up to which the replica may have freed records before applying their trim. Only a disk that
+    /// was short of space does so, and only for a committed trim.
+    fn get_early_trim_offset(&self, group: usize, committed: &ModelLog) -> u64 {
+        if !self.has_had_capacity_limit {
+            return 0;
+        }
+        let trim_offset = committed.compute_state(committed.get_last_index()).state.get_start_offset();
+        assert!(self.node.storage.get_log(get_group_id(group)).unwrap().get_compacted_offset() <= trim_offset);
+        trim_offset
     }
 }
 
@@ -217,8 +234,8 @@ impl Simulation {
         let ticket = Ticket(0);
         let (read, lookup) = match random.random_range(0..10) {
             0 | 1 => {
-                let offset =
-                    random.random_range(log.get_state().get_start_offset()..=log.get_state().get_next_offset());
+                let start_offset = log.get_state().get_start_offset().max(log.get_compacted_offset());
+                let offset = random.random_range(start_offset..=log.get_state().get_next_offset());
                 let lookup = storage.read_records(group_id, offset, ReadLimits { max_records: 20, max_bytes: 1000 });
                 (Read::Records(offset), convert_lookup(lookup, |result| Event::RecordsRead { ticket, result }))
             }
@@ -269,7 +286,8 @@ impl Simulation {
                 assert!(!entries.is_empty() || index > log.get_last_index());
             }
             (Read::Records(offset), Event::RecordsRead { result: Err(StorageError::OffsetOutOfRange { .. }), .. }) => {
-                assert!(offset < expected.state.get_start_offset());
+                let trim_offset = member.get_early_trim_offset(group, &self.committed[group]);
+                assert!(offset < expected.state.get_start_offset().max(trim_offset));
             }
             (Read::Entries(_), Event::EntriesRead { result: Err(StorageError::IndexOutOfRange { .. }), .. }) => {}
             (
@@ -298,7 +316,10 @@ impl Simulation {
             0 => self.crash_member(member),
             1..5 => disk.limit_operations(Some(self.random.random_range(1..40))),
             5 => disk.fail_next_flush(),
-            6 => disk.set_capacity(Some(disk.get_used_bytes() + self.random.random_range(0..20_000))),
+            6 => {
+                disk.set_capacity(Some(disk.get_used_bytes() + self.random.random_range(0..20_000)));
+                self.members.iter_mut().for_each(|member| member.has_had_capacity_limit = true);
+            }
             7 if member == FOLLOWER => {
                 let follower = &mut self.members[FOLLOWER];
                 follower.model[group] = None;
@@ -423,7 +444,7 @@ impl Simulation {
             self.is_transferring = Default::default();
         }
         if self.random.random_bool(0.3) {
-            member.verify_groups();
+            member.verify_groups(&self.committed);
         }
     }
 
@@ -484,7 +505,7 @@ impl Simulation {
         self.run_until_converged();
         for member in &mut self.members {
             member.results.drain(..).for_each(|result| member.node.storage.complete_job(result));
-            member.verify_groups();
+            member.verify_groups(&self.committed);
         }
     }
 }

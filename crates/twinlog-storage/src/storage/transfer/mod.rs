@@ -1,6 +1,7 @@
 //! Bulk catch-up (R14) and repair. In both, the receiver pulls chunks of committed entries by index,
 //! stages them as segments of its own with a key index of its own, and installs them at the end.
 
+mod admission;
 mod download;
 mod message;
 mod rate;
@@ -15,6 +16,7 @@ use twinlog_consensus::{BootId, GroupId, NodeId};
 use super::Storage;
 use crate::timer::Timer;
 use crate::{DecodeError, Event};
+pub(super) use admission::count_exclusive_bytes;
 use message::Message;
 
 /// The unit of all timeouts here. The timer runs only while there is a transfer, a hold or damage.
@@ -30,6 +32,7 @@ pub(super) struct Transfers {
     pub receiver: receiver::Receiver,
     pub tick_timer: Timer,
     pub rate: rate::RateController,
+    admission: admission::Admission,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
     last_id: u64,
@@ -44,6 +47,7 @@ impl Transfers {
             receiver: Default::default(),
             tick_timer: Timer::Stopped,
             rate: Default::default(),
+            admission: Default::default(),
             holds: BTreeMap::new(),
             last_id,
         }
@@ -51,6 +55,12 @@ impl Transfers {
 
     pub fn is_compaction_held(&self, group_id: GroupId) -> bool {
         self.holds.contains_key(&group_id) || self.sender.is_sending(group_id)
+    }
+
+    /// Drops what is known about a replica that is removed.
+    pub fn forget_group(&mut self, group_id: GroupId) {
+        self.admission.forget_group(group_id);
+        self.sender.forget_failures(group_id);
     }
 
     fn allocate_id(&mut self) -> u64 {

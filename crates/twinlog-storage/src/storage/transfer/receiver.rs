@@ -57,6 +57,11 @@ pub(super) struct Download {
     /// Received, and not yet given to a job.
     chunks: Vec<Chunk>,
     is_staging: bool,
+    /// The size of the chunks that a job is staging.
+    staging_bytes: u64,
+    /// Set if an earlier download of the group has run out of space. Such downloads run one at a time, or each might
+    /// take the space that the other needs.
+    is_exclusive: bool,
     /// The ticks since `request` was sent.
     request_tick_count: Option<u32>,
     timeout_tick_count: u32,
@@ -70,6 +75,11 @@ impl Download {
 
     fn get_buffered_bytes(&self) -> u64 {
         self.chunks.iter().map(|chunk| chunk.entries.len() as u64).sum()
+    }
+
+    /// Returns the size of the chunks that are received and not yet part of the staged data.
+    pub fn get_unstaged_bytes(&self) -> u64 {
+        self.get_buffered_bytes() + self.staging_bytes
     }
 }
 
@@ -100,6 +110,8 @@ pub(in crate::storage) struct Receiver {
     /// The lowest file ID of each running job.
     staging_file_ids: Vec<u64>,
     confirmations: VecDeque<Confirmation>,
+    /// The exclusive downloads in the order of their offers. Only the first requests chunks.
+    exclusive_group_ids: VecDeque<GroupId>,
     pub rate_timer: Timer,
 }
 
@@ -111,6 +123,10 @@ impl Receiver {
     /// Returns the ID from which data files may belong to a running job.
     pub fn get_first_file_id(&self) -> Option<u64> {
         self.staging_file_ids.iter().copied().min()
+    }
+
+    pub(super) fn get_buffered_bytes(&self) -> u64 {
+        self.buffered_bytes
     }
 
     pub(super) fn get_download(&self, group_id: GroupId) -> Option<&Download> {
@@ -132,7 +148,15 @@ impl Receiver {
     fn remove_download(&mut self, group_id: GroupId) -> Option<Download> {
         self.end_request(group_id);
         self.buffered_group_ids.remove(&group_id);
-        self.downloads.remove(&group_id).inspect(|download| self.buffered_bytes -= download.get_buffered_bytes())
+        let download = self.downloads.remove(&group_id)?;
+        self.buffered_bytes -= download.get_buffered_bytes();
+        if download.is_exclusive {
+            self.exclusive_group_ids.retain(|exclusive_group_id| *exclusive_group_id != group_id);
+            if let Some(&next_group_id) = self.exclusive_group_ids.front() {
+                self.peers.entry(self.downloads[&next_group_id].peer).or_default().waiting.push_back(next_group_id);
+            }
+        }
+        Some(download)
     }
 
     /// Frees the slot of the group's request, if it has one.
@@ -154,7 +178,11 @@ impl Receiver {
             let (peer, queue) = queues.min_by_key(|(_, queue)| queue.request_count)?;
             let group_id = queue.waiting.pop_front()?;
             let is_waiting = |download: &&mut Download| {
-                download.peer == *peer && download.request_tick_count.is_none() && !download.is_received()
+                let is_deferred = download.is_exclusive && self.exclusive_group_ids.front() != Some(&group_id);
+                download.peer == *peer
+                    && download.request_tick_count.is_none()
+                    && !download.is_received()
+                    && !is_deferred
             };
             if let Some(download) = self.downloads.get_mut(&group_id).filter(is_waiting) {
                 download.request_tick_count = Some(0);
@@ -176,6 +204,15 @@ impl Storage {
         last_index: LogIndex,
     ) {
         self.abandon_download(group_id);
+        let mut is_exclusive = false;
+        if let Goal::Snapshot { offer, start_offset } = &goal {
+            if !self.admit_offer(group_id, offer, *start_offset, &staged.layout) {
+                let refusal = Message::Ended { transfer_id: offer.transfer_id, installed_index: None };
+                self.send_message(group_id, peer, &refusal);
+                return;
+            }
+            is_exclusive = self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
+        }
         let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
         let request = ChunkRequest {
             download_id: self.transfers.allocate_id(),
@@ -195,12 +232,17 @@ impl Storage {
             prefix,
             chunks: Vec::new(),
             is_staging: false,
+            staging_bytes: 0,
+            is_exclusive,
             request_tick_count: None,
             timeout_tick_count: INITIAL_TIMEOUT_TICK_COUNT,
             silent_tick_count: 0,
         };
         let (receiver, is_received) = (&mut self.transfers.receiver, download.is_received());
         receiver.downloads.insert(group_id, download);
+        if is_exclusive {
+            receiver.exclusive_group_ids.push_back(group_id);
+        }
         receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
         self.needs_poll = true;
         if is_received {
@@ -224,12 +266,29 @@ impl Storage {
         }
     }
 
+    fn fail_download(&mut self, group_id: GroupId, cause: &str) {
+        if let Some(download) = self.transfers.receiver.get_download(group_id) {
+            // A repair is repeated at every tick, and its damage has been logged.
+            if matches!(download.goal, Goal::Snapshot { .. }) {
+                tracing::warn!(%group_id, peer = %download.peer, cause, "the download of a snapshot failed");
+            } else {
+                tracing::debug!(%group_id, peer = %download.peer, cause, "the download of a repair failed");
+            }
+        }
+        self.abandon_download(group_id);
+    }
+
     pub(super) fn handle_probe(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) {
         let receiver = &mut self.transfers.receiver;
-        let is_probed = |download: &&mut Download| matches!(&download.goal, Goal::Snapshot { offer, .. } if offer.transfer_id == transfer_id);
-        let download = receiver.downloads.get_mut(&group_id).filter(is_probed);
-        let is_known = download.map(|download| download.silent_tick_count = 0).is_some()
-            || receiver.confirmations.iter().any(|confirmation| confirmation.transfer_id == transfer_id);
+        let mut is_downloading = false;
+        if let Some(download) = receiver.downloads.get_mut(&group_id)
+            && matches!(&download.goal, Goal::Snapshot { offer, .. } if offer.transfer_id == transfer_id)
+        {
+            download.silent_tick_count = 0;
+            is_downloading = true;
+        }
+        let is_known =
+            is_downloading || receiver.confirmations.iter().any(|confirmation| confirmation.transfer_id == transfer_id);
         let reply = if is_known {
             Message::InProgress { transfer_id }
         } else {
@@ -247,7 +306,7 @@ impl Storage {
 
     pub(super) fn handle_unavailable_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
         if self.is_expected_reply(group_id, peer, request) {
-            self.abandon_download(group_id);
+            self.fail_download(group_id, "the sender cannot read a requested chunk");
         }
     }
 
@@ -271,8 +330,13 @@ impl Storage {
             }
         }
         let prefix = *download.prefix.get_or_insert(header.prefix);
-        if !is_valid || (is_compacted && prefix.id != header.prefix.id) {
-            return self.abandon_download(group_id);
+        if !is_valid {
+            self.fail_download(group_id, "a chunk does not match its request");
+            return;
+        }
+        if is_compacted && prefix.id != header.prefix.id {
+            self.fail_download(group_id, "the sender has compacted its log meanwhile");
+            return;
         }
         let byte_count = chunk.entries.len() as u64;
         download.chunks.push(chunk);
@@ -284,6 +348,7 @@ impl Storage {
         let bytes_per_second = self.update_transfer_rate();
         self.transfers.receiver.rate_timer.charge_bytes(byte_count, bytes_per_second);
         self.counters.transfer_received_bytes += byte_count;
+        self.enforce_space_limit(group_id);
     }
 
     pub(super) fn tick_receiver(&mut self) {
@@ -303,7 +368,14 @@ impl Storage {
             receiver.end_request(group_id);
             receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
         }
-        silent.into_iter().for_each(|group_id| self.abandon_download(group_id));
+        for group_id in silent {
+            self.fail_download(group_id, "the sender is silent");
+        }
+        if self.space.is_full() {
+            for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
+                self.enforce_space_limit(group_id);
+            }
+        }
     }
 
     pub(super) fn poll_receiver(&mut self) {
@@ -317,7 +389,7 @@ impl Storage {
             };
             self.send_message(confirmation.group_id, confirmation.peer, &message);
         }
-        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && !self.publisher.is_disk_full;
+        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && self.space.can_borrow_bytes(0);
         if self.transfers.receiver.downloads.is_empty() {
             return self.transfers.receiver.peers.clear();
         }
@@ -352,6 +424,7 @@ impl Storage {
                 return true;
             }
             download.is_staging = true;
+            download.staging_bytes = byte_count;
             batch_bytes += byte_count;
             batch.push((*group_id, download.request.download_id, std::mem::take(&mut download.chunks)));
             false
@@ -371,6 +444,7 @@ impl Storage {
             receiver.buffered_bytes -= batch_bytes;
             let position = receiver.staging_file_ids.iter().position(|file_id| *file_id == first_file_id);
             position.map(|position| receiver.staging_file_ids.swap_remove(position));
+            storage.space.record_consumption(batch_bytes);
             storage.publisher.is_dirty = true;
             let mut outputs = result
                 .inspect_err(|error| storage.report_write_error("staging a transfer", error))
@@ -388,9 +462,11 @@ impl Storage {
         let Some(download) = download.filter(|download| download.request.download_id == download_id) else { return };
         let staged = self.replicas.get_log_mut(group_id).ok().and_then(|log| log.stored.staged.as_mut());
         let (Some(staged), Some(parts)) = (staged.map(Arc::make_mut), parts) else {
-            return self.abandon_download(group_id);
+            self.fail_download(group_id, "a chunk is invalid or could not be written");
+            return;
         };
         download.is_staging = false;
+        download.staging_bytes = 0;
         for (extension, prefix) in parts {
             staged.layout.apply_extension(extension);
             if let Some(prefix) = prefix {

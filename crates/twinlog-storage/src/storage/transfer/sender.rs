@@ -1,7 +1,7 @@
 //! Offers snapshots and serves chunks.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::ControlFlow,
 };
 
@@ -21,10 +21,13 @@ const PROBE_TICK_COUNT: u32 = 4;
 const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
 const MAX_RUNNING_JOB_COUNT: usize = 2;
 
+#[derive(Clone, Copy)]
 struct OutgoingTransfer {
     peer: NodeId,
     transfer_id: u64,
     silent_tick_count: u32,
+    /// The ticks since the peer requested a chunk of any group. A receiver answers probes even if it cannot advance.
+    idle_tick_count: u32,
 }
 
 #[derive(Default)]
@@ -32,12 +35,18 @@ pub(in crate::storage) struct Sender {
     transfers: BTreeMap<GroupId, OutgoingTransfer>,
     requests: VecDeque<(GroupId, NodeId, ChunkRequest)>,
     running_job_count: usize,
+    /// The groups whose last transfer has failed. Only the first of consecutive failures is a warning.
+    failed_group_ids: BTreeSet<GroupId>,
     pub rate_timer: Timer,
 }
 
 impl Sender {
     pub(super) fn is_sending(&self, group_id: GroupId) -> bool {
         self.transfers.contains_key(&group_id)
+    }
+
+    pub(super) fn forget_failures(&mut self, group_id: GroupId) {
+        self.failed_group_ids.remove(&group_id);
     }
 
     pub(super) fn has_transfers(&self) -> bool {
@@ -57,6 +66,9 @@ impl Sender {
     }
 
     pub(super) fn queue_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+        for transfer in self.transfers.values_mut().filter(|transfer| transfer.peer == peer) {
+            transfer.idle_tick_count = 0;
+        }
         if self.requests.len() < MAX_QUEUED_REQUEST_COUNT && !self.requests.contains(&(group_id, peer, request)) {
             self.requests.push_back((group_id, peer, request));
         }
@@ -79,7 +91,10 @@ impl Storage {
         summary.compact(stored.layout.compacted_index);
         let (state, prefix) = (stored.checkpoint.state.clone(), self.describe_prefix(&stored.layout));
         self.send_message(group_id, peer, &Message::Offer(Offer { transfer_id, summary, state, prefix, context }));
-        self.transfers.sender.transfers.insert(group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count: 0 });
+        self.transfers
+            .sender
+            .transfers
+            .insert(group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count: 0, idle_tick_count: 0 });
         self.needs_poll = true;
         Ok(())
     }
@@ -111,26 +126,53 @@ impl Storage {
         transfer_id: u64,
         installed_index: Option<LogIndex>,
     ) {
-        if self.transfers.sender.get_transfer(group_id, peer, transfer_id).is_some() {
-            self.cancel_transfer(group_id);
-            let outcome = installed_index.map_or(TransferOutcome::Failed, TransferOutcome::Completed);
-            self.events.push_back(Event::TransferEnded { group_id, peer, outcome });
+        if self.transfers.sender.get_transfer(group_id, peer, transfer_id).is_none() {
+            return;
         }
+        let Some(installed_index) = installed_index else {
+            self.fail_transfer(
+                group_id,
+                peer,
+                "the receiver has ended it, and logs why, or has not received the offer",
+            );
+            return;
+        };
+        self.cancel_transfer(group_id);
+        self.transfers.sender.forget_failures(group_id);
+        self.events.push_back(Event::TransferEnded {
+            group_id,
+            peer,
+            outcome: TransferOutcome::Completed(installed_index),
+        });
+    }
+
+    /// Ends a transfer and its hold on compaction, which repeated failures would otherwise keep for ever.
+    fn fail_transfer(&mut self, group_id: GroupId, peer: NodeId, cause: &str) {
+        self.transfers.sender.transfers.remove(&group_id);
+        self.transfers.holds.remove(&group_id);
+        self.compaction.add_candidates([group_id]);
+        if self.transfers.sender.failed_group_ids.insert(group_id) {
+            tracing::warn!(%group_id, %peer, cause, "the transfer of a snapshot failed, and will be repeated");
+        } else {
+            tracing::debug!(%group_id, %peer, cause, "the transfer of a snapshot failed again");
+        }
+        self.events.push_back(Event::TransferEnded { group_id, peer, outcome: TransferOutcome::Failed });
     }
 
     pub(super) fn tick_sender(&mut self) {
-        let mut due = Vec::new();
+        let mut transfers = Vec::new();
         for (group_id, transfer) in &mut self.transfers.sender.transfers {
             transfer.silent_tick_count += 1;
-            if transfer.silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
-                due.push((*group_id, transfer.peer, transfer.transfer_id, transfer.silent_tick_count));
-            }
+            transfer.idle_tick_count += 1;
+            transfers.push((*group_id, *transfer));
         }
-        for (group_id, peer, transfer_id, silent_tick_count) in due {
-            if silent_tick_count < MAX_SILENT_TICK_COUNT {
+        for (group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count, idle_tick_count }) in transfers {
+            if silent_tick_count >= MAX_SILENT_TICK_COUNT {
+                self.fail_transfer(group_id, peer, "the receiver is silent");
+            } else if idle_tick_count >= MAX_SILENT_TICK_COUNT {
+                self.fail_transfer(group_id, peer, "the receiver requests no chunk");
+            } else if silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
                 self.send_message(group_id, peer, &Message::Probe { transfer_id });
-            } else {
-                self.handle_transfer_end(group_id, peer, transfer_id, None);
             }
         }
     }

@@ -1,0 +1,179 @@
+//! Keeps downloads within the free disk space, and lets a replica that is behind free its trimmed records.
+//!
+//! A replica without space cannot receive the entries before a trim, so it cannot receive the trim. But each offer names
+//! the leader's start offset, which is committed. The replica compacts its own segments up to that offset, and keeps the
+//! latest record of each of its keys, so it remains a complete copy of its part of the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinlog_consensus::{Generation, GroupId, LogIndex};
+
+use super::message::Offer;
+use super::receiver::Goal;
+use super::sender::get_generation;
+use crate::disk::layout::Layout;
+use crate::{GroupLog, Storage};
+
+/// A snapshot that has not fit on the disk.
+#[derive(Clone, Copy)]
+struct Shortage {
+    /// The end of the replica's log. Once that changes, the replica is catching up in another way.
+    last_index: LogIndex,
+    prefix_id: u64,
+    /// A lower bound of the bytes that a download of a snapshot with `prefix_id` writes.
+    min_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    shortages: BTreeMap<GroupId, Shortage>,
+    /// The start offsets of the offers that have arrived while space was short.
+    offered_start_offsets: BTreeMap<GroupId, (Generation, u64)>,
+}
+
+impl Admission {
+    pub fn forget_group(&mut self, group_id: GroupId) {
+        self.shortages.remove(&group_id);
+        self.offered_start_offsets.remove(&group_id);
+    }
+
+    fn get_shortage(&self, log: &GroupLog) -> Option<Shortage> {
+        let shortage = self.shortages.get(&log.get_group_id())?;
+        (shortage.last_index == log.get_last_index()).then_some(*shortage)
+    }
+}
+
+/// Returns the size of the extents of `layout` that `other` does not have.
+pub(in crate::storage) fn count_exclusive_bytes(layout: &Layout, other: &Layout) -> u64 {
+    let shared: BTreeSet<_> = other.get_extents().map(|extent| (extent.file_id, extent.position)).collect();
+    let extents = layout.get_extents().filter(|extent| !shared.contains(&(extent.file_id, extent.position)));
+    extents.map(|extent| extent.length).sum()
+}
+
+impl GroupLog {
+    /// Returns the offset below which compaction has dropped records. It exceeds the start offset if the replica has
+    /// acted on a trim that is not in its log.
+    pub fn get_compacted_offset(&self) -> u64 {
+        let layout = &self.stored.layout;
+        let mut whole_segments = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
+        match whole_segments.find(|segment| segment.record_count > 0) {
+            Some(segment) => segment.end_offset - segment.record_count,
+            None => self.memtable.get_start().offset,
+        }
+    }
+}
+
+impl Storage {
+    /// Returns whether the last attempt to receive the group's snapshot has ended for lack of space.
+    pub fn lacks_space_for_snapshot(&self, group_id: GroupId) -> bool {
+        let has_shortage = self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
+        has_shortage && self.transfers.receiver.get_download(group_id).is_none()
+    }
+
+    pub(super) fn has_shortage(&self, log: &GroupLog) -> bool {
+        self.transfers.admission.get_shortage(log).is_some()
+    }
+
+    /// Returns the offset below which the records in the group's segments are known to be trimmed.
+    pub(in crate::storage) fn get_known_trim_offset(&self, log: &GroupLog) -> u64 {
+        let offered_offset = match self.transfers.admission.offered_start_offsets.get(&log.get_group_id()) {
+            // A forced recovery starts a generation, in which the offsets beyond its log are used again.
+            Some(&(generation, offset)) if get_generation(log) == Some(generation) => offset,
+            _ => 0,
+        };
+        let segment_end_offset = log.get_end_offset_at(log.get_checkpoint_index());
+        offered_offset.max(log.get_state().get_start_offset()).min(segment_end_offset)
+    }
+
+    /// Returns the offset up to which the group is compacted now. With enough space, a trim waits for its checkpoint.
+    pub(in crate::storage) fn get_compaction_offset(&self, log: &GroupLog) -> u64 {
+        if self.space.is_full() || self.has_shortage(log) {
+            self.get_known_trim_offset(log)
+        } else {
+            log.stored.checkpoint.start_offset
+        }
+    }
+
+    /// Decides whether to download `offer` on top of `staged`.
+    pub(super) fn admit_offer(&mut self, group_id: GroupId, offer: &Offer, start_offset: u64, staged: &Layout) -> bool {
+        let Ok(log) = self.replicas.get_log(group_id) else { return false };
+        let shortage = self.transfers.admission.get_shortage(log);
+        if shortage.is_none() && self.space.can_store_bytes(0, 0) {
+            return true;
+        }
+        if let Some(start) = offer.summary.get_last_epoch_start() {
+            self.transfers.admission.offered_start_offsets.insert(group_id, (start.generation, start_offset));
+        }
+        let min_bytes =
+            shortage.filter(|shortage| shortage.prefix_id == offer.prefix.id).map_or(0, |shortage| shortage.min_bytes);
+        let staged_bytes = count_exclusive_bytes(staged, &log.stored.layout);
+        let missing_bytes = min_bytes.saturating_sub(staged_bytes);
+        // A download would keep the segments that it continues, and would compete with the compaction for space.
+        let can_compact = self.can_compact_group(log, self.get_known_trim_offset(log));
+        let is_admitted = !can_compact && self.can_stage_bytes(log, staged, missing_bytes, missing_bytes);
+        if log.get_applied_index() > log.get_checkpoint_index() {
+            self.request_checkpoint();
+        }
+        if !is_admitted {
+            self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
+        }
+        is_admitted
+    }
+
+    /// Returns whether a download can add `added_bytes` to `staged`, while all downloads add `total_added_bytes`.
+    ///
+    /// A snapshot must not make the disk full. One that replaces more than it brings may use the reserve meanwhile.
+    fn can_stage_bytes(&self, log: &GroupLog, staged: &Layout, added_bytes: u64, total_added_bytes: u64) -> bool {
+        if self.space.can_store_bytes(total_added_bytes, 0) {
+            return true;
+        }
+        let replaced_bytes = count_exclusive_bytes(&log.stored.layout, staged);
+        let new_bytes = count_exclusive_bytes(staged, &log.stored.layout) + added_bytes;
+        if new_bytes < replaced_bytes {
+            self.space.can_borrow_bytes(total_added_bytes)
+        } else {
+            self.space.can_store_bytes(total_added_bytes, replaced_bytes)
+        }
+    }
+
+    /// Drops data that is staged for a later transfer to continue, if the disk is full.
+    pub(in crate::storage) fn drop_idle_staged_data(&mut self, group_id: GroupId) {
+        let has_staged_data = self.get_log(group_id).is_some_and(|log| log.stored.staged.is_some());
+        if self.space.is_full() && has_staged_data && self.transfers.receiver.get_download(group_id).is_none() {
+            self.discard_snapshot(group_id);
+        }
+    }
+
+    /// Ends the download of the group's snapshot unless the disk has space for the chunks that it has received.
+    pub(super) fn enforce_space_limit(&mut self, group_id: GroupId) {
+        let receiver = &self.transfers.receiver;
+        if let Some(download) = receiver.get_download(group_id)
+            && let Goal::Snapshot { offer, .. } = &download.goal
+            && let Ok(log) = self.replicas.get_log(group_id)
+            && let Some(staged) = &log.stored.staged
+            && !self.can_stage_bytes(log, &staged.layout, download.get_unstaged_bytes(), receiver.get_buffered_bytes())
+        {
+            let min_bytes = count_exclusive_bytes(&staged.layout, &log.stored.layout) + download.get_unstaged_bytes();
+            self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
+        }
+    }
+
+    /// Drops what is staged of a snapshot that takes at least `min_bytes`, and starts to free the trimmed records.
+    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, min_bytes: u64) {
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
+        if !self.has_shortage(log) {
+            tracing::warn!(
+                %group_id,
+                min_bytes,
+                available_bytes = self.space.get_available_bytes(),
+                "a replica cannot catch up, because the disk has no space for its snapshot"
+            );
+        }
+        let shortage = Shortage { last_index: log.get_last_index(), prefix_id, min_bytes };
+        self.transfers.admission.shortages.insert(group_id, shortage);
+        if log.stored.staged.is_some() {
+            self.discard_snapshot(group_id);
+        }
+        self.compaction.add_candidates([group_id]);
+    }
+}
