@@ -10,7 +10,8 @@ use openraft::{
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 use twinlog_proto::v1::{
-    WitnessEmpty, WitnessOperations, WitnessOutcomes, witness_reply::Kind as Reply, witness_request,
+    WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcomes, witness_operation, witness_outcome,
+    witness_reply::Kind as Reply, witness_request,
 };
 
 use crate::{
@@ -27,6 +28,9 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// How long the leader waits for a majority to confirm one request.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// No client uses this key, because each of theirs has a prefix and a `/`.
+const SERVICE_ID_KEY: &str = "service-id";
+const SERVICE_ID_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Executor {
     pub index: u64,
@@ -36,7 +40,8 @@ pub struct Executor {
 }
 
 impl Executor {
-    /// Executes a client's request at most once, on the process that leads.
+    /// Executes a client's request at most once, on the process that leads. The reply
+    /// `NotLeader` means that none does.
     pub async fn execute_request(&self, request: WitnessOperations) -> Reply {
         let deadline = Instant::now() + ELECTION_TIMEOUT;
         while Instant::now() < deadline {
@@ -50,7 +55,32 @@ impl Executor {
             }
             sleep(RETRY_INTERVAL).await;
         }
-        Reply::Unavailable(format!("the service has had no leader for {ELECTION_TIMEOUT:?}"))
+        Reply::NotLeader(WitnessEmpty {})
+    }
+
+    /// Returns the identity of the service, which the first process that gets here draws.
+    pub async fn establish_service_id(&self) -> u64 {
+        loop {
+            let service_id = rand::random::<u64>();
+            let operation = WitnessOperation {
+                kind: witness_operation::Kind::Create.into(),
+                key: SERVICE_ID_KEY.into(),
+                value: service_id.to_le_bytes().to_vec().into(),
+                ..WitnessOperation::default()
+            };
+            let reply = self.execute_request(WitnessOperations { operations: vec![operation] }).await;
+            if let Reply::Outcomes(reply) = reply
+                && let [outcome] = &reply.outcomes[..]
+            {
+                if outcome.kind() == witness_outcome::Kind::Written {
+                    return service_id;
+                }
+                if let Ok(bytes) = outcome.value[..].try_into() {
+                    return u64::from_le_bytes(bytes);
+                }
+            }
+            sleep(SERVICE_ID_RETRY_INTERVAL).await;
+        }
     }
 
     /// Executes a request here. The reply `NotLeader` means that it was not applied.

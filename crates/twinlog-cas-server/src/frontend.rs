@@ -1,4 +1,4 @@
-//! Serves connections: checks, counts and dispatches their requests.
+//! Checks, counts and dispatches requests.
 
 use std::{
     sync::{
@@ -10,27 +10,29 @@ use std::{
 
 use prost::Message;
 use tokio::{
-    sync::{Semaphore, SetOnce, mpsc},
+    sync::{Semaphore, SetOnce},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use twinlog_net::{Connection, ConnectionInfo, Permission};
+use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
     witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
-use twinlog_witness::cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
+use twinlog_witness::cas::PROTOCOL_VERSION;
 
 use crate::{
+    admission::PeerMonitor,
     executor::{Executor, MAJORITY_TIMEOUT},
     faults::{ReplyClass, ReplyQueue, ReplySender},
-    key_value::{MAX_REQUEST_BYTES, validate_request},
-    raft::{self, LogStore, MessageBody, PeerMessage},
+    format::{decode_extended, encode_extended},
+    key_value::validate_request,
+    probes::{PING_TIMEOUT, ProbeConfirmer},
+    raft::PeerMessage,
 };
 
-const REPLY_QUEUE_MESSAGES: usize = 4096;
-/// Enough for a health check, whose refusal tells the caller that its role is wrong.
-const MAX_UNAUTHORIZED_FRAME_BYTES: usize = 256;
+/// Probes have their own limit, so that other requests cannot crowd them out.
+const MAX_WAITING_PROBES: usize = 1 << 16;
 /// The memory of the requests in progress. A request beyond it is answered as unavailable.
 const REQUEST_BUDGET_BYTES: usize = 128 << 20;
 /// What a request costs beyond its encoded size.
@@ -42,55 +44,51 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Frontend {
     index: u64,
-    log_store: LogStore,
+    pub monitor: PeerMonitor,
+    pub probe_confirmer: ProbeConfirmer,
     /// Set once the Raft member runs. Until then the process must already report its log position.
     pub executor: SetOnce<Executor>,
     /// Ends the requests in progress.
     pub stopped: CancellationToken,
     reply_sender: ReplySender,
     request_budget: Arc<Semaphore>,
+    probe_budget: Arc<Semaphore>,
     read_count: AtomicU64,
     cas_count: AtomicU64,
     probe_count: AtomicU64,
 }
 
 impl Frontend {
-    pub fn new(index: u64, log_store: LogStore, reply_sender: ReplySender) -> Self {
+    pub fn new(index: u64, monitor: PeerMonitor, reply_sender: ReplySender) -> Self {
         Self {
             index,
-            log_store,
+            monitor,
+            probe_confirmer: ProbeConfirmer::default(),
             executor: SetOnce::new(),
             stopped: CancellationToken::new(),
             reply_sender,
             request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
+            probe_budget: Arc::new(Semaphore::new(MAX_WAITING_PROBES)),
             read_count: AtomicU64::new(0),
             cas_count: AtomicU64::new(0),
             probe_count: AtomicU64::new(0),
         }
     }
 
-    /// Serves `connection` until it ends or carries a malformed message.
-    pub async fn serve_connection(self: Arc<Self>, connection: Connection) {
-        let info = connection.get_info().clone();
-        let (reader, writer) = tokio::io::split(connection);
-        let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_MESSAGES);
-        let result = tokio::select! {
-            biased;
-            result = receive_messages(reader, get_max_frame_bytes(&info), |request| self.handle_request(&info, &replies, request)) => result,
-            result = send_messages(writer, queued_replies) => result,
-        };
-        if let Some(error) = result.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
-            tracing::warn!(%error, remote_address = %info.remote_address, "closed a connection with a malformed message");
-        }
-    }
-
-    fn handle_request(self: &Arc<Self>, info: &ConnectionInfo, replies: &ReplyQueue, request: WitnessRequest) {
+    pub fn handle_request(self: &Arc<Self>, info: &ConnectionInfo, replies: &ReplyQueue, request: WitnessRequest) {
         let id = request.id;
         let send_reply =
             |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
         let (class, permit, request) = match check_request(info, request) {
             Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
-            Ok(Request::Probe(_)) => return send_reply(ReplyClass::Client, self.answer_probe()),
+            Ok(request @ Request::Probe(_)) => {
+                self.probe_count.fetch_add(1, Ordering::Relaxed);
+                let Ok(permit) = self.probe_budget.clone().try_acquire_owned() else {
+                    let reason = format!("more than {MAX_WAITING_PROBES} probes wait for another process");
+                    return send_reply(ReplyClass::Client, Reply::Unavailable(reason));
+                };
+                (ReplyClass::Client, Some(permit), request)
+            }
             Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
             Ok(Request::Ping(_)) => return send_reply(ReplyClass::Internal, Reply::Acknowledgement(WitnessEmpty {})),
             // Raft limits its own messages, and clients must not be able to crowd them out.
@@ -121,54 +119,83 @@ impl Frontend {
     async fn execute_request(&self, request: Request) -> Reply {
         let result = async {
             Ok(match request {
-                Request::Execute(operations) => self.wait_for_executor().await?.execute_request(operations).await,
+                Request::Probe(_) => self.answer_probe().await,
+                Request::Execute(operations) => match self.wait_for_executor().await?.execute_request(operations).await
+                {
+                    Reply::NotLeader(_) => Reply::Unavailable(self.describe_unavailability()),
+                    reply => reply,
+                },
                 Request::ExecuteAsLeader(operations) => {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }
-                Request::Replicate(message) => self.handle_peer_message(raft::decode(&message)?).await?,
-                Request::Probe(_) | Request::GetStatus(_) | Request::Ping(_) => unreachable!("answered without a task"),
+                Request::Replicate(message) => self.handle_peer_message(&message).await?,
+                Request::GetStatus(_) | Request::Ping(_) => unreachable!("answered without a task"),
             })
         };
         result.await.unwrap_or_else(|error: std::io::Error| Reply::Unavailable(error.to_string()))
     }
 
-    async fn handle_peer_message(&self, message: PeerMessage) -> std::io::Result<Reply> {
+    async fn handle_peer_message(&self, bytes: &[u8]) -> std::io::Result<Reply> {
+        let (message, sender_boot_id): (PeerMessage, _) = decode_extended(bytes)?;
         if message.target_index != self.index {
             return Ok(Reply::Refused(format!(
                 "the message is for index {}, but this process has index {}: all processes need the same addresses",
                 message.target_index, self.index
             )));
         }
-        let reply = match message.body {
-            MessageBody::GetPosition => raft::encode(&self.log_store.get_position()),
-            body => self.wait_for_executor().await?.member.handle_message(body).await,
+        let Some(sender_index) = message.body.get_sender_index() else {
+            let (position, details) = self.monitor.create_report(sender_boot_id).await?;
+            return encode_extended(&position, &details).map(Reply::Replication);
         };
-        reply.map(Reply::Replication)
+        let executor = self.wait_for_executor().await?;
+        self.monitor.check_sender(sender_index, sender_boot_id).map_err(std::io::Error::other)?;
+        executor.member.handle_message(message.body).await.map(Reply::Replication)
     }
 
     async fn wait_for_executor(&self) -> std::io::Result<&Executor> {
         let executor = timeout(START_TIMEOUT, self.executor.wait()).await;
-        executor.map_err(|_| std::io::Error::other("this process waits for the other processes before it starts"))
+        executor.map_err(|_| std::io::Error::other(self.describe_unavailability()))
     }
 
     fn get_leader(&self, max_age: Duration) -> Option<u64> {
         self.executor.get()?.member.get_leader(max_age)
     }
 
-    fn answer_probe(&self) -> Reply {
-        self.probe_count.fetch_add(1, Ordering::Relaxed);
-        match self.get_leader(MAJORITY_TIMEOUT) {
-            Some(_) => Reply::Acknowledgement(WitnessEmpty {}),
-            None => {
-                Reply::Unavailable(format!("this process has had no contact with a majority for {MAJORITY_TIMEOUT:?}"))
-            }
+    async fn answer_probe(&self) -> Reply {
+        if self.get_leader(MAJORITY_TIMEOUT).is_none() {
+            return Reply::Unavailable(self.describe_unavailability());
         }
+        if !self.probe_confirmer.confirm_probe().await {
+            return Reply::Unavailable(format!("no other process has answered within {PING_TIMEOUT:?}"));
+        }
+        Reply::Acknowledgement(WitnessEmpty {})
     }
 
-    fn get_status(&self) -> WitnessStatus {
+    /// Says why this process is not ready, and what an operator can do about it.
+    fn describe_unavailability(&self) -> String {
+        if let Some(obstacle) = self.monitor.find_obstacle() {
+            return obstacle.to_string();
+        }
+        let index = self.index;
+        let mut causes = vec![match self.executor.get().map(|executor| executor.member.find_missing_log_id()) {
+            None => format!("process {index} is starting"),
+            Some(None) => format!("process {index} has no contact with a majority"),
+            Some(Some(log_id)) => format!(
+                "process {index} waits for a leader that has the log up to entry {}. If no process has it, the store is lost",
+                log_id.index
+            ),
+        }];
+        causes.extend(self.monitor.list_absent_peers());
+        causes.join("; ")
+    }
+
+    pub fn get_status(&self) -> WitnessStatus {
         let leader = self.get_leader(READINESS_TIMEOUT);
+        let has_log = self.executor.get().is_some_and(|executor| executor.member.find_missing_log_id().is_none());
+        let is_ready = leader.is_some() && has_log && self.monitor.has_service_id();
         WitnessStatus {
-            is_ready: leader.is_some(),
+            is_ready,
+            problem: if is_ready { String::new() } else { self.describe_unavailability() },
             is_leader: leader == Some(self.index),
             read_count: self.read_count.load(Ordering::Relaxed),
             cas_count: self.cas_count.load(Ordering::Relaxed),
@@ -185,18 +212,6 @@ impl Frontend {
             class = ReplyClass::Register;
         }
         class
-    }
-}
-
-/// A message is buffered before it is checked, so its size limit depends on the caller's role.
-fn get_max_frame_bytes(info: &ConnectionInfo) -> usize {
-    if info.check_permission(Permission::ReplicateWitness).is_ok() {
-        MAX_FRAME_BYTES
-    } else if info.check_permission(Permission::UseWitness).is_ok() {
-        // The margin lets a slightly oversized request get a refusal that names the limit.
-        2 * MAX_REQUEST_BYTES
-    } else {
-        MAX_UNAUTHORIZED_FRAME_BYTES
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
-use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::{
     WitnessOperation, WitnessOperations, WitnessOutcome, WitnessOutcomes, witness_operation::Kind, witness_outcome,
 };
@@ -37,13 +36,25 @@ pub fn is_read_only(request: &WitnessOperations) -> bool {
     request.operations.iter().all(|operation| operation.kind() == Kind::Read)
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct KeyValueMap {
     values: BTreeMap<String, Bytes>,
     stored_bytes: usize,
 }
 
 impl KeyValueMap {
+    pub fn new(values: BTreeMap<String, Bytes>) -> Self {
+        Self { stored_bytes: values.iter().map(|(key, value)| get_entry_bytes(key, value)).sum(), values }
+    }
+
+    pub fn get_values(&self) -> &BTreeMap<String, Bytes> {
+        &self.values
+    }
+
+    pub fn get_stored_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
     /// Applies the operations in order. The result depends only on the map and on `request`.
     pub fn apply_request(&mut self, request: WitnessOperations) -> WitnessOutcomes {
         let mut reply_bytes = 0;
@@ -60,8 +71,7 @@ impl KeyValueMap {
 
     fn apply_operation(&mut self, operation: WitnessOperation) -> WitnessOutcome {
         let current = self.values.get(&operation.key);
-        let get_entry_bytes = |value: &Bytes| operation.key.len() + value.len() + ENTRY_OVERHEAD_BYTES;
-        let other_bytes = self.stored_bytes - current.map_or(0, get_entry_bytes);
+        let other_bytes = self.stored_bytes - current.map_or(0, |value| get_entry_bytes(&operation.key, value));
         match (operation.kind(), current) {
             (Kind::Create, None) => {}
             (Kind::CompareAndSwap, Some(value)) if compute_version(value) == operation.expected_version => {}
@@ -75,7 +85,7 @@ impl KeyValueMap {
                 return WitnessOutcome { value: value.clone(), version: compute_version(value), ..found };
             }
         }
-        let stored_bytes = other_bytes + get_entry_bytes(&operation.value);
+        let stored_bytes = other_bytes + get_entry_bytes(&operation.key, &operation.value);
         if stored_bytes > MAX_STORE_BYTES {
             return create_outcome(witness_outcome::Kind::LimitExceeded);
         }
@@ -84,6 +94,10 @@ impl KeyValueMap {
         self.values.insert(operation.key, Bytes::copy_from_slice(&operation.value));
         WitnessOutcome { version: compute_version(&operation.value), ..create_outcome(witness_outcome::Kind::Written) }
     }
+}
+
+fn get_entry_bytes(key: &str, value: &[u8]) -> usize {
+    key.len() + value.len() + ENTRY_OVERHEAD_BYTES
 }
 
 fn create_outcome(kind: witness_outcome::Kind) -> WitnessOutcome {

@@ -2,15 +2,20 @@
 //! processes. `proto/twinlog/v1/witness.proto` defines its protocol.
 //!
 //! A request passes from `frontend` (connections, permissions, counters) through `executor`
-//! (forwarding to the leader, Raft) to `key_value` (the operations).
+//! (forwarding to the leader, Raft) to `key_value` (the operations). `admission` decides
+//! when a process may take part in Raft.
 
+mod admission;
+mod connection;
 mod executor;
 mod faults;
+mod format;
 mod frontend;
 mod key_value;
 mod local;
+mod probes;
 mod raft;
 mod server;
 
 pub use local::LocalService;
-pub use server::{CasServer, PROCESS_COUNT, ServerConfig, ServerError};
+pub use server::{CasServer, DEFAULT_MARKER_DIRECTORY, PROCESS_COUNT, ServerConfig, ServerError};

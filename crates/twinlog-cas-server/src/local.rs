@@ -56,6 +56,16 @@ impl LocalService {
         self.directory.join(format!("witness-{index}"))
     }
 
+    /// Returns the settings of the server `index`.
+    pub fn get_config(&self, index: usize) -> ServerConfig {
+        ServerConfig {
+            index,
+            addresses: self.get_addresses(),
+            data_directory: self.get_data_directory(index),
+            marker_directory: self.directory.join("markers"),
+        }
+    }
+
     /// Stops the server `index` if it runs, and waits until it has released its data directory.
     pub async fn stop_server(&mut self, index: usize) -> Result<(), ServerError> {
         let Some(server) = self.servers[index].take() else { return Ok(()) };
@@ -70,9 +80,7 @@ impl LocalService {
     }
 
     fn spawn_server(&mut self, index: usize, listener: Listener) -> Result<(), ServerError> {
-        let config =
-            ServerConfig { index, addresses: self.get_addresses(), data_directory: self.get_data_directory(index) };
-        let server = CasServer::open(&config, self.networks[index].clone())?;
+        let server = CasServer::open(&self.get_config(index), self.networks[index].clone())?;
         let (stop_signal, stopped) = oneshot::channel();
         let task = tokio::spawn(server.serve(listener, async { stopped.await.unwrap_or_default() }));
         self.servers[index] = Some(RunningServer { stop_signal, task });

@@ -1,12 +1,14 @@
 //! The start and the stop of one process of the service.
 
-use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
 
-use futures::StreamExt;
-use tokio::task::JoinSet;
+use tokio::time::sleep;
 use twinlog_net::{Listener, NetError, Network, parse_address};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    admission::{DirectoryState, PeerMonitor},
+    connection::accept_connections,
     executor::Executor,
     faults::{RateLimiter, ReplySender},
     frontend::Frontend,
@@ -15,6 +17,9 @@ use crate::{
 
 /// The number of processes of the service. It works while any two are in contact.
 pub const PROCESS_COUNT: usize = 3;
+pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
+/// A problem is logged once it has lasted this long, so that an election logs none.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The identity and the storage of one process.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +29,8 @@ pub struct ServerConfig {
     /// `HOST:PORT` of all processes, in the same order for each of them.
     pub addresses: Vec<String>,
     pub data_directory: PathBuf,
+    /// Holds the restart marker. It must outlive the process, and must not outlive a reboot.
+    pub marker_directory: PathBuf,
 }
 
 /// A failure that prevents the start of a process, or ends it.
@@ -61,6 +68,12 @@ impl ServerConfig {
             || ServerError::InvalidConfig(format!("index must be below {PROCESS_COUNT}, but is {}", self.index));
         self.addresses.get(self.index).map(String::as_str).ok_or_else(create_error)
     }
+
+    /// The name follows the process and not its data directory, which may be replaced by a copy.
+    pub fn get_marker_path(&self) -> PathBuf {
+        let address_hash = xxh3_64(self.addresses.get(self.index).map_or(&[], |address| address.as_bytes()));
+        self.marker_directory.join(format!("twinlog-witness-{}-{address_hash:016x}.marker", self.index))
+    }
 }
 
 /// One process of the service, with its data directory locked.
@@ -70,6 +83,7 @@ pub struct CasServer {
     peers: Peers,
     log_store: LogStore,
     state_machine: StateMachine,
+    directory: DirectoryState,
 }
 
 impl CasServer {
@@ -77,18 +91,22 @@ impl CasServer {
     pub fn open(config: &ServerConfig, network: Network) -> Result<Self, ServerError> {
         config.get_own_address()?;
         let index = config.index as u64;
-        let (log_store, state_machine) = LogStore::open(&config.data_directory, index)
+        let (log_store, state_machine, directory) = LogStore::open(config)
             .map_err(|cause| ServerError::DataDirectory { path: config.data_directory.clone(), cause })?;
-        Ok(Self { index, peers: Peers::new(&network, &config.addresses), network, log_store, state_machine })
+        Ok(Self { index, peers: Peers::new(&network, &config.addresses), network, log_store, state_machine, directory })
     }
 
     /// Serves the connections of `listener` until `shutdown` completes or the disk fails.
     pub async fn serve(self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
-        let frontend = Arc::new(Frontend::new(self.index, self.log_store.clone(), reply_sender));
+        let monitor = PeerMonitor::new(self.index as usize, self.directory, self.log_store.clone(), self.peers.clone());
+        let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
         let result = tokio::select! {
             () = accept_connections(listener, &frontend) => Err(ServerError::Stopped("the listener has closed".into())),
             Err(error) = self.run_member(&frontend) => Err(error),
+            never = frontend.monitor.run() => match never {},
+            never = frontend.probe_confirmer.run(&self.peers, self.index) => match never {},
+            never = log_problems(&frontend) => match never {},
             () = shutdown => Ok(()),
         };
         frontend.stopped.cancel();
@@ -100,21 +118,46 @@ impl CasServer {
     }
 
     async fn run_member(&self, frontend: &Frontend) -> Result<Infallible, ServerError> {
+        let admission = frontend.monitor.wait_for_admission().await?;
+        if admission.is_new_service {
+            tracing::info!("no process has data: creating an empty store");
+        }
+        let (log_store, state_machine) = (self.log_store.clone(), self.state_machine.clone());
         let member =
-            Member::start(self.index, self.log_store.clone(), self.state_machine.clone(), self.peers.clone()).await?;
+            Member::start(self.index, log_store, state_machine, self.peers.clone(), admission.required_log_id).await?;
         let rate_limiter = RateLimiter::new(self.network.get_faults());
         let _set_only_here =
             frontend.executor.set(Executor { index: self.index, member, peers: self.peers.clone(), rate_limiter });
-        tracing::info!(index = self.index, "the witness process has started");
-        Err(ServerError::Stopped(frontend.executor.wait().await.member.run().await))
+        tracing::info!(index = self.index, directory = ?self.directory, "the witness process has started");
+        let executor = frontend.executor.wait().await;
+        tokio::select! {
+            cause = executor.member.run() => Err(ServerError::Stopped(cause)),
+            Err(error) = self.store_service_id(executor) => Err(error.into()),
+        }
+    }
+
+    async fn store_service_id(&self, executor: &Executor) -> io::Result<()> {
+        if self.log_store.get_service_id().is_some() {
+            return Ok(());
+        }
+        self.log_store.save_service_id(executor.establish_service_id().await).await
     }
 }
 
-/// Dropping the future closes the connections.
-async fn accept_connections(mut listener: Listener, frontend: &Arc<Frontend>) {
-    let mut connections = JoinSet::new();
-    while let Some(Ok(connection)) = listener.next().await {
-        while connections.try_join_next().is_some() {}
-        connections.spawn(frontend.clone().serve_connection(connection));
+/// Logs why the process is not ready whenever that changes, and when it is ready again.
+async fn log_problems(frontend: &Frontend) -> Infallible {
+    let (mut previous_problem, mut logged_problem) = (String::new(), String::new());
+    loop {
+        sleep(STATUS_INTERVAL).await;
+        let problem = frontend.get_status().problem;
+        if problem == previous_problem && problem != logged_problem {
+            if problem.is_empty() {
+                tracing::info!("the witness process serves again");
+            } else {
+                tracing::error!(problem, "the witness process does not serve");
+            }
+            logged_problem.clone_from(&problem);
+        }
+        previous_problem = problem;
     }
 }

@@ -108,6 +108,12 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Returns the message without the prefix that names the kind of error.
+    pub fn get_reason(&self) -> &str {
+        let (Self::Unavailable(reason) | Self::Refused(reason)) = self;
+        reason
+    }
+
     pub(crate) fn new_mismatch() -> Self {
         Self::Unavailable("the reply does not match the request".into())
     }

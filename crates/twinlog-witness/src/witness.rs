@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use twinlog_consensus::{
     GroupId, Register, RegisterReply, RegisterRequest, RegisterVersion, StoreId, VersionedRegister,
 };
@@ -21,7 +21,7 @@ use crate::{
 /// Bounds the memory that unanswered batches hold. The scheduler gives up on a batch earlier.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time for which the methods that retry keep trying one request.
+/// The time for which the methods that retry start further attempts.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -210,8 +210,8 @@ impl Witness {
                 Outcome::Conflict => (operations[*index].0.clone(), Operation::Read),
                 _ => operations[*index].clone(),
             });
-            let attempt =
-                timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.store.execute(request.collect()));
+            // The last attempt may pass the deadline, because a timeout would hide the cause of its failure.
+            let attempt = timeout(ATTEMPT_TIMEOUT, self.store.execute(request.collect()));
             let result = attempt.await.unwrap_or_else(|_| Err(create_timeout_error(ATTEMPT_TIMEOUT)));
             let results = result.unwrap_or_else(|error| vec![Outcome::Unknown(error); indexes.len()]);
             for (index, outcome) in indexes.into_iter().zip(results) {

@@ -11,12 +11,18 @@ use std::{
 
 use bytes::Bytes;
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Entry, decode, encode};
+use super::Entry;
+use crate::{
+    admission::RestartMarker,
+    format::{Versioned, decode, encode},
+};
 
 const FILE_NAME: &str = "witness.redb";
+/// The name of the file until it is a valid database.
+const NEW_FILE_NAME: &str = "witness.redb.new";
+/// Release 0.1.0 refuses any other value. It ignores the fields that it does not know.
 const FORMAT_VERSION: u32 = 1;
 const CACHE_BYTES: usize = 16 << 20;
 const QUEUE_CAPACITY: usize = 4096;
@@ -33,6 +39,8 @@ pub enum Field {
     LastPurged,
     Snapshot,
     RequiredLogId,
+    ServiceId,
+    DirectoryVersion,
 }
 
 impl Field {
@@ -44,6 +52,8 @@ impl Field {
             Self::LastPurged => "last_purged",
             Self::Snapshot => "snapshot",
             Self::RequiredLogId => "required_log_id",
+            Self::ServiceId => "service_id",
+            Self::DirectoryVersion => "directory_version",
         }
     }
 }
@@ -55,7 +65,7 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn set_field<T: Serialize>(field: Field, value: &T) -> io::Result<Self> {
+    pub fn set_field<T: Versioned>(field: Field, value: &T) -> io::Result<Self> {
         Ok(Self::SetField(field, encode(value)?))
     }
 }
@@ -67,16 +77,62 @@ enum Message {
     Close(oneshot::Sender<()>),
 }
 
-/// The contents of the file at the start of the process.
-pub struct Contents {
-    pub entries: BTreeMap<u64, Entry>,
-    fields: BTreeMap<String, Vec<u8>>,
+/// The locked file, and its contents at the start of the process.
+pub struct DatabaseFile {
+    database: redb::Database,
+    fields: Rows<String>,
 }
 
-impl Contents {
-    pub fn get_field<T: DeserializeOwned>(&self, field: Field) -> io::Result<Option<T>> {
+impl DatabaseFile {
+    /// Opens or creates the file, locks it, checks that it belongs to `process_index`, and reads its log.
+    pub fn open(directory: &Path, process_index: u64) -> io::Result<(Self, BTreeMap<u64, Entry>)> {
+        let path = directory.join(FILE_NAME);
+        if !path.try_exists()? {
+            create_file(directory)?;
+        }
+        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other)?;
+        commit_changes(&database, []).map_err(io::Error::other)?;
+        // A power loss must not undo the creation of the file or of its directory.
+        for path in directory.canonicalize()?.ancestors().take(2) {
+            File::open(path)?.sync_all()?;
+        }
+        let (fields, entries) = read_tables(&database).map_err(io::Error::other)?;
+        let file = Self { database, fields };
+        file.check_constant(Field::FormatVersion, u64::from(FORMAT_VERSION))?;
+        file.check_constant(Field::ProcessIndex, process_index)?;
+        let entries = entries.into_iter().map(|(index, bytes)| Ok((index, decode(&bytes)?)));
+        Ok((file, entries.collect::<io::Result<_>>()?))
+    }
+
+    /// Stores `expected` if `field` is absent, and fails if it has another value.
+    fn check_constant(&self, field: Field, expected: u64) -> io::Result<()> {
+        match self.get_field::<u64>(field)? {
+            None => commit_changes(&self.database, [&Change::set_field(field, &expected)?]).map_err(io::Error::other),
+            Some(stored) if stored == expected => Ok(()),
+            Some(stored) => Err(io::Error::other(format!("its {} is {stored}, expected {expected}", field.get_name()))),
+        }
+    }
+
+    pub fn get_field<T: Versioned>(&self, field: Field) -> io::Result<Option<T>> {
         self.fields.get(field.get_name()).map(|bytes| decode(bytes)).transpose()
     }
+
+    /// Starts the thread that writes to the file, and that records each write in `marker`.
+    pub fn start_writer(self, marker: RestartMarker) -> io::Result<Database> {
+        let (messages, queue) = mpsc::channel(QUEUE_CAPACITY);
+        let database = self.database;
+        thread::Builder::new().name("witness-writer".into()).spawn(move || run_writer(database, marker, queue))?;
+        Ok(Database { messages })
+    }
+}
+
+/// redb refuses a file whose creation was interrupted, so only a complete one gets the final name.
+fn create_file(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    let new_path = directory.join(NEW_FILE_NAME);
+    File::create(&new_path)?;
+    drop(redb::Database::create(&new_path).map_err(io::Error::other)?);
+    fs::rename(new_path, directory.join(FILE_NAME))
 }
 
 /// Applies changes in the order of submission. After one failed commit, every later one fails.
@@ -86,39 +142,6 @@ pub struct Database {
 }
 
 impl Database {
-    /// Opens or creates the file, locks it, and checks that it belongs to `process_index`.
-    pub fn open(directory: &Path, process_index: u64) -> io::Result<(Self, Contents)> {
-        fs::create_dir_all(directory)?;
-        let database = redb::Builder::new()
-            .set_cache_size(CACHE_BYTES)
-            .create(directory.join(FILE_NAME))
-            .map_err(io::Error::other)?;
-        commit_changes(&database, std::iter::empty()).map_err(io::Error::other)?;
-        // A power loss must not undo the creation of the file or of its directory.
-        for path in directory.canonicalize()?.ancestors().take(2) {
-            File::open(path)?.sync_all()?;
-        }
-        let (fields, entries) = read_tables(&database).map_err(io::Error::other)?;
-        let mut contents = Contents { entries: BTreeMap::new(), fields };
-        for (field, expected) in
-            [(Field::FormatVersion, u64::from(FORMAT_VERSION)), (Field::ProcessIndex, process_index)]
-        {
-            match contents.get_field::<u64>(field)? {
-                None => commit_changes(&database, [&Change::set_field(field, &expected)?]).map_err(io::Error::other)?,
-                Some(stored) if stored == expected => {}
-                Some(stored) => {
-                    return Err(io::Error::other(format!("its {} is {stored}, expected {expected}", field.get_name())));
-                }
-            }
-        }
-        for (index, bytes) in entries {
-            contents.entries.insert(index, decode(&bytes)?);
-        }
-        let (messages, queue) = mpsc::channel(QUEUE_CAPACITY);
-        thread::Builder::new().name("witness-writer".into()).spawn(move || run_writer(database, queue))?;
-        Ok((Self { messages }, contents))
-    }
-
     /// Queues `changes` as one atomic write, and calls `callback` when they are durable.
     pub async fn submit(
         &self,
@@ -128,7 +151,7 @@ impl Database {
         self.messages.send(Message::Write(changes, Box::new(callback))).await.map_err(|_| create_closed_error())
     }
 
-    /// Returns when `changes` are durable.
+    /// Returns when `changes` and all earlier changes are durable.
     pub async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
         let (sender, result) = oneshot::channel();
         self.submit(changes, move |result| drop(sender.send(result))).await?;
@@ -148,7 +171,7 @@ fn create_closed_error() -> io::Error {
     io::Error::other("the database is closed")
 }
 
-fn run_writer(database: redb::Database, mut queue: mpsc::Receiver<Message>) {
+fn run_writer(database: redb::Database, mut marker: RestartMarker, mut queue: mpsc::Receiver<Message>) {
     let mut failure = None;
     let mut close_requests = Vec::new();
     let mut messages = Vec::new();
@@ -161,17 +184,26 @@ fn run_writer(database: redb::Database, mut queue: mpsc::Receiver<Message>) {
             }
         }
         // A failed flush may have dropped its pages, so a later success would prove nothing.
-        failure = failure.or_else(|| {
-            commit_changes(&database, writes.iter().flat_map(|(changes, _)| changes))
-                .err()
-                .map(|error| error.to_string())
-        });
+        if failure.is_none() {
+            let changes: Vec<_> = writes.iter().flat_map(|(changes, _)| changes).collect();
+            failure = commit_next_version(&database, &mut marker, changes).err().map(|error| error.to_string());
+        }
         for (_, callback) in writes {
             callback(failure.clone().map_or(Ok(()), |reason| Err(io::Error::other(reason))));
         }
     }
     drop(database);
     drop(close_requests);
+}
+
+fn commit_next_version(database: &redb::Database, marker: &mut RestartMarker, changes: Vec<&Change>) -> io::Result<()> {
+    if changes.is_empty() {
+        return Ok(());
+    }
+    let version = marker.create_next_version();
+    let version_change = Change::set_field(Field::DirectoryVersion, &version)?;
+    commit_changes(database, changes.into_iter().chain([&version_change])).map_err(io::Error::other)?;
+    marker.record_write(version)
 }
 
 fn commit_changes<'a>(

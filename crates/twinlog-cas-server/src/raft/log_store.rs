@@ -5,8 +5,7 @@ use std::{
     fmt::Debug,
     io,
     ops::{Bound, RangeBounds},
-    path::Path,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use openraft::{
@@ -15,40 +14,68 @@ use openraft::{
 };
 
 use super::{
-    Entry, LogId, LogPosition, TypeConfig, Vote,
-    database::{Change, Database, Field},
-    encode, lock,
+    Entry, LeaderId, LogId, Membership, TypeConfig, Vote,
+    database::{Change, Database, DatabaseFile, Field},
+    lock,
     state_machine::StateMachine,
 };
-use crate::key_value::MAX_REQUEST_BYTES;
+use crate::{
+    PROCESS_COUNT, ServerConfig,
+    admission::{Admission, DirectoryState, RestartMarker},
+    format::encode,
+    key_value::MAX_REQUEST_BYTES,
+};
+
+/// What a process remembers of elections and of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogPosition {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+}
+
+impl LogPosition {
+    pub fn is_empty(&self) -> bool {
+        self.vote.is_none() && self.last_log_id.is_none()
+    }
+}
 
 /// Clones share their contents.
 #[derive(Clone)]
 pub struct LogStore {
     database: Database,
     state: Arc<Mutex<State>>,
+    /// Held while entries are in `state` but not yet queued for the database.
+    append_lock: Arc<tokio::sync::Mutex<()>>,
+    service_id: Arc<OnceLock<u64>>,
 }
 
 struct State {
     entries: BTreeMap<u64, Entry>,
     last_purged: Option<LogId>,
     vote: Option<Vote>,
-    /// What the log must reach before this process campaigns, after it started with no data.
+    /// What the log must reach before this process campaigns, after a start on a directory that may lack entries.
     required_log_id: Option<LogId>,
 }
 
 impl LogStore {
-    /// Opens the database in `directory`, and returns the log and the state machine that it holds.
-    pub fn open(directory: &Path, process_index: u64) -> io::Result<(Self, StateMachine)> {
-        let (database, contents) = Database::open(directory, process_index)?;
-        let state_machine = StateMachine::new(database.clone(), contents.get_field(Field::Snapshot)?)?;
+    /// Opens the data directory, and returns the log and the state machine that it holds.
+    pub fn open(config: &ServerConfig) -> io::Result<(Self, StateMachine, DirectoryState)> {
+        let (file, entries) = DatabaseFile::open(&config.data_directory, config.index as u64)?;
         let state = State {
-            last_purged: contents.get_field(Field::LastPurged)?,
-            vote: contents.get_field(Field::Vote)?,
-            required_log_id: contents.get_field(Field::RequiredLogId)?,
-            entries: contents.entries,
+            last_purged: file.get_field(Field::LastPurged)?,
+            vote: file.get_field(Field::Vote)?,
+            required_log_id: file.get_field(Field::RequiredLogId)?,
+            entries,
         };
-        Ok((Self { database, state: Arc::new(Mutex::new(state)) }, state_machine))
+        let snapshot = file.get_field(Field::Snapshot)?;
+        let service_id = Arc::new(file.get_field::<u64>(Field::ServiceId)?.map_or_else(OnceLock::new, OnceLock::from));
+        let version = file.get_field(Field::DirectoryVersion)?;
+        let (marker, marked_state) = RestartMarker::open(config, version, service_id.clone());
+        let database = file.start_writer(marker)?;
+        let state_machine = StateMachine::new(database.clone(), snapshot)?;
+        let log_store = Self { database, state: Arc::new(Mutex::new(state)), append_lock: Arc::default(), service_id };
+        let directory = if log_store.get_position().is_empty() { DirectoryState::Empty } else { marked_state };
+        Ok((log_store, state_machine, directory))
     }
 
     /// Returns the vote and the end of the log, which may not be durable yet.
@@ -58,19 +85,74 @@ impl LogStore {
         LogPosition { vote: state.vote, last_log_id }
     }
 
-    pub(super) fn get_required_log_id(&self) -> Option<LogId> {
+    /// Returns the position at the time of the call, once its log is durable.
+    pub async fn get_durable_position(&self) -> io::Result<LogPosition> {
+        let position = {
+            let _no_append = self.append_lock.lock().await;
+            self.get_position()
+        };
+        self.database.write(Vec::new()).await?;
+        Ok(position)
+    }
+
+    pub fn get_required_log_id(&self) -> Option<LogId> {
         lock(&self.state).required_log_id
     }
 
-    pub(super) async fn save_required_log_id(&self, log_id: LogId) -> io::Result<()> {
-        lock(&self.state).required_log_id = Some(log_id);
-        self.database.write(vec![Change::set_field(Field::RequiredLogId, &log_id)?]).await
+    pub fn get_service_id(&self) -> Option<u64> {
+        self.service_id.get().copied()
+    }
+
+    /// Stores `service_id`, unless the directory has one.
+    pub async fn save_service_id(&self, service_id: u64) -> io::Result<()> {
+        self.database.write(vec![self.set_service_id(service_id)?]).await
+    }
+
+    fn set_service_id(&self, service_id: u64) -> io::Result<Change> {
+        Change::set_field(Field::ServiceId, self.service_id.get_or_init(|| service_id))
+    }
+
+    /// Adopts `admission` in one atomic write, so that an interrupted start leaves the directory as it was.
+    pub async fn save_admission(&self, admission: &Admission) -> io::Result<()> {
+        let _append = self.append_lock.lock().await;
+        let position = self.get_position();
+        let leader_id = admission.highest_leader_id.unwrap_or(FIRST_LOG_ID.leader_id);
+        let vote = match position.vote {
+            Some(vote) if vote.leader_id >= leader_id => vote,
+            _ => Vote { leader_id, committed: false },
+        };
+        let mut changes = vec![Change::set_field(Field::Vote, &vote)?];
+        if let Some(service_id) = admission.service_id {
+            changes.push(self.set_service_id(service_id)?);
+        }
+        if admission.may_have_lost_entries
+            && let Some(log_id) = admission.required_log_id
+        {
+            changes.push(Change::set_field(Field::RequiredLogId, &log_id)?);
+            lock(&self.state).required_log_id = Some(log_id);
+        }
+        if admission.is_new_service && position.last_log_id.is_none() {
+            let entry = create_first_entry();
+            changes.push(Change::PutEntry(0, encode(&entry)?));
+            lock(&self.state).entries.insert(0, entry);
+        }
+        lock(&self.state).vote = Some(vote);
+        self.database.write(changes).await
     }
 
     /// Finishes the queued writes and releases the database.
     pub async fn close(&self) {
         self.database.close().await;
     }
+}
+
+const FIRST_LOG_ID: LogId = LogId { leader_id: LeaderId { term: 0, node_id: 0 }, index: 0 };
+
+/// Every process of a new service writes this entry itself, so a first start depends on none in particular.
+fn create_first_entry() -> Entry {
+    let indexes = 0..PROCESS_COUNT as u64;
+    let membership = Membership::new_with_defaults(vec![indexes.clone().collect()], indexes);
+    Entry { log_id: FIRST_LOG_ID, payload: EntryPayload::Membership(membership) }
 }
 
 impl RaftLogReader<TypeConfig> for LogStore {
@@ -125,6 +207,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
+        let _append = self.append_lock.lock().await;
         let mut changes = Vec::new();
         for entry in entries {
             changes.push(Change::PutEntry(entry.log_id.index, encode(&entry)?));

@@ -7,19 +7,18 @@ mod network;
 mod state_machine;
 
 use std::{
-    fmt, io,
+    fmt,
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use bytes::Bytes;
-pub use log_store::LogStore;
-pub use member::{LogPosition, Member};
-pub use network::{MessageBody, PeerMessage, Peers};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use log_store::{LogPosition, LogStore};
+pub use member::Member;
+pub use network::{MessageBody, Peer, PeerMessage, Peers};
 pub use state_machine::StateMachine;
 
 /// An encoded `WitnessOperations`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Command(pub Bytes);
 
 impl fmt::Display for Command {
@@ -33,21 +32,14 @@ openraft::declare_raft_types!(
     pub TypeConfig: D = Command, R = Bytes, Node = openraft::EmptyNode
 );
 
-type LogId = openraft::alias::LogIdOf<TypeConfig>;
-type Vote = openraft::alias::VoteOf<TypeConfig>;
-type Entry = openraft::alias::EntryOf<TypeConfig>;
-type SnapshotMeta = openraft::alias::SnapshotMetaOf<TypeConfig>;
-type Snapshot = openraft::alias::SnapshotOf<TypeConfig, Bytes>;
-
-/// Encodes a value for the database or for a peer.
-pub fn encode<T: Serialize>(value: &T) -> io::Result<Bytes> {
-    postcard::to_stdvec(value).map(Bytes::from).map_err(io::Error::other)
-}
-
-/// Decodes the result of [`encode`].
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-}
+pub type LeaderId = openraft::alias::LeaderIdOf<TypeConfig>;
+pub type LogId = openraft::alias::LogIdOf<TypeConfig>;
+pub type Vote = openraft::alias::VoteOf<TypeConfig>;
+pub type Entry = openraft::alias::EntryOf<TypeConfig>;
+pub type Membership = openraft::Membership<u64, openraft::EmptyNode>;
+pub type StoredMembership = openraft::alias::StoredMembershipOf<TypeConfig>;
+pub type SnapshotMeta = openraft::alias::SnapshotMetaOf<TypeConfig>;
+pub type Snapshot = openraft::alias::SnapshotOf<TypeConfig, Bytes>;
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)

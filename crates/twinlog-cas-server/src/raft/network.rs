@@ -7,61 +7,47 @@ use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
-    raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use twinlog_net::Network;
-use twinlog_proto::v1::{witness_reply, witness_request};
+use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
 use twinlog_witness::cas::{HealthCheck, Session};
 
-use super::{LogId, Snapshot, SnapshotMeta, TypeConfig, Vote, decode, encode};
+use super::{Snapshot, TypeConfig, Vote};
+use crate::{
+    admission::ProcessReport,
+    format::{Versioned, decode, decode_extended, encode_extended},
+};
 
 /// Sessions replace silent connections, so this ends only the calls to a process that is stuck.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The payload of `WitnessRequest.replicate`.
-#[derive(Serialize, Deserialize)]
+/// The payload of `WitnessRequest.replicate`. Its extension is the boot ID of the sender.
 pub struct PeerMessage {
     /// The receiver refuses a message for another index, which reveals differing address lists.
     pub target_index: u64,
     pub body: MessageBody,
 }
 
-#[derive(Serialize, Deserialize)]
 pub enum MessageBody {
     GetPosition,
     Append(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, data: Bytes },
+    InstallSnapshot(Vote, Snapshot),
 }
 
-/// The serializable form of an [`AppendResult`].
-#[derive(Serialize, Deserialize)]
-pub enum AppendReply {
-    Matched(Option<LogId>),
-    Conflict(LogId),
-    HigherVote(Vote),
-}
-
-impl From<AppendResult<TypeConfig>> for AppendReply {
-    fn from(result: AppendResult<TypeConfig>) -> Self {
-        match result {
-            Ok(log_id) => Self::Matched(log_id),
-            Err(AppendError::Conflict { log_id, .. }) => Self::Conflict(log_id),
-            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<AppendReply> for AppendResult<TypeConfig> {
-    fn from(reply: AppendReply) -> Self {
-        match reply {
-            AppendReply::Matched(log_id) => Ok(log_id),
-            AppendReply::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
-            AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        }
+impl MessageBody {
+    /// Returns the index of the leader or candidate that has sent a Raft message.
+    pub fn get_sender_index(&self) -> Option<u64> {
+        let vote = match self {
+            Self::GetPosition => return None,
+            Self::Append(request) => &request.vote,
+            Self::PreVote(request) | Self::Vote(request) => &request.vote,
+            Self::InstallSnapshot(vote, _) => vote,
+        };
+        Some(vote.leader_id.node_id)
     }
 }
 
@@ -69,42 +55,77 @@ impl From<AppendReply> for AppendResult<TypeConfig> {
 #[derive(Clone)]
 pub struct Peer {
     index: u64,
+    own_boot_id: u64,
     replication_session: Arc<Session>,
     /// Forwarded requests have their own connection, so that they do not delay heartbeats.
     pub forwarding_session: Arc<Session>,
+    /// Carries pings and reports, which must not queue behind a snapshot.
+    control_session: Arc<Session>,
 }
 
 impl Peer {
-    pub(super) async fn send_message<R: DeserializeOwned>(&self, body: MessageBody) -> io::Result<R> {
-        let request = witness_request::Kind::Replicate(encode(&PeerMessage { target_index: self.index, body })?);
-        match timeout(CALL_TIMEOUT, self.replication_session.send_request(request)).await?.map_err(io::Error::other)? {
-            witness_reply::Kind::Replication(reply) => decode(&reply),
+    pub async fn request_report(&self) -> io::Result<ProcessReport> {
+        let reply = self.send_message(&self.control_session, MessageBody::GetPosition).await?;
+        let (position, details) = decode_extended(&reply)?;
+        Ok(ProcessReport { position, details })
+    }
+
+    pub async fn send_ping(&self) -> io::Result<()> {
+        let reply = self.control_session.send_request(witness_request::Kind::Ping(WitnessEmpty {})).await;
+        reply.map(drop).map_err(io::Error::other)
+    }
+
+    async fn send_message(&self, session: &Session, body: MessageBody) -> io::Result<Bytes> {
+        let message = encode_extended(&PeerMessage { target_index: self.index, body }, &self.own_boot_id)?;
+        let reply = timeout(CALL_TIMEOUT, session.send_request(witness_request::Kind::Replicate(message))).await?;
+        match reply.map_err(|error| io::Error::other(error.get_reason()))? {
+            witness_reply::Kind::Replication(reply) => Ok(reply),
             _ => Err(io::Error::other("the reply is not a Raft message")),
         }
     }
 
-    async fn send_raft_message<R: DeserializeOwned>(&self, body: MessageBody) -> Result<R, Unreachable<TypeConfig>> {
-        self.send_message(body).await.map_err(|error| Unreachable::new(&error))
+    async fn send_raft_message<R: Versioned>(&self, body: MessageBody) -> Result<R, Unreachable<TypeConfig>> {
+        let reply = self.send_message(&self.replication_session, body).await;
+        reply.and_then(|reply| decode(&reply)).map_err(|error| Unreachable::new(&error))
     }
 }
 
 /// The links to all processes, by index.
 #[derive(Clone)]
-pub struct Peers(Arc<[Peer]>);
+pub struct Peers {
+    peers: Arc<[Peer]>,
+    boot_id: u64,
+}
 
 impl Peers {
     pub fn new(network: &Network, addresses: &[String]) -> Self {
+        let boot_id = rand::random();
         let create_peer = |(index, address): (u64, &String)| {
             let create_session =
                 || Arc::new(Session::new(network.clone(), vec![address.clone()], HealthCheck::Reachable));
-            Peer { index, replication_session: create_session(), forwarding_session: create_session() }
+            Peer {
+                index,
+                own_boot_id: boot_id,
+                replication_session: create_session(),
+                forwarding_session: create_session(),
+                control_session: create_session(),
+            }
         };
-        Self((0..).zip(addresses).map(create_peer).collect())
+        Self { peers: (0..).zip(addresses).map(create_peer).collect(), boot_id }
+    }
+
+    /// Returns the random number that identifies this process in its messages, until it ends.
+    pub fn get_boot_id(&self) -> u64 {
+        self.boot_id
+    }
+
+    pub fn list_other_peers(&self, own_index: u64) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(move |peer| peer.index != own_index)
     }
 
     /// Returns the link to the process `index`, which is a member of the Raft cluster.
     pub fn get_peer(&self, index: u64) -> &Peer {
-        &self.0[index as usize]
+        &self.peers[index as usize]
     }
 }
 
@@ -124,8 +145,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
-        let reply: AppendReply = self.send_raft_message(MessageBody::Append(request)).await?;
-        Ok(reply.into())
+        Ok(self.send_raft_message(MessageBody::Append(request)).await?)
     }
 
     async fn vote(
@@ -151,7 +171,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
-        let body = MessageBody::InstallSnapshot { vote, meta: snapshot.meta, data: snapshot.snapshot };
+        let body = MessageBody::InstallSnapshot(vote, snapshot);
         tokio::select! {
             response = self.send_raft_message(body) => Ok(response?),
             closed = cancel => Err(closed.into()),

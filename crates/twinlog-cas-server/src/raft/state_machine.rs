@@ -9,21 +9,20 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
-    alias::StoredMembershipOf,
     storage::{EntryResponder, RaftStateMachine},
 };
 use prost::Message;
 use twinlog_proto::v1::{WitnessOperations, WitnessOutcomes};
 
 use super::{
-    Entry, LogId, Snapshot, SnapshotMeta, TypeConfig,
+    Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig,
     database::{Change, Database, Field},
-    decode, encode, lock,
+    lock,
 };
-use crate::key_value::KeyValueMap;
-
-type StoredMembership = StoredMembershipOf<TypeConfig>;
-type StoredSnapshot = (SnapshotMeta, Bytes);
+use crate::{
+    format::{decode, encode},
+    key_value::KeyValueMap,
+};
 
 /// Clones share their contents.
 #[derive(Clone)]
@@ -31,7 +30,7 @@ pub struct StateMachine {
     database: Database,
     applied: Arc<Mutex<AppliedState>>,
     /// Locked during a write, so that a snapshot that is being built cannot replace a newer one.
-    snapshot: Arc<tokio::sync::Mutex<Option<StoredSnapshot>>>,
+    snapshot: Arc<tokio::sync::Mutex<Option<Snapshot>>>,
 }
 
 #[derive(Default)]
@@ -42,7 +41,7 @@ struct AppliedState {
 }
 
 impl AppliedState {
-    fn from_snapshot((meta, data): &StoredSnapshot) -> io::Result<Self> {
+    fn from_snapshot(Snapshot { meta, snapshot: data }: &Snapshot) -> io::Result<Self> {
         Ok(Self { last_log_id: meta.last_log_id, membership: meta.last_membership.clone(), map: decode(data)? })
     }
 
@@ -63,7 +62,7 @@ impl AppliedState {
 }
 
 impl StateMachine {
-    pub(super) fn new(database: Database, snapshot: Option<StoredSnapshot>) -> io::Result<Self> {
+    pub(super) fn new(database: Database, snapshot: Option<Snapshot>) -> io::Result<Self> {
         let applied = snapshot.as_ref().map(AppliedState::from_snapshot).transpose()?.unwrap_or_default();
         Ok(Self { database, applied: Arc::new(Mutex::new(applied)), snapshot: Arc::new(snapshot.into()) })
     }
@@ -74,9 +73,9 @@ impl StateMachine {
         lock(&self.applied).map.apply_request(request)
     }
 
-    async fn save_snapshot(&self, snapshot: StoredSnapshot) -> io::Result<()> {
+    async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         let mut current = self.snapshot.lock().await;
-        if current.as_ref().is_none_or(|(meta, _)| meta.last_log_id <= snapshot.0.last_log_id) {
+        if current.as_ref().is_none_or(|current| current.meta.last_log_id <= snapshot.meta.last_log_id) {
             self.database.write(vec![Change::set_field(Field::Snapshot, &snapshot)?]).await?;
             *current = Some(snapshot);
         }
@@ -95,8 +94,9 @@ impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
                 encode(&applied.map)?,
             )
         };
-        self.save_snapshot((meta.clone(), data.clone())).await?;
-        Ok(Snapshot { meta, snapshot: data })
+        let snapshot = Snapshot { meta, snapshot: data };
+        self.save_snapshot(snapshot.clone()).await?;
+        Ok(snapshot)
     }
 }
 
@@ -127,7 +127,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
-        let snapshot = (meta.clone(), data);
+        let snapshot = Snapshot { meta: meta.clone(), snapshot: data };
         let applied = AppliedState::from_snapshot(&snapshot)?;
         self.save_snapshot(snapshot).await?;
         *lock(&self.applied) = applied;
@@ -135,6 +135,6 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.snapshot.lock().await.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+        Ok(self.snapshot.lock().await.clone())
     }
 }

@@ -5,8 +5,9 @@
 //! check first. Nothing is sent while no call is pending.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -67,6 +68,8 @@ struct Supervisor<C: Connector> {
     /// The current link, or why there is none. Each call that waits for a link holds a receiver.
     current: watch::Sender<Result<SharedLink<C>, StoreError>>,
     link_needed: Notify,
+    /// By endpoint, the cause of its last failure since there was a link.
+    failure_reasons: Mutex<BTreeMap<usize, String>>,
 }
 
 /// A connection and its activity.
@@ -113,7 +116,13 @@ impl<C: Connector> Failover<C> {
     /// Connects at the first call. `endpoints` must not be empty.
     pub fn new(connector: C, endpoints: Vec<String>) -> Self {
         let current = watch::Sender::new(Err(create_silence_error(&endpoints.join(", "))));
-        let supervisor = Arc::new(Supervisor { connector, endpoints, current, link_needed: Notify::new() });
+        let supervisor = Arc::new(Supervisor {
+            connector,
+            endpoints,
+            current,
+            link_needed: Notify::new(),
+            failure_reasons: Mutex::default(),
+        });
         Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
     }
 
@@ -164,6 +173,7 @@ impl<C: Connector> Supervisor<C> {
             };
             while let Some(link) = selected {
                 self.current.send_modify(|current| *current = Ok(link.clone()));
+                self.lock_failure_reasons().clear();
                 first_index = link.endpoint_index + 1;
                 selected = link.closed.run_until_cancelled(self.wait_for_replacement(&link)).await;
                 if let Some(replacement) = &selected {
@@ -200,7 +210,7 @@ impl<C: Connector> Supervisor<C> {
                 continue;
             }
             check_interval = (check_interval * 2).min(silence_interval * 4);
-            let wait_until_healthy = self.wait_until_healthy(&link.connection, None);
+            let wait_until_healthy = self.wait_until_healthy(link.endpoint_index, &link.connection, None);
             let find_replacement = async {
                 sleep(silence_interval).await;
                 self.select_link(link.endpoint_index + 1).await
@@ -245,7 +255,7 @@ impl<C: Connector> Supervisor<C> {
             match timeout(SILENT_ATTEMPT_INTERVAL, attempts.next()).await {
                 Ok(Some(Ok(link))) => return link,
                 Ok(Some(Err(error))) => {
-                    self.report_failure(error);
+                    self.report_failure(endpoint_index, error);
                     wait_before_retry(&mut retry_interval).await;
                 }
                 Ok(None) | Err(_) => attempts.push(self.open_link(endpoint_index)),
@@ -257,6 +267,7 @@ impl<C: Connector> Supervisor<C> {
     /// trip of the check that passed.
     async fn wait_until_healthy(
         &self,
+        endpoint_index: usize,
         connection: &C::Connection,
         give_up_time: Option<Instant>,
     ) -> Result<Duration, StoreError> {
@@ -266,17 +277,41 @@ impl<C: Connector> Supervisor<C> {
             match self.connector.check_health(connection).await {
                 Ok(()) => return Ok(start.elapsed()),
                 Err(error) if give_up_time.is_some_and(|time| Instant::now() >= time) => return Err(error),
-                Err(error) => self.report_failure(error),
+                Err(error) => self.report_failure(endpoint_index, error),
             }
             wait_before_retry(&mut retry_interval).await;
         }
     }
 
-    /// Makes `error` the result of the calls that find no link.
-    fn report_failure(&self, error: StoreError) {
-        if !is_open(&self.current.borrow()) {
-            self.current.send_modify(|current| *current = Err(error));
+    fn lock_failure_reasons(&self) -> MutexGuard<'_, BTreeMap<usize, String>> {
+        self.failure_reasons.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Makes `error` part of the result of the calls that find no link. A process that is down must not
+    /// hide the reason that another one gives.
+    fn report_failure(&self, endpoint_index: usize, error: StoreError) {
+        if is_open(&self.current.borrow()) {
+            return;
         }
+        let mut reasons = self.lock_failure_reasons();
+        reasons.insert(endpoint_index, error.get_reason().into());
+        let error = match error {
+            StoreError::Unavailable(_) => StoreError::Unavailable(self.join_failure_reasons(&reasons)),
+            refusal => refusal,
+        };
+        self.current.send_modify(|current| *current = Err(error));
+    }
+
+    /// Omits a reason that differs from an earlier one only in the address at its start.
+    fn join_failure_reasons(&self, reasons: &BTreeMap<usize, String>) -> String {
+        let mut causes = BTreeSet::new();
+        let mut distinct_reasons = Vec::new();
+        for (endpoint_index, reason) in reasons {
+            if causes.insert(reason.trim_start_matches(&self.endpoints[*endpoint_index])) {
+                distinct_reasons.push(reason.as_str());
+            }
+        }
+        distinct_reasons.join("; ")
     }
 
     async fn open_link(&self, endpoint_index: usize) -> Result<SharedLink<C>, StoreError> {
@@ -285,8 +320,9 @@ impl<C: Connector> Supervisor<C> {
             let closed = CancellationToken::new();
             let connection = self.connector.open_connection(address, closed.clone()).await?;
             // A process that answers keeps its connection for a while, because a handshake costs more.
-            let round_trip =
-                self.wait_until_healthy(&connection, Some(Instant::now() + SILENT_ATTEMPT_INTERVAL / 2)).await?;
+            let round_trip = self
+                .wait_until_healthy(endpoint_index, &connection, Some(Instant::now() + SILENT_ATTEMPT_INTERVAL / 2))
+                .await?;
             Ok(Arc::new(Link {
                 connection,
                 endpoint_index,

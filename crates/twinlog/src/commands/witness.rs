@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde::Deserialize;
-use twinlog_cas_server::{CasServer, ServerConfig};
+use twinlog_cas_server::{CasServer, DEFAULT_MARKER_DIRECTORY, ServerConfig};
 use twinlog_net::{
     ConnectionLimits, FaultInjector, LogOptions, Network, Role, TlsOptions, initialize_logging, listen_for_termination,
     load_toml_file, raise_open_file_limit,
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// The directory of this process's data. It is created if it is missing
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// The directory of the restart marker, in memory-backed storage [default: /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    marker_dir: Option<PathBuf>,
     /// The address to listen on [default: this process's entry in --addresses]
     #[arg(long, value_name = "HOST:PORT")]
     listen_address: Option<String>,
@@ -54,6 +57,7 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
             .data_dir
             .or(file.data_dir)
             .context("--data-dir is required, or data_dir in the file of --config")?,
+        marker_directory: flags.marker_dir.or(file.marker_dir).unwrap_or(DEFAULT_MARKER_DIRECTORY.into()),
     };
     let listen_address = flags.listen_address.or(file.listen_address).unwrap_or(config.get_own_address()?.into());
     initialize_logging(&flags.log.merge_with(file.log))?;

@@ -62,7 +62,8 @@ impl Connector for CasConnector {
         };
         match connection.send_request(request).await? {
             witness_reply::Kind::Status(status) if !status.is_ready => {
-                Err(StoreError::Unavailable(format!("{} has no contact with a majority", connection.get_address())))
+                let problem = if status.problem.is_empty() { "no contact with a majority" } else { &status.problem };
+                Err(StoreError::Unavailable(format!("{}: {problem}", connection.get_address())))
             }
             _ => Ok(()),
         }

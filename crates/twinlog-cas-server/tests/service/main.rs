@@ -1,5 +1,7 @@
 //! The CAS service under faults, through its client.
 
+mod admission;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -190,64 +192,6 @@ async fn write_past_snapshot(store: &Arc<dyn Store>) -> u64 {
 }
 
 #[tokio::test]
-async fn processes_are_wiped_in_turn_without_losing_a_write() {
-    let mut test = TestService::start().await;
-    let store = test.connect();
-    let mut expected_count = write_past_snapshot(&store).await;
-    for index in 0..PROCESS_COUNT {
-        test.wipe_process(index).await;
-        test.service.start_server(index).await.unwrap();
-        wait_until("the process has rejoined", async || test.get_status(index).await.is_ready).await;
-        assert_eq!(read_counter(&store).await.0, expected_count);
-        expected_count = increment_counter(&store).await;
-    }
-}
-
-#[tokio::test]
-async fn wiped_process_does_not_elect_a_process_that_missed_a_write() {
-    let mut test = TestService::start().await;
-    let store = test.connect();
-    let (wiped, outdated, current) = (0, 1, 2);
-    test.service.stop_server(outdated).await.unwrap();
-    let expected_count = increment_counter(&store).await;
-    test.service.stop_server(current).await.unwrap();
-    test.wipe_process(wiped).await;
-    test.service.start_server(wiped).await.unwrap();
-    test.service.start_server(outdated).await.unwrap();
-    for _ in 0..2 {
-        assert!(matches!(execute_once(&store, Operation::Read).await, Err(StoreError::Unavailable(_))));
-    }
-    test.service.start_server(current).await.unwrap();
-    assert_eq!(read_counter(&store).await.0, expected_count);
-}
-
-#[tokio::test]
-async fn former_leader_on_an_old_disk_does_not_undo_a_write() {
-    let mut test = TestService::start().await;
-    let leader = test.find_leader().await;
-    let (outdated, current) = ((leader + 1) % PROCESS_COUNT, (leader + 2) % PROCESS_COUNT);
-    let store = test.connect_to_process(leader);
-    increment_counter(&store).await;
-    test.service.stop_server(outdated).await.unwrap();
-    // The old disk holds at least as much as the outdated process, which would therefore vote for it.
-    increment_counter(&store).await;
-    let database_path = test.service.get_data_directory(leader).join("witness.redb");
-    let old_database = std::fs::read(&database_path).unwrap();
-    let expected_count = increment_counter(&store).await;
-    test.service.stop_server(leader).await.unwrap();
-    std::fs::write(&database_path, old_database).unwrap();
-
-    // The outdated process starts without learning the position of the current one.
-    let addresses = test.service.get_addresses();
-    test.injectors[outdated].set_faults(create_cut(vec![addresses[current].clone()]));
-    test.injectors[current].set_faults(create_cut(vec![addresses[outdated].clone()]));
-    test.service.start_server(outdated).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    test.service.start_server(leader).await.unwrap();
-    assert_eq!(read_counter(&store).await.0, expected_count);
-}
-
-#[tokio::test]
 async fn isolated_leader_serves_no_stale_read_and_no_probe() {
     let test = TestService::start().await;
     let leader = test.find_leader().await;
@@ -262,6 +206,26 @@ async fn isolated_leader_serves_no_stale_read_and_no_probe() {
     assert!(isolated_store.probe().await.is_err());
     test.set_witness_faults(WitnessFaults::default());
     assert_eq!(read_counter(&isolated_store).await.0, expected_count);
+}
+
+#[tokio::test]
+async fn process_that_loses_both_others_answers_no_further_probe() {
+    for is_leader in [true, false] {
+        let test = TestService::start().await;
+        let index = (test.find_leader().await + usize::from(!is_leader)) % PROCESS_COUNT;
+        let store = test.connect_to_process(index);
+        wait_until("a probe succeeds", async || store.probe().await.is_ok()).await;
+        test.isolate_process(index);
+        assert!(store.probe().await.is_err(), "is_leader is {is_leader}");
+    }
+}
+
+#[tokio::test]
+async fn connection_without_a_complete_message_is_closed() {
+    let test = TestService::start().await;
+    let mut socket = TcpStream::connect(&test.service.get_addresses()[0]).await.unwrap();
+    socket.write_all(&[0, 0]).await.unwrap();
+    assert_eq!(timeout(TEST_TIMEOUT, socket.read(&mut [0])).await.unwrap().unwrap_or(0), 0);
 }
 
 #[tokio::test]
@@ -346,11 +310,7 @@ async fn bad_requests_are_refused_and_harm_nothing() {
 #[tokio::test]
 async fn data_directory_is_locked_and_belongs_to_one_index() {
     let mut test = TestService::start().await;
-    let config = ServerConfig {
-        index: 1,
-        addresses: test.service.get_addresses(),
-        data_directory: test.service.get_data_directory(0),
-    };
+    let config = ServerConfig { index: 1, ..test.service.get_config(0) };
     let get_error = |config: &ServerConfig| CasServer::open(config, Network::default()).err().unwrap().to_string();
     assert!(get_error(&config).contains("already open"), "{}", get_error(&config));
     test.service.stop_server(0).await.unwrap();

@@ -1,0 +1,81 @@
+//! Decides when a process may take part in Raft, so that the store never goes back in time.
+//!
+//! Raft assumes that each member exists once, and remembers its votes and its log. A process
+//! therefore neither votes nor accepts entries until it is *admitted*:
+//!
+//! - `marker` shows whether its data directory is current.
+//! - `monitor` keeps a report of each other process, and identifies the senders of Raft messages.
+//! - `rule` decides from those reports.
+
+mod marker;
+mod monitor;
+mod rule;
+
+pub use marker::{DirectoryVersion, MarkerContents, RestartMarker};
+pub use monitor::PeerMonitor;
+pub use rule::{Admission, Obstacle};
+
+use crate::{
+    PROCESS_COUNT,
+    raft::{LogId, LogPosition},
+};
+
+/// What a process knows about its data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DirectoryState {
+    /// It has never been admitted with this directory.
+    Empty,
+    /// The restart marker names a later write.
+    Old,
+    /// The restart marker proves nothing: the machine has rebooted, or `addresses` has changed.
+    Unverified,
+    /// The restart marker names the directory's last write.
+    Current,
+    /// The process takes part in Raft.
+    Admitted,
+}
+
+/// The part of a [`ProcessReport`] that a process of release 0.1.0 does not send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessDetails {
+    /// Drawn at each start of the process.
+    pub boot_id: u64,
+    /// Drawn once for all three directories, after their first election.
+    pub service_id: Option<u64>,
+    pub directory: DirectoryState,
+    /// The log that the process answers for since its admission, even if it has not received it yet.
+    pub required_log_id: Option<LogId>,
+    /// By index, the process that answers at that entry of the reporter's `addresses`.
+    pub known_boot_ids: [Option<u64>; PROCESS_COUNT],
+}
+
+/// What a process tells the others about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessReport {
+    pub position: LogPosition,
+    pub details: Option<ProcessDetails>,
+}
+
+impl ProcessReport {
+    fn get_boot_id(&self) -> Option<u64> {
+        Some(self.details?.boot_id)
+    }
+
+    fn get_service_id(&self) -> Option<u64> {
+        self.details?.service_id
+    }
+
+    fn get_directory_state(&self) -> DirectoryState {
+        match self.details {
+            Some(details) => details.directory,
+            None if self.position.is_empty() => DirectoryState::Empty,
+            None => DirectoryState::Unverified,
+        }
+    }
+
+    /// Returns a log that is at least as high as every entry that the process has helped to commit,
+    /// unless its directory is empty or old.
+    fn get_log_bound(&self) -> Option<LogId> {
+        self.position.last_log_id.max(self.details.and_then(|details| details.required_log_id))
+    }
+}

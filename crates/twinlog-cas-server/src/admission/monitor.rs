@@ -1,0 +1,180 @@
+//! Keeps a recent report of each other process.
+//!
+//! A report comes from the address that this process has for that index. So it also says which of two
+//! processes that claim one index is the member, and the messages of the other one are refused.
+
+use std::{convert::Infallible, io, time::Duration};
+
+use futures::future::join_all;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    Admission, DirectoryState, Obstacle, ProcessDetails, ProcessReport,
+    rule::{Reports, check_directories, check_same_service, decide_admission},
+};
+use crate::{
+    PROCESS_COUNT,
+    raft::{LogPosition, LogStore, Peers},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval until this process is admitted, and the shortest one afterwards.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A process with a current directory waits this long for the second report. It is a second line of
+/// defence, against a restart marker that was restored together with the directory.
+const OPTIONAL_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct PeerMonitor {
+    index: usize,
+    log_store: LogStore,
+    peers: Peers,
+    state: watch::Sender<State>,
+    poll_requests: [Notify; PROCESS_COUNT],
+}
+
+struct State {
+    directory: DirectoryState,
+    /// The result of the latest request to each other process.
+    reports: Reports,
+    /// The latest report of each other process, which a failed request does not remove.
+    last_reports: [Option<ProcessReport>; PROCESS_COUNT],
+}
+
+impl PeerMonitor {
+    pub fn new(index: usize, directory: DirectoryState, log_store: LogStore, peers: Peers) -> Self {
+        let reports = std::array::from_fn(|_| Err("no reply yet".into()));
+        let state = watch::Sender::new(State { directory, reports, last_reports: [None; PROCESS_COUNT] });
+        Self { index, log_store, peers, state, poll_requests: Default::default() }
+    }
+
+    pub async fn run(&self) -> Infallible {
+        join_all(self.list_other_indexes().map(|index| self.poll_peer(index))).await.remove(0)
+    }
+
+    fn list_other_indexes(&self) -> impl Iterator<Item = usize> {
+        (0..PROCESS_COUNT).filter(|index| *index != self.index)
+    }
+
+    async fn poll_peer(&self, index: usize) -> Infallible {
+        let mut has_logged_failure = false;
+        loop {
+            let result = timeout(REPORT_TIMEOUT, self.peers.get_peer(index as u64).request_report()).await;
+            let result = match result {
+                Ok(result) => result.map_err(|error| error.to_string()),
+                Err(_) => Err(format!("no reply within {REPORT_TIMEOUT:?}")),
+            };
+            match &result {
+                Err(cause) if !has_logged_failure => tracing::warn!(index, cause, "a witness process does not answer"),
+                Ok(_) if has_logged_failure => tracing::info!(index, "a witness process answers again"),
+                _ => {}
+            }
+            has_logged_failure = result.is_err();
+            self.state.send_modify(|state| {
+                if let Ok(report) = result {
+                    state.last_reports[index] = Some(report);
+                }
+                state.reports[index] = result;
+            });
+            sleep(MIN_POLL_INTERVAL).await;
+            if self.state.borrow().directory == DirectoryState::Admitted {
+                let _elapsed = timeout(POLL_INTERVAL, self.poll_requests[index].notified()).await;
+            }
+        }
+    }
+
+    /// Returns the report for the process that started as `sender_boot_id`.
+    ///
+    /// Its position is durable. Otherwise the caller could come to require an entry that a crash removes.
+    pub async fn create_report(&self, sender_boot_id: Option<u64>) -> io::Result<(LogPosition, ProcessDetails)> {
+        // In this order, the position of an admitted process includes what it has adopted.
+        let details = self.get_own_details();
+        if sender_boot_id.is_some() && !details.known_boot_ids.contains(&sender_boot_id) {
+            self.poll_requests.iter().for_each(Notify::notify_one);
+        }
+        Ok((self.log_store.get_durable_position().await?, details))
+    }
+
+    fn get_own_details(&self) -> ProcessDetails {
+        let state = self.state.borrow();
+        ProcessDetails {
+            boot_id: self.peers.get_boot_id(),
+            service_id: self.log_store.get_service_id(),
+            directory: state.directory,
+            required_log_id: self.log_store.get_required_log_id(),
+            known_boot_ids: state.reports.each_ref().map(|report| report.as_ref().ok()?.get_boot_id()),
+        }
+    }
+
+    /// Until the directory has the identity of its service, a copy of it could not be recognized as old.
+    pub fn has_service_id(&self) -> bool {
+        self.log_store.get_service_id().is_some()
+    }
+
+    fn get_own_report(&self) -> ProcessReport {
+        ProcessReport { position: self.log_store.get_position(), details: Some(self.get_own_details()) }
+    }
+
+    /// Returns the report of this process, and the reports of all three.
+    fn collect_reports(&self) -> (ProcessReport, Reports) {
+        let own = self.get_own_report();
+        let mut reports = self.state.borrow().reports.clone();
+        reports[self.index] = Ok(own);
+        (own, reports)
+    }
+
+    /// Waits until the rule admits this process, and makes what it has to adopt durable.
+    pub async fn wait_for_admission(&self) -> io::Result<Admission> {
+        let deadline = Instant::now() + OPTIONAL_REPORT_TIMEOUT;
+        let mut changes = self.state.subscribe();
+        loop {
+            let (own, reports) = self.collect_reports();
+            if let Ok(admission) = decide_admission(self.index, &own, &reports)
+                && (reports.iter().all(Result::is_ok) || Instant::now() >= deadline)
+            {
+                self.log_store.save_admission(&admission).await?;
+                self.state.send_modify(|state| state.directory = DirectoryState::Admitted);
+                return Ok(admission);
+            }
+            changes.changed().await.map_err(io::Error::other)?;
+        }
+    }
+
+    /// Returns what keeps this process from being admitted, or else what keeps the others from it.
+    pub fn find_obstacle(&self) -> Option<Obstacle> {
+        let (own, reports) = self.collect_reports();
+        if own.get_directory_state() == DirectoryState::Admitted {
+            return check_directories(&reports).err();
+        }
+        decide_admission(self.index, &own, &reports).err()
+    }
+
+    /// Describes each other process that does not answer or is not admitted.
+    pub fn list_absent_peers(&self) -> Vec<String> {
+        let state = self.state.borrow();
+        let describe_absence = |index: usize| match &state.reports[index] {
+            Err(cause) => Some(format!("process {index} does not answer ({cause})")),
+            Ok(report) if report.details?.directory == DirectoryState::Admitted => None,
+            Ok(_) => Some(format!("process {index} is not admitted, and its log says why")),
+        };
+        self.list_other_indexes().filter_map(describe_absence).collect()
+    }
+
+    /// Fails unless a Raft message comes from the process that this one reaches as `sender_index`.
+    /// `sender_boot_id` is `None` in a message of release 0.1.0.
+    pub fn check_sender(&self, sender_index: u64, sender_boot_id: Option<u64>) -> Result<(), String> {
+        let Some(index) = self.list_other_indexes().find(|index| *index as u64 == sender_index) else {
+            return Err(format!("the sender has index {sender_index}, which is not that of another process"));
+        };
+        let report = self.state.borrow().last_reports[index];
+        if report.and_then(|report| report.get_boot_id()) != sender_boot_id {
+            self.poll_requests[index].notify_one();
+            return Err(Obstacle::NotRecognized { index, observer_index: self.index }.to_string());
+        }
+        let Some(report) = report else { return Ok(()) };
+        check_same_service((self.index, &self.get_own_report()), (index, &report)).map_err(|error| error.to_string())
+    }
+}

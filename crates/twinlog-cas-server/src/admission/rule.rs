@@ -1,0 +1,172 @@
+//! The admission rule. It does no I/O.
+//!
+//! Every vote that a process has cast, and every entry that it has helped to commit, is also known to
+//! one of the other two. So a process that cannot prove its directory current needs a report from both.
+//! It adopts the highest vote, and treats the highest log as its own in elections: it supports no
+//! candidate with a lower log, itself included. That argument fails if a second directory has lost
+//! data too, and then no such process is admitted.
+
+use super::{DirectoryState, ProcessReport};
+use crate::{
+    PROCESS_COUNT,
+    raft::{LeaderId, LogId},
+};
+
+/// By index, the report of each process, or why there is none.
+pub type Reports = [Result<ProcessReport, String>; PROCESS_COUNT];
+
+/// What a process must adopt before it takes part in Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    pub highest_leader_id: Option<LeaderId>,
+    /// The lowest log that the process may support in an election.
+    pub required_log_id: Option<LogId>,
+    /// Whether the directory may lack entries up to `required_log_id` that the process has confirmed.
+    pub may_have_lost_entries: bool,
+    /// Set if the directory is empty, and the other processes know the identity of the service.
+    pub service_id: Option<u64>,
+    /// Whether no process shows that the service has ever had a leader.
+    pub is_new_service: bool,
+}
+
+/// Why a process is not admitted. Each message is complete, because clients see it too.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error(
+        "the store is lost, and refuses to serve: {}, so acknowledged writes may be missing. Start these processes \
+         on their latest directories, or else start all three on empty directories and run \
+         `twinlog cluster rebuild-store`",
+        describe_directories(.0)
+    )]
+    LostDirectories(Vec<(usize, DirectoryState)>),
+    #[error(
+        "{}, so it waits for process {other_index}, which does not answer ({cause}). Start process {other_index}, \
+         on an empty directory if its disk is lost",
+        describe_directories(&[(*index, *directory)])
+    )]
+    NoReport { index: usize, directory: DirectoryState, other_index: usize, cause: String },
+    #[error(
+        "process {observer_index} does not reach the running process {index} at entry {index} of its addresses. \
+         Stop any copy of process {index}, and give all processes the same addresses"
+    )]
+    NotRecognized { index: usize, observer_index: usize },
+    #[error(
+        "the data directories of the processes {indexes:?} belong to different services, with the service_id \
+         {:016x} and {:016x}. Correct the addresses, or start the wrong process on an empty directory",
+        service_ids[0],
+        service_ids[1]
+    )]
+    DifferentServices { indexes: [usize; 2], service_ids: [u64; 2] },
+}
+
+fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
+    let describe_directory = |(index, state): &(usize, DirectoryState)| {
+        let description = match state {
+            DirectoryState::Empty => "has an empty data directory",
+            DirectoryState::Old => "has an old copy of its data directory",
+            DirectoryState::Unverified => "has no restart marker for its data directory and addresses",
+            DirectoryState::Current | DirectoryState::Admitted => "has its current data directory",
+        };
+        format!("process {index} {description}")
+    };
+    directories.iter().map(describe_directory).collect::<Vec<_>>().join(" and ")
+}
+
+/// Decides on the process `index`, whose own report is `reports[index]`.
+pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) -> Result<Admission, Obstacle> {
+    let other_indexes = (0..PROCESS_COUNT).filter(|other_index| *other_index != index);
+    let checks = other_indexes.map(|other_index| check_peer(index, own, other_index, reports));
+    let directory = own.get_directory_state();
+    let is_current = directory == DirectoryState::Current;
+    let mut sources = vec![*own];
+    if is_current {
+        // The directory needs no confirmation, but a copy of the whole machine would say the same.
+        let checks: Vec<_> = checks.collect();
+        sources.extend(checks.iter().flatten());
+        if let [Err(obstacle), Err(_)] = &checks[..] {
+            return Err(obstacle.clone());
+        }
+    } else {
+        check_directories(reports)?;
+        for check in checks {
+            sources.push(check?);
+        }
+        check_admitted_processes(reports)?;
+    }
+    let get_log_id =
+        |report: &ProcessReport| if is_current { report.position.last_log_id } else { report.get_log_bound() };
+    Ok(Admission {
+        highest_leader_id: sources.iter().filter_map(|report| Some(report.position.vote?.leader_id)).max(),
+        required_log_id: sources.iter().map(get_log_id).fold(own.get_log_bound(), Ord::max),
+        may_have_lost_entries: !is_current,
+        service_id: match directory {
+            DirectoryState::Empty => sources.iter().find_map(ProcessReport::get_service_id),
+            _ => None,
+        },
+        is_new_service: !sources.iter().any(has_had_leader),
+    })
+}
+
+/// Fails if the directories of the processes that answer cannot belong to one intact service.
+pub fn check_directories(reports: &Reports) -> Result<(), Obstacle> {
+    let list_reports = || reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?)));
+    let lost_directories: Vec<_> = list_reports()
+        .map(|(index, report)| (index, report.get_directory_state()))
+        .filter(|(_, state)| matches!(state, DirectoryState::Empty | DirectoryState::Old))
+        .collect();
+    if lost_directories.len() >= 2 && list_reports().any(|(_, report)| has_had_leader(report)) {
+        return Err(Obstacle::LostDirectories(lost_directories));
+    }
+    for (index, report) in list_reports() {
+        list_reports().try_for_each(|other| check_same_service((index, report), other))?;
+    }
+    Ok(())
+}
+
+pub fn check_same_service(first: (usize, &ProcessReport), second: (usize, &ProcessReport)) -> Result<(), Obstacle> {
+    match (first.1.get_service_id(), second.1.get_service_id()) {
+        (Some(first_id), Some(second_id)) if first_id != second_id => {
+            Err(Obstacle::DifferentServices { indexes: [first.0, second.0], service_ids: [first_id, second_id] })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Entry 0 is the same in every service, and needs no leader.
+fn has_had_leader(report: &ProcessReport) -> bool {
+    report.get_service_id().is_some() || report.get_log_bound().is_some_and(|log_id| log_id.index > 0)
+}
+
+/// Returns the report of the process `other_index`, if it takes this process for the process `index`.
+fn check_peer(
+    index: usize,
+    own: &ProcessReport,
+    other_index: usize,
+    reports: &Reports,
+) -> Result<ProcessReport, Obstacle> {
+    let report = reports[other_index].clone().map_err(|cause| Obstacle::NoReport {
+        index,
+        directory: own.get_directory_state(),
+        other_index,
+        cause,
+    })?;
+    check_same_service((index, own), (other_index, &report))?;
+    if report.details.is_some_and(|details| details.known_boot_ids[index] != own.get_boot_id()) {
+        return Err(Obstacle::NotRecognized { index, observer_index: other_index });
+    }
+    Ok(report)
+}
+
+/// Fails if two processes take different processes for one member. Each could form a majority with its own.
+fn check_admitted_processes(reports: &Reports) -> Result<(), Obstacle> {
+    let list_details =
+        || reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?.details?)));
+    for (index, details) in list_details().filter(|(_, details)| details.directory == DirectoryState::Admitted) {
+        for (observer_index, observer) in list_details() {
+            if observer.known_boot_ids[index].is_some_and(|boot_id| boot_id != details.boot_id) {
+                return Err(Obstacle::NotRecognized { index, observer_index });
+            }
+        }
+    }
+    Ok(())
+}

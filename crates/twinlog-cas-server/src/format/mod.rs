@@ -1,0 +1,79 @@
+//! The encodings of the database, the restart marker and the messages among the processes.
+//!
+//! They are positional (postcard), so each has its own type, which neither a change of the structs in
+//! memory nor an update of openraft can alter. Version 1 is that of release 0.1.0, and is frozen.
+//!
+//! Version 2 only adds data that release 0.1.0 ignores: further fields of the database, and an
+//! extension after a message of version 1. So a process can go back to that release at any time.
+
+#[cfg(test)]
+mod tests;
+mod v1;
+mod v2;
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A value that is stored or sent as its `Encoded` type.
+pub trait Versioned: Sized {
+    type Encoded: Serialize + DeserializeOwned;
+
+    fn to_encoded(&self) -> Self::Encoded;
+
+    fn from_encoded(encoded: Self::Encoded) -> Self;
+}
+
+pub fn encode<T: Versioned>(value: &T) -> io::Result<Bytes> {
+    postcard::to_stdvec(&value.to_encoded()).map(Bytes::from).map_err(io::Error::other)
+}
+
+/// Decodes the result of [`encode`], and ignores any bytes after it.
+pub fn decode<T: Versioned>(bytes: &[u8]) -> io::Result<T> {
+    decode_prefix(bytes).map(|(value, _)| value)
+}
+
+/// Encodes `value`, followed by an `extension` that release 0.1.0 ignores.
+pub fn encode_extended<T: Versioned, E: Versioned>(value: &T, extension: &E) -> io::Result<Bytes> {
+    postcard::to_stdvec(&(value.to_encoded(), extension.to_encoded())).map(Bytes::from).map_err(io::Error::other)
+}
+
+/// Decodes the result of [`encode_extended`]. The extension is `None` in a message of release 0.1.0.
+pub fn decode_extended<T: Versioned, E: Versioned>(bytes: &[u8]) -> io::Result<(T, Option<E>)> {
+    let (value, remaining_bytes) = decode_prefix(bytes)?;
+    if remaining_bytes.is_empty() {
+        return Ok((value, None));
+    }
+    Ok((value, Some(decode(remaining_bytes)?)))
+}
+
+fn decode_prefix<T: Versioned>(bytes: &[u8]) -> io::Result<(T, &[u8])> {
+    let (encoded, remaining_bytes) =
+        postcard::take_from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+    Ok((T::from_encoded(encoded), remaining_bytes))
+}
+
+impl Versioned for u64 {
+    type Encoded = Self;
+
+    fn to_encoded(&self) -> Self {
+        *self
+    }
+
+    fn from_encoded(encoded: Self) -> Self {
+        encoded
+    }
+}
+
+impl<T: Versioned> Versioned for Option<T> {
+    type Encoded = Option<T::Encoded>;
+
+    fn to_encoded(&self) -> Self::Encoded {
+        self.as_ref().map(T::to_encoded)
+    }
+
+    fn from_encoded(encoded: Self::Encoded) -> Self {
+        encoded.map(T::from_encoded)
+    }
+}
