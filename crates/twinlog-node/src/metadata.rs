@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
-use twinlog_storage::NodeFile;
+use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::Witness;
 
 use crate::NodeError;
@@ -31,8 +31,9 @@ pub(crate) struct MetadataCache {
     peer_address: String,
     /// Unset if the directory had no metadata at the start, because it is then no copy of a running node's.
     client_address: Option<String>,
-    /// Its lock serializes updates.
-    node_file: Mutex<NodeFile>,
+    node_file: NodeFile,
+    /// Serializes updates.
+    update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
     refresh_request: Notify,
     is_store_unreachable: AtomicBool,
@@ -42,8 +43,8 @@ impl MetadataCache {
     /// Loads the metadata that `node_file` holds, if any.
     pub fn load(node_file: NodeFile, info: &NodeInfo) -> Result<Self, NodeError> {
         let metadata = node_file.get_metadata().map(|bytes| {
-            let metadata = ClusterMetadata::decode(bytes.clone()).map_err(|error| error.to_string())?;
-            validate_metadata(&metadata).map(|()| Arc::new(metadata))
+            let metadata = ClusterMetadata::decode(bytes).map_err(|error| error.to_string())?;
+            validate_metadata(&metadata).map(|_| Arc::new(metadata))
         });
         let metadata = metadata.transpose().map_err(NodeError::InvalidCachedMetadata)?;
         if let Some(descriptor) = metadata.as_ref().and_then(|metadata| metadata.find_node(info.node_id))
@@ -59,7 +60,8 @@ impl MetadataCache {
             node_id: info.node_id,
             peer_address: info.peer_address.clone(),
             client_address: metadata.is_some().then(|| info.client_address.clone()),
-            node_file: Mutex::new(node_file),
+            node_file,
+            update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
             refresh_request: Notify::new(),
             is_store_unreachable: AtomicBool::new(false),
@@ -111,9 +113,9 @@ impl MetadataCache {
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
     }
 
-    fn save_metadata(&self, metadata: ClusterMetadata) -> Result<(), Error> {
-        let mut node_file = self.node_file.lock().unwrap_or_else(PoisonError::into_inner);
-        validate_metadata(&metadata).map_err(Error::invalid_argument)?;
+    fn save_metadata(&self, mut metadata: ClusterMetadata) -> Result<(), Error> {
+        let _guard = self.update_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let format_version = validate_metadata(&metadata).map_err(Error::invalid_argument)?;
         match self.get_current() {
             None => self.check_membership(&metadata).map_err(Error::invalid_argument)?,
             Some(current) if current.cluster_id == metadata.cluster_id && current.version >= metadata.version => {
@@ -121,7 +123,10 @@ impl MetadataCache {
             }
             Some(current) => check_successor(&current, &metadata).map_err(Error::invalid_argument)?,
         }
-        node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
+        self.node_file.raise_format_version(format_version);
+        // A store that was rebuilt from the cache of a node that had missed the upgrade names the previous version.
+        metadata.format_version = self.node_file.get_format_version().get_number();
+        self.node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
             Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))
         })?;
         let cluster_id = format_args!("{:016x}", metadata.cluster_id);
@@ -200,9 +205,9 @@ fn check_successor(current: &ClusterMetadata, successor: &ClusterMetadata) -> Re
     Ok(())
 }
 
-/// Checks the invariants on which the shard and the routing rely.
-fn validate_metadata(metadata: &ClusterMetadata) -> Result<(), String> {
-    metadata.get_format_version().map_err(|error| error.to_string())?;
+/// Checks the invariants on which the shard and the routing rely, and returns the format version.
+fn validate_metadata(metadata: &ClusterMetadata) -> Result<FormatVersion, String> {
+    let format_version = metadata.get_format_version().map_err(|error| error.to_string())?;
     if metadata.cluster_id == 0 || metadata.version == 0 {
         return Err("cluster_id and version must not be 0".into());
     }
@@ -227,5 +232,5 @@ fn validate_metadata(metadata: &ClusterMetadata) -> Result<(), String> {
     if !has_valid_ranges {
         return Err("hash_ranges must ascend from 0, and name one existing group for each range".into());
     }
-    Ok(())
+    Ok(format_version)
 }

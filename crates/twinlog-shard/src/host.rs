@@ -83,11 +83,7 @@ impl Host {
     /// Raises the node's format version to that of its metadata.
     pub fn adopt_metadata_format_version(&mut self) {
         match self.metadata.get_format_version() {
-            Ok(version) if version > self.get_format_version() => {
-                tracing::info!(%version, "raising the format version");
-                self.storage.raise_format_version(version);
-            }
-            Ok(_) => {}
+            Ok(version) => self.storage.raise_format_version(version),
             Err(error) => self.fail_node(format!("cannot use the cluster metadata: {error}")),
         }
     }

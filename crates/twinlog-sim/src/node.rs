@@ -178,7 +178,7 @@ impl Simulation {
     /// Returns `None` if the node has no metadata and cannot get it now.
     fn create_process(&mut self, node_id: u32) -> Result<Option<Process>, OpenError> {
         let (storage, recovery, boot_id) = self.open_storage(node_id)?;
-        let Recovery { storage_id, mut disk_status, mut node_file, replicas } = recovery;
+        let Recovery { storage_id, mut disk_status, node_file, replicas } = recovery;
         let cached_version = node_file.get_metadata().and_then(|bytes| bytes.first_chunk().copied());
         let metadata_version = match cached_version {
             Some(bytes) => u64::from_le_bytes(bytes),

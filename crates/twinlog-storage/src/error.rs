@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf};
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
+use twinlog_format::UnsupportedFormatVersion;
 
 use crate::DecodeError;
 
@@ -19,8 +20,8 @@ pub enum OpenError {
     NotFormatted,
     #[error("the data directory contains {file_name} but no file named node; only an empty directory is formatted")]
     NotEmpty { file_name: String },
-    #[error("file {file_name} has format version {version}, but this program supports version {supported_version}")]
-    UnsupportedVersion { file_name: String, version: u32, supported_version: u32 },
+    #[error("cannot read file {file_name}: {error}; run the release that wrote it")]
+    UnsupportedVersion { file_name: String, error: UnsupportedFormatVersion },
     #[error("the data directory belongs to node {stored_node_id}, not to node {node_id}")]
     WrongNode { stored_node_id: NodeId, node_id: NodeId },
     #[error("the data directory belongs to cluster {stored_cluster_id:016x}, not to cluster {cluster_id:016x}")]

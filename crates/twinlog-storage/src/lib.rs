@@ -9,6 +9,8 @@ mod config;
 mod disk;
 mod error;
 mod file_system;
+#[cfg(test)]
+mod golden;
 mod job;
 mod memory;
 mod offline;
@@ -34,6 +36,3 @@ pub use twinlog_format::FormatVersion;
 pub use twinlog_state_machine::{Command, CommandEncoder, LatestRecord, ProducerId, ProducerTag, Record, RecordRef};
 pub use types::*;
 pub use wal::fuzzing::replay_wal_bytes;
-
-/// The version of the data directory, the restart marker and the transfer messages.
-pub const FORMAT_VERSION: u32 = 1;

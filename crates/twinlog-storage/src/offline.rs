@@ -19,8 +19,8 @@ pub struct OfflineReader {
 impl OfflineReader {
     /// Reads the manifest and the WAL.
     pub fn open(file_system: SharedFileSystem) -> Result<Self, OpenError> {
-        let identity = NodeFile::read_identity(&*file_system)?;
-        Ok(Self { directory: recover_directory(file_system, StorageConfig::default(), identity, None)? })
+        let node_file = NodeFile::read(file_system.clone())?.ok_or(OpenError::NotFormatted)?;
+        Ok(Self { directory: recover_directory(file_system, StorageConfig::default(), node_file, None)? })
     }
 
     /// Returns the groups that have a replica, in ascending order.

@@ -7,7 +7,7 @@ use twinlog_consensus::{Entry, GroupId};
 
 use crate::disk::key_run::KeyHasher;
 use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
-use crate::disk::node_file::Identity;
+use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
 use crate::memory::ReplicaTable;
 use crate::wal::format::WalRecord;
@@ -35,9 +35,10 @@ pub(crate) struct RecoveredDirectory {
 pub(crate) fn recover_directory(
     file_system: SharedFileSystem,
     config: StorageConfig,
-    identity: Identity,
+    node_file: NodeFile,
     marker: Option<RestartMarker>,
 ) -> Result<RecoveredDirectory, OpenError> {
+    let identity = node_file.get_identity();
     let files = file_system.list_files()?;
     let list_numbered =
         |extension| files.iter().filter_map(move |(name, size)| Some((parse_file_number(name, extension)?, *size)));
@@ -83,6 +84,7 @@ pub(crate) fn recover_directory(
     let next_file_id = last_file_id.max(last_referenced_id).map_or(1, |file_id| file_id.saturating_add(1)).into();
     let disk = Arc::new(Disk {
         file_system,
+        node_file,
         config,
         key_hasher,
         next_file_id,

@@ -119,7 +119,7 @@ pub struct OpenOptions {
 }
 
 /// How far the disk can be trusted after a restart (R10), in increasing order of severity.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskStatus {
     /// The restart marker proves that no durable write is missing, or the directory is new.
     #[default]

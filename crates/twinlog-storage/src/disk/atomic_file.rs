@@ -4,11 +4,10 @@
 use std::io;
 
 use bytes::BufMut;
-use serde::{Serialize, de::DeserializeOwned};
 
-use crate::codec::{DecodeError, Decoder, compute_checksum, decode_value, encode_value};
+use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::file_system::AlignedBuffer;
-use crate::{FORMAT_VERSION, FileSystem, OpenError, OpenMode, PAGE_BYTES};
+use crate::{FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
 
 const MAGIC: [u8; 8] = *b"twinlog\0";
 pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -17,14 +16,14 @@ pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
 pub(super) fn write_atomic_file(
     file_system: &dyn FileSystem,
     name: &str,
-    value: &impl Serialize,
+    version: FormatVersion,
+    payload: &[u8],
     mut before_write: impl FnMut(u64),
 ) -> io::Result<u64> {
-    let payload = encode_value(value);
     let mut copy = MAGIC.to_vec();
-    copy.put_u32_le(FORMAT_VERSION);
+    copy.put_u32_le(version.get_number());
     copy.put_u64_le(payload.len() as u64);
-    copy.put_slice(&payload);
+    copy.put_slice(payload);
     copy.put_u32_le(compute_checksum(&copy));
     copy.resize(copy.len().next_multiple_of(PAGE_BYTES), 0);
 
@@ -42,10 +41,11 @@ pub(super) fn write_atomic_file(
     Ok(buffer.get_end_position())
 }
 
-/// Returns the value of the file `name`, or `None` if there is no such file.
-pub(super) fn read_atomic_file<T: DeserializeOwned>(
+/// Returns the value that `decode_payload` makes of the file `name`, or `None` if there is no such file.
+pub(super) fn read_atomic_file<T>(
     file_system: &dyn FileSystem,
     name: &str,
+    decode_payload: impl Fn(FormatVersion, &[u8]) -> Result<T, DecodeError>,
 ) -> Result<Option<T>, OpenError> {
     let file = match file_system.open_file(name, OpenMode::Read) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -56,18 +56,17 @@ pub(super) fn read_atomic_file<T: DeserializeOwned>(
         let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
         let mut copy = vec![0; copy_length as usize];
         file.read_at(&mut copy, position)?;
-        match parse_copy(&copy).map_err(describe_damage)? {
-            (FORMAT_VERSION, payload) => decode_value(payload).map(Some).map_err(describe_damage),
-            (version, _) => Err(OpenError::UnsupportedVersion {
-                file_name: name.to_owned(),
-                version,
-                supported_version: FORMAT_VERSION,
-            }),
-        }
+        let (version_number, payload) = parse_copy(&copy).map_err(describe_damage)?;
+        let version = FormatVersion::try_from(version_number)
+            .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
+        decode_payload(version, payload).map(Some).map_err(describe_damage)
     };
-    read_copy(0).or_else(|error| {
-        read_copy(copy_length).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
-    })
+    match read_copy(0) {
+        result @ (Ok(_) | Err(OpenError::UnsupportedVersion { .. })) => result,
+        Err(error) => {
+            read_copy(copy_length).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
+        }
+    }
 }
 
 fn parse_copy(copy: &[u8]) -> Result<(u32, &[u8]), DecodeError> {

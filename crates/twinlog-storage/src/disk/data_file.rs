@@ -3,7 +3,6 @@
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::pacer::{Pace, Pacer};
 use super::{Disk, ReadError, is_device_error};
@@ -19,7 +18,7 @@ pub(crate) fn format_file_name(file_id: u64) -> String {
 }
 
 /// A range of a data file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Extent {
     pub file_id: u64,
     pub position: u64,

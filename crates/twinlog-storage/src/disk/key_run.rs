@@ -5,7 +5,6 @@
 use std::{cmp::Reverse, collections::BinaryHeap, io};
 
 use bytes::{BufMut, Bytes};
-use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use twinlog_consensus::Entry;
 use twinlog_state_machine::{IndexRow, ProducerId, visit_index_rows};
@@ -89,7 +88,7 @@ impl KeyHasher {
 }
 
 /// The location of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct KeyRun {
     pub extent: Extent,
     pub row_count: u64,

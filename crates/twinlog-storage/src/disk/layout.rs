@@ -3,7 +3,6 @@
 use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::iterate_records;
 
@@ -16,7 +15,7 @@ use crate::collector::{EntryCollector, RecordCollector};
 use crate::{DecodeError, OpenMode, Record};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Layout {
     /// In log order. No segment has entries on both sides of `compacted_index`.
     pub segments: Vec<Segment>,

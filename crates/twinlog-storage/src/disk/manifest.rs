@@ -1,5 +1,11 @@
 //! The manifest: everything that recovery needs besides the end of the WAL.
 
+mod layout_v2;
+#[cfg(test)]
+pub(crate) mod tests;
+mod v1;
+pub(crate) mod v2;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -7,7 +13,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 
 use super::atomic_file::{read_atomic_file, write_atomic_file};
@@ -15,12 +20,13 @@ use super::data_file::{self, Extent};
 use super::layout::Layout;
 use super::pacer::{Pace, Pacer};
 use super::{Disk, parse_file_number};
-use crate::{DiskStatus, FileSystem, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
+use crate::codec::{decode_value, encode_value};
+use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
 pub(crate) const FILE_NAME: &str = "manifest";
 
 /// The state of one replica after all its writes up to `sequence`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Checkpoint {
     pub sequence: WriteSequence,
     pub hard_state: Bytes,
@@ -35,7 +41,7 @@ pub(crate) struct Checkpoint {
 }
 
 /// Data that a transfer or a repair has received. It counts for nothing until it is installed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StagedData {
     pub layout: Layout,
     /// The epoch at the layout's last index, unless that entry is compacted.
@@ -45,7 +51,7 @@ pub(crate) struct StagedData {
 }
 
 /// The part of a replica that the manifest holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredReplica {
     pub group_id: GroupId,
     pub checkpoint: Arc<Checkpoint>,
@@ -60,7 +66,7 @@ impl StoredReplica {
 }
 
 /// A replica that is kept for export only (R12).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ArchivedReplica {
     /// The write that archived it.
     pub sequence: WriteSequence,
@@ -71,14 +77,14 @@ pub(crate) struct ArchivedReplica {
 }
 
 /// Where recovery starts to read the WAL. Every earlier write is in the checkpoints.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct WalStart {
     pub file_number: u64,
     /// The last write that is not needed.
     pub sequence: WriteSequence,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
     pub wal_start: WalStart,
     /// The WAL was durable up to this write before the manifest was written.
@@ -101,16 +107,32 @@ pub(crate) struct FileUsage {
 
 impl Manifest {
     pub fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, OpenError> {
-        read_atomic_file(file_system, FILE_NAME)
+        read_atomic_file(file_system, FILE_NAME, Self::decode)
+    }
+
+    fn decode(version: FormatVersion, bytes: &[u8]) -> Result<Self, DecodeError> {
+        match version {
+            FormatVersion::V1 => decode_value(bytes),
+            FormatVersion::V2 => v2::decode_manifest(bytes),
+        }
+    }
+
+    fn encode(&self, version: FormatVersion) -> Bytes {
+        match version {
+            FormatVersion::V1 => encode_value(self),
+            FormatVersion::V2 => v2::encode_manifest(self),
+        }
     }
 
     /// Returns the size of the file.
     pub fn write(&self, disk: &Disk) -> io::Result<u64> {
+        let version = disk.node_file.persist_format_version()?;
         let mut pacer = Pacer::new(Pace::Compaction);
         // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
         let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
-        let size =
-            write_atomic_file(&*disk.file_system, FILE_NAME, self, |byte_count| pacer.reserve_bytes(disk, byte_count))?;
+        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &self.encode(version), |byte_count| {
+            pacer.reserve_bytes(disk, byte_count)
+        })?;
         disk.written_bytes.fetch_add(size, Relaxed);
         previous.map_or(Ok(()), |file| pacer.empty_file(disk, &*file)).map(|()| size)
     }

@@ -16,13 +16,14 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use crate::{SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
+use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
 use data_file::Extent;
 use key_run::KeyHasher;
 
 /// What all jobs of a node share.
 pub(crate) struct Disk {
     pub file_system: SharedFileSystem,
+    pub node_file: NodeFile,
     pub config: StorageConfig,
     pub key_hasher: KeyHasher,
     pub next_file_id: AtomicU64,

@@ -1,11 +1,19 @@
 //! The file that identifies a data directory.
+//!
+//! The version in its header is the format version of the whole directory. Every release reads this file first, so it
+//! refuses a directory that it cannot read before it takes a newer WAL record for a damaged one.
+
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
 use super::atomic_file::{TEMPORARY_SUFFIX, read_atomic_file, write_atomic_file};
-use crate::{FileSystem, OpenError, OpenOptions, SharedFileSystem};
+use crate::codec::{decode_value, encode_value};
+use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
 const FILE_NAME: &str = "node";
 
@@ -20,17 +28,27 @@ pub(crate) struct Identity {
     pub key_hash_secret: [u8; 16],
 }
 
-#[derive(Serialize, Deserialize)]
+/// The payload of the file in format versions 1 and 2, in the postcard encoding.
+#[derive(Clone, Serialize, Deserialize)]
 struct Contents {
     identity: Identity,
     /// The cluster ID and the cached metadata.
     cluster: Option<(u64, Bytes)>,
 }
 
-/// The identity of the data directory, and the cached cluster metadata. It is `Send` and independent of `Storage`.
-pub struct NodeFile {
+/// The identity and the format version of the data directory, and the cached cluster metadata. Clones share the file.
+#[derive(Clone)]
+pub struct NodeFile(Arc<SharedState>);
+
+struct SharedState {
     file_system: SharedFileSystem,
-    contents: Contents,
+    identity: Identity,
+    /// The `cluster` of the stored [`Contents`]. Its lock serializes the writes of the file.
+    cluster: Mutex<Option<(u64, Bytes)>>,
+    /// The number of the version with which the file is written next.
+    version: AtomicU32,
+    /// The number of the version in the stored file.
+    durable_version: AtomicU32,
 }
 
 impl NodeFile {
@@ -39,12 +57,12 @@ impl NodeFile {
         file_system: SharedFileSystem,
         options: &OpenOptions,
     ) -> Result<(Self, bool), OpenError> {
-        if let Some(contents) = read_atomic_file::<Contents>(&*file_system, FILE_NAME)? {
-            let stored_node_id = contents.identity.node_id;
+        if let Some(node_file) = Self::read(file_system.clone())? {
+            let stored_node_id = node_file.get_identity().node_id;
             if stored_node_id != options.node_id {
                 return Err(OpenError::WrongNode { stored_node_id, node_id: options.node_id });
             }
-            return Ok((Self { file_system, contents }, false));
+            return Ok((node_file, false));
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
         if let Some(file_name) = file_names.find(|name| name.strip_suffix(TEMPORARY_SUFFIX) != Some(FILE_NAME)) {
@@ -58,37 +76,90 @@ impl NodeFile {
             wal_magic: (derive_value(2) as u64).to_le_bytes(),
             key_hash_secret: derive_value(3).to_le_bytes(),
         };
-        let contents = Contents { identity, cluster: None };
-        write_atomic_file(&*file_system, FILE_NAME, &contents, drop)?;
-        Ok((Self { file_system, contents }, true))
+        // The cluster's version is not known yet, and at the oldest one the node can still go back to that release.
+        let node_file = Self::new(file_system, FormatVersion::OLDEST, Contents { identity, cluster: None });
+        node_file.write_file(None)?;
+        Ok((node_file, true))
     }
 
-    pub(crate) fn read_identity(file_system: &dyn FileSystem) -> Result<Identity, OpenError> {
-        Ok(read_atomic_file::<Contents>(file_system, FILE_NAME)?.ok_or(OpenError::NotFormatted)?.identity)
+    /// Returns `None` if the directory has no such file.
+    pub(crate) fn read(file_system: SharedFileSystem) -> Result<Option<Self>, OpenError> {
+        let stored = read_atomic_file(&*file_system, FILE_NAME, |version, bytes| Ok((version, decode_value(bytes)?)))?;
+        Ok(stored.map(|(version, contents)| Self::new(file_system, version, contents)))
+    }
+
+    fn new(file_system: SharedFileSystem, version: FormatVersion, contents: Contents) -> Self {
+        Self(Arc::new(SharedState {
+            file_system,
+            identity: contents.identity,
+            cluster: Mutex::new(contents.cluster),
+            version: version.get_number().into(),
+            durable_version: version.get_number().into(),
+        }))
     }
 
     pub(crate) fn get_identity(&self) -> Identity {
-        self.contents.identity
+        self.0.identity
     }
 
     /// Returns the cluster that the directory belongs to, once metadata has been saved.
     pub fn get_cluster_id(&self) -> Option<u64> {
-        self.contents.cluster.as_ref().map(|(cluster_id, _)| *cluster_id)
+        self.lock_cluster().as_ref().map(|(cluster_id, _)| *cluster_id)
     }
 
     /// Returns the bytes of the latest `save_metadata`.
-    pub fn get_metadata(&self) -> Option<&Bytes> {
-        self.contents.cluster.as_ref().map(|(_, metadata)| metadata)
+    pub fn get_metadata(&self) -> Option<Bytes> {
+        self.lock_cluster().as_ref().map(|(_, metadata)| metadata.clone())
     }
 
     /// Replaces the metadata atomically and durably. Blocks on I/O. The first call binds the directory to `cluster_id`.
-    pub fn save_metadata(&mut self, cluster_id: u64, metadata: Bytes) -> Result<(), OpenError> {
-        if let Some(stored_cluster_id) = self.get_cluster_id().filter(|stored| *stored != cluster_id) {
+    pub fn save_metadata(&self, cluster_id: u64, metadata: Bytes) -> Result<(), OpenError> {
+        let mut cluster = self.lock_cluster();
+        if let Some((stored_cluster_id, _)) = *cluster
+            && stored_cluster_id != cluster_id
+        {
             return Err(OpenError::WrongCluster { stored_cluster_id, cluster_id });
         }
-        let contents = Contents { identity: self.contents.identity, cluster: Some((cluster_id, metadata)) };
-        write_atomic_file(&*self.file_system, FILE_NAME, &contents, drop)?;
-        self.contents = contents;
+        let new_cluster = Some((cluster_id, metadata));
+        self.write_file(new_cluster.clone())?;
+        *cluster = new_cluster;
+        Ok(())
+    }
+
+    /// Returns the format version of the directory, which may not be durable yet. Does not block.
+    pub fn get_format_version(&self) -> FormatVersion {
+        FormatVersion::try_from(self.0.version.load(SeqCst)).expect("only supported versions are stored")
+    }
+
+    /// Raises the format version, which the next write of the file makes durable. Does not block.
+    pub fn raise_format_version(&self, version: FormatVersion) {
+        self.0.version.fetch_max(version.get_number(), SeqCst);
+    }
+
+    /// Makes the format version durable, and returns it. This must precede each write of the WAL and of the manifest.
+    /// It blocks on I/O only after the version has risen.
+    pub(crate) fn persist_format_version(&self) -> io::Result<FormatVersion> {
+        let version = self.get_format_version();
+        let is_durable = || self.0.durable_version.load(SeqCst) >= version.get_number();
+        if !is_durable() {
+            let cluster = self.lock_cluster();
+            // The previous holder of the lock may have written it.
+            if !is_durable() {
+                self.write_file(cluster.clone())?;
+            }
+        }
+        Ok(version)
+    }
+
+    fn lock_cluster(&self) -> MutexGuard<'_, Option<(u64, Bytes)>> {
+        self.0.cluster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn write_file(&self, cluster: Option<(u64, Bytes)>) -> io::Result<()> {
+        let version = self.get_format_version();
+        let payload = encode_value(&Contents { identity: self.0.identity, cluster });
+        write_atomic_file(&*self.0.file_system, FILE_NAME, version, &payload, drop)?;
+        self.0.durable_version.store(version.get_number(), SeqCst);
         Ok(())
     }
 }

@@ -3,7 +3,6 @@
 use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::{BufMut, Bytes};
-use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::summarize_entry;
 
@@ -17,7 +16,7 @@ const INDEX_ROW_BYTES: usize = 24;
 const SCAN_BYTES: u64 = 1 << 20;
 
 /// The location and the bounds of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Segment {
     pub extent: Extent,
     pub first_index: LogIndex,
@@ -27,8 +26,8 @@ pub(crate) struct Segment {
     pub record_count: u64,
     /// The lowest and the highest timestamp of the appends.
     pub timestamps_ms: Option<(u64, u64)>,
-    block_count: u64,
-    index_checksum: u32,
+    pub(super) block_count: u64,
+    pub(super) index_checksum: u32,
 }
 
 /// One row of the sparse index.

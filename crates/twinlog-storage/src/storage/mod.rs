@@ -63,7 +63,11 @@ impl Storage {
 
     /// Allows the formats of `version` from now on. A lower version than the current one has no effect.
     pub fn raise_format_version(&mut self, version: FormatVersion) {
-        self.format_version = self.format_version.max(version);
+        if version > self.format_version {
+            tracing::info!(%version, "raising the format version");
+            self.format_version = version;
+            self.disk.node_file.raise_format_version(version);
+        }
     }
 
     /// Creates a replica with an empty log.

@@ -12,8 +12,8 @@ use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::writer::{WalFile, WalWriter};
 use crate::{
-    DiskStatus, FormatVersion, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem,
-    StorageConfig, WriteSequence,
+    DiskStatus, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem, StorageConfig,
+    WriteSequence,
 };
 
 impl Storage {
@@ -29,7 +29,7 @@ impl Storage {
         let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options)?;
         let identity = node_file.get_identity();
         let marker = RestartMarker::decode(&file_system.read_restart_marker()?);
-        let mut directory = recover_directory(file_system.clone(), config, identity, marker)?;
+        let mut directory = recover_directory(file_system.clone(), config, node_file.clone(), marker)?;
         let last_sequence = directory.last_sequence;
         if !directory.has_manifest {
             directory.replicas.create_manifest(directory.wal_start, last_sequence).write(&directory.disk)?;
@@ -58,7 +58,7 @@ impl Storage {
             transfers: super::transfer::Transfers::new(options.boot_id),
             disk: directory.disk,
             identity,
-            format_version: FormatVersion::OLDEST,
+            format_version: node_file.get_format_version(),
             replicas: directory.replicas,
             reads: Default::default(),
             compaction: Default::default(),

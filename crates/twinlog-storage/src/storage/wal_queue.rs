@@ -116,7 +116,7 @@ impl Storage {
 
     pub(super) fn write_record(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
         let previous_length = self.wal.records.len();
-        record.encode(group_id, &mut self.wal.records);
+        record.encode(self.format_version, group_id, &mut self.wal.records);
         // The WAL thread has read this buffer, so it is in another core's cache.
         let spare_bytes = self.wal.records.spare_capacity_mut();
         twinlog_consensus::prefetch_value(&spare_bytes[..spare_bytes.len().min(PREFETCH_BYTES)]);
@@ -179,7 +179,7 @@ impl Storage {
             if let Some(batch) = &mut batch {
                 writer.append_frame(batch);
             }
-            let result = writer.flush(&*disk.file_system);
+            let result = writer.flush(disk);
             (
                 writer,
                 batch.map(|batch| batch.records).filter(|records| records.capacity() <= MAX_RETAINED_BUFFER_BYTES),

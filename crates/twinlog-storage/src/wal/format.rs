@@ -2,28 +2,33 @@
 //!
 //! A record's header has a checksum of its own, so that damage to its body is attributed to one group.
 
+#[cfg(test)]
+mod tests;
+
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogPosition};
 
 use crate::codec::{
     DecodeError, Decoder, compute_checksum, decode_entries, decode_value, put_entry, put_value, put_varint,
 };
-use crate::disk::manifest::StoredReplica;
-use crate::{DiskStatus, WriteSequence};
+use crate::disk::manifest::{StoredReplica, v2};
+use crate::{DiskStatus, FormatVersion, WriteSequence};
 
 pub(crate) const FRAME_HEADER_BYTES: usize = 56;
 /// Frames start at multiples of this, which limits the search for one.
 pub(crate) const FRAME_ALIGNMENT: usize = 8;
 const RECORD_HEADER_BYTES: usize = 16;
 
+// The encoding of a kind is frozen, so a record that changes gets a new kind. Format version 1 has the kinds up to 7.
 const KIND_EMPTY: u8 = 0;
 const KIND_APPEND: u8 = 1;
 const KIND_TRUNCATE: u8 = 2;
 const KIND_HARD_STATE: u8 = 3;
-const KIND_REPLACE: u8 = 4;
+const KIND_REPLACE_V1: u8 = 4;
 const KIND_REMOVE: u8 = 5;
 const KIND_ARCHIVE: u8 = 6;
 const KIND_RESUME: u8 = 7;
+const KIND_REPLACE_V2: u8 = 8;
 
 /// One write. `E` holds the entries of an append.
 #[derive(Debug)]
@@ -51,7 +56,7 @@ pub(crate) enum WalRecord<E> {
 
 impl WalRecord<&[Entry]> {
     /// Appends the record without its checksums, which [`seal_records`] adds on the WAL thread.
-    pub fn encode(&self, group_id: GroupId, output: &mut Vec<u8>) {
+    pub fn encode(&self, version: FormatVersion, group_id: GroupId, output: &mut Vec<u8>) {
         let start = output.len();
         output.put_slice(&[0; RECORD_HEADER_BYTES]);
         match self {
@@ -63,7 +68,13 @@ impl WalRecord<&[Entry]> {
             }
             Self::Truncate { last_kept_index } => put_value(output, &(KIND_TRUNCATE, last_kept_index)),
             Self::HardState(hard_state) => put_value(output, &(KIND_HARD_STATE, hard_state)),
-            Self::Replace(replica) => put_value(output, &(KIND_REPLACE, replica)),
+            Self::Replace(replica) => match version {
+                FormatVersion::V1 => put_value(output, &(KIND_REPLACE_V1, replica)),
+                FormatVersion::V2 => {
+                    output.put_u8(KIND_REPLACE_V2);
+                    v2::put_replica(output, replica);
+                }
+            },
             Self::Remove => output.put_u8(KIND_REMOVE),
             Self::Archive => output.put_u8(KIND_ARCHIVE),
             Self::Resume { position, disk_status } => put_value(output, &(KIND_RESUME, position, disk_status)),
@@ -85,7 +96,8 @@ impl WalRecord<Vec<Entry>> {
             },
             KIND_TRUNCATE => Self::Truncate { last_kept_index: decode_value(decoder.remaining)? },
             KIND_HARD_STATE => Self::HardState(decode_value(decoder.remaining)?),
-            KIND_REPLACE => Self::Replace(decode_value(decoder.remaining)?),
+            KIND_REPLACE_V1 => Self::Replace(decode_value(decoder.remaining)?),
+            KIND_REPLACE_V2 => Self::Replace(v2::decode_replica(decoder.remaining)?),
             KIND_REMOVE => Self::Remove,
             KIND_ARCHIVE => Self::Archive,
             KIND_RESUME => {

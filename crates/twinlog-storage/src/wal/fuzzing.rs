@@ -52,7 +52,7 @@ mod tests {
     use super::*;
     use crate::disk::manifest::StoredReplica;
     use crate::wal::format::WalRecord;
-    use crate::{CommandEncoder, DiskStatus, RecordRef};
+    use crate::{CommandEncoder, DiskStatus, FormatVersion, RecordRef};
 
     const SAMPLE_RECORD_COUNT: usize = 9;
 
@@ -85,7 +85,7 @@ mod tests {
             WalRecord::Remove,
         ];
         let mut bytes = Vec::new();
-        records.iter().for_each(|record| record.encode(group_id, &mut bytes));
+        records.iter().for_each(|record| record.encode(FormatVersion::NEWEST, group_id, &mut bytes));
         bytes
     }
 

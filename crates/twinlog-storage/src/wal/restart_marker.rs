@@ -5,8 +5,10 @@ use twinlog_consensus::{BootId, StorageId};
 
 use super::format::strip_checksum;
 use crate::codec::{Decoder, compute_checksum};
-use crate::{DiskStatus, FORMAT_VERSION, WriteSequence};
+use crate::{DiskStatus, WriteSequence};
 
+/// The layout of the marker, which is independent of the format version: a marker must outlive a change of the binary.
+const MARKER_VERSION: u32 = 1;
 /// The size of an encoded marker.
 pub(crate) const MARKER_BYTES: usize = 40;
 
@@ -23,7 +25,7 @@ pub(crate) struct RestartMarker {
 impl RestartMarker {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(MARKER_BYTES);
-        bytes.put_u32_le(FORMAT_VERSION);
+        bytes.put_u32_le(MARKER_VERSION);
         for word in [self.storage_id.0, self.writer_boot_id.0, self.boot_id.0, self.sequence.0] {
             bytes.put_u64_le(word);
         }
@@ -34,7 +36,7 @@ impl RestartMarker {
     /// Returns `None` for a marker that is empty, damaged or of another version, which proves nothing.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let mut decoder = Decoder::new(strip_checksum(bytes.get(..MARKER_BYTES)?)?);
-        decoder.read_u32().ok().filter(|version| *version == FORMAT_VERSION)?;
+        decoder.read_u32().ok().filter(|version| *version == MARKER_VERSION)?;
         Some(Self {
             storage_id: StorageId(decoder.read_u64().ok()?),
             writer_boot_id: BootId(decoder.read_u64().ok()?),

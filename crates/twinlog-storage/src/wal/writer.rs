@@ -141,11 +141,12 @@ impl WalWriter {
     }
 
     /// Makes the buffered frame durable, and then updates the restart marker. Returns the bytes written.
-    pub fn flush(&mut self, file_system: &dyn FileSystem) -> Result<u64, FlushError> {
+    pub fn flush(&mut self, disk: &Disk) -> Result<u64, FlushError> {
+        let convert_error =
+            |error| if is_disk_full_error(&error) { FlushError::DiskFull } else { FlushError::Fatal(error) };
+        disk.node_file.persist_format_version().map_err(convert_error)?;
         let byte_count = self.buffer.get_length().next_multiple_of(PAGE_BYTES) as u64;
-        self.buffer.write_padded(&*self.file.handle).map_err(|error| {
-            if is_disk_full_error(&error) { FlushError::DiskFull } else { FlushError::Fatal(error) }
-        })?;
+        self.buffer.write_padded(&*self.file.handle).map_err(convert_error)?;
         self.file.handle.sync_data().map_err(FlushError::Fatal)?;
         let marker = RestartMarker {
             storage_id: self.identity.storage_id,
@@ -153,7 +154,7 @@ impl WalWriter {
             boot_id: self.boot_id,
             sequence: self.last_sequence,
         };
-        file_system.write_restart_marker(&marker.encode()).map_err(FlushError::Fatal)?;
+        disk.file_system.write_restart_marker(&marker.encode()).map_err(FlushError::Fatal)?;
         Ok(byte_count)
     }
 }

@@ -3,9 +3,9 @@
 use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
 use twinlog_storage::{
-    CommandEncoder, DiskStatus, FORMAT_VERSION, OfflineReader, OpenError, ProducerId, ProducerTag, RealFileSystem,
+    CommandEncoder, DiskStatus, FormatVersion, OfflineReader, OpenError, ProducerId, ProducerTag, RealFileSystem,
     SimulatedFileSystem, StorageConfig, compute_checksum,
 };
 
@@ -92,7 +92,8 @@ fn fixture_of_format_version_1_opens() {
 fn write_fixture_of_current_format_version() {
     let disk = SimulatedFileSystem::default();
     write_sample_data(&mut TestNode::open(&disk));
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{FORMAT_VERSION}"));
+    let version = FormatVersion::NEWEST;
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));
     fs::create_dir(&directory).expect("the fixture does not exist yet");
     disk.save_image().0.iter().for_each(|(name, contents)| fs::write(directory.join(name), contents).unwrap());
 }
@@ -100,7 +101,7 @@ fn write_fixture_of_current_format_version() {
 #[test]
 fn directory_belongs_to_one_process_node_and_cluster() {
     let directory = tempfile::tempdir().unwrap();
-    let mut node = open_real_node(directory.path(), 3).unwrap();
+    let node = open_real_node(directory.path(), 3).unwrap();
     assert!(get_open_error(directory.path(), 3).contains("is locked by another process"));
     node.recovery.node_file.save_metadata(1, Bytes::new()).unwrap();
     let result = node.recovery.node_file.save_metadata(2, Bytes::new());
@@ -124,14 +125,40 @@ fn directory_with_unknown_or_missing_files_is_refused() {
 #[test]
 fn newer_format_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    let mut copy = [b"twinlog\0".as_slice(), &2u32.to_le_bytes(), &0u64.to_le_bytes()].concat();
+    let mut copy = [b"twinlog\0".as_slice(), &9u32.to_le_bytes(), &0u64.to_le_bytes()].concat();
     copy.extend(compute_checksum(&copy).to_le_bytes());
     fs::create_dir(directory.path().join("data")).unwrap();
     fs::write(directory.path().join("data/node"), copy.repeat(2)).unwrap();
-    assert_eq!(
-        get_open_error(directory.path(), 0),
-        "file node has format version 2, but this program supports version 1"
-    );
+    assert!(get_open_error(directory.path(), 0).contains("file node: format version 9 is not supported"));
+    assert_eq!(fs::read_dir(directory.path().join("data")).unwrap().count(), 1);
+    assert_eq!(fs::read(directory.path().join("data/node")).unwrap(), copy.repeat(2));
+}
+
+/// Returns the format version in the header of the file `name`.
+fn read_file_version(disk: &SimulatedFileSystem, name: &str) -> u32 {
+    u32::from_le_bytes(disk.save_image().0[name][8..12].try_into().unwrap())
+}
+
+#[test]
+fn node_file_names_a_format_version_before_any_write_of_that_version_is_durable() {
+    for (operation_count, seed) in (0..16).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
+        let disk = SimulatedFileSystem::default();
+        let mut node = TestNode::open(&disk);
+        assert_eq!(read_file_version(&disk, "node"), 1);
+        let sequence = node.storage.create_replica(GROUP, Bytes::new()).unwrap();
+        disk.limit_operations(Some(operation_count));
+        let mut jobs = Vec::new();
+        node.storage.poll_jobs(MonotonicTime(0), &mut jobs);
+        jobs.into_iter().for_each(|job| node.storage.complete_job(job.run()));
+        let is_durable = node.storage.get_durable_sequence() == sequence;
+        assert!(is_durable || operation_count < 15, "the loop must reach the last step");
+        disk.limit_operations(None);
+        disk.lose_power(seed);
+        let version = read_file_version(&disk, "node");
+        if TestNode::open(&disk).storage.get_log(GROUP).is_some() {
+            assert_eq!(version, FormatVersion::NEWEST.get_number());
+        }
+    }
 }
 
 #[test]

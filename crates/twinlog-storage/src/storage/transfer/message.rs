@@ -1,11 +1,18 @@
 //! The messages of bulk catch-up and repair: a format version, a header, and the entries of a chunk.
+//!
+//! The header is the postcard encoding of the types here, which format versions 1 and 2 share. So the order of their
+//! fields and variants is frozen, and a new variant goes at the end. The version is that of the sender's cluster: the
+//! state in an offer and the entries of a chunk can be of that version.
+
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogSummary};
 
 use crate::codec::put_value;
-use crate::{DecodeError, FORMAT_VERSION};
+use crate::{DecodeError, FormatVersion};
 
 /// What compaction has done to the start of the sender's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,20 +79,20 @@ pub(super) enum Message {
 }
 
 impl Message {
-    pub fn encode(&self, group_id: GroupId, entries: &[u8]) -> Bytes {
+    pub fn encode(&self, version: FormatVersion, group_id: GroupId, entries: &[u8]) -> Bytes {
         let mut bytes = Vec::with_capacity(128 + entries.len());
-        put_value(&mut bytes, &(FORMAT_VERSION, group_id, self));
+        put_value(&mut bytes, &(version.get_number(), group_id, self));
         bytes.extend_from_slice(entries);
         bytes.into()
     }
 
-    /// Returns the group, the message and the entries.
-    pub fn decode(bytes: &Bytes) -> Result<(GroupId, Self, Bytes), DecodeError> {
-        let Ok((FORMAT_VERSION, rest)) = postcard::take_from_bytes(bytes) else {
-            return Err(DecodeError("the version of a transfer message is not supported"));
-        };
-        let ((group_id, message), entries) =
-            postcard::take_from_bytes(rest).map_err(|_| DecodeError("a transfer message is malformed"))?;
-        Ok((group_id, message, bytes.slice_ref(entries)))
+    /// Returns the format version, the group, the message and the entries.
+    pub fn decode(bytes: &Bytes) -> Result<(FormatVersion, GroupId, Self, Bytes), DecodeError> {
+        let describe_error = |_| DecodeError("a transfer message is malformed");
+        let (version_number, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(describe_error)?;
+        let version = FormatVersion::try_from(version_number)
+            .map_err(|_| DecodeError("the format version of a transfer message is not supported"))?;
+        let ((group_id, message), entries) = postcard::take_from_bytes(rest).map_err(describe_error)?;
+        Ok((version, group_id, message, bytes.slice_ref(entries)))
     }
 }

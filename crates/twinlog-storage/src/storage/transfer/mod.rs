@@ -73,7 +73,8 @@ impl Storage {
     /// Handles a message that storage on `peer` sent. A malformed message is an error and changes nothing.
     pub fn handle_transfer_message(&mut self, peer: NodeId, message: Bytes) -> Result<(), DecodeError> {
         self.needs_poll = true;
-        let (group_id, message, entries) = Message::decode(&message)?;
+        let (version, group_id, message, entries) = Message::decode(&message)?;
+        self.raise_format_version(version);
         match message {
             Message::Offer(offer) => self.handle_offer(group_id, peer, offer)?,
             Message::Probe { transfer_id } => self.handle_probe(group_id, peer, transfer_id),
@@ -97,7 +98,10 @@ impl Storage {
     }
 
     fn send_message(&mut self, group_id: GroupId, peer: NodeId, message: &Message) {
-        self.events.push_back(Event::SendTransferMessage { peer, message: message.encode(group_id, &[]) });
+        self.events.push_back(Event::SendTransferMessage {
+            peer,
+            message: message.encode(self.format_version, group_id, &[]),
+        });
     }
 
     pub(super) fn poll_transfers(&mut self) {

@@ -223,7 +223,7 @@ impl Storage {
             };
             memory_entries.iter().for_each(|entry| put_entry(&mut entries, entry));
             let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
-            Ok(Message::Chunk(header).encode(group_id, &entries))
+            Ok(Message::Chunk(header).encode(disk.node_file.get_format_version(), group_id, &entries))
         };
         self.start_job(Lane::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
             storage.transfers.sender.running_job_count -= 1;

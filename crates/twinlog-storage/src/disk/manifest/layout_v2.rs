@@ -1,0 +1,156 @@
+//! A [`Layout`] in the manifest of format version 2.
+
+use prost::Message;
+use twinlog_consensus::LogIndex;
+
+use crate::disk::{data_file::Extent, key_run::KeyRun, layout::Layout, segment::Segment};
+
+#[derive(Message)]
+pub(super) struct LayoutV2 {
+    #[prost(message, repeated, tag = "1")]
+    segments: Vec<SegmentV2>,
+    #[prost(message, repeated, tag = "2")]
+    runs: Vec<KeyRunV2>,
+    #[prost(uint64, tag = "3")]
+    last_index: u64,
+    #[prost(uint64, tag = "4")]
+    indexed_index: u64,
+    #[prost(uint64, tag = "5")]
+    compacted_index: u64,
+    #[prost(uint64, tag = "6")]
+    reference_index: u64,
+    #[prost(uint64, tag = "7")]
+    dropped_tombstone_index: u64,
+    #[prost(uint64, tag = "8")]
+    compaction_offset: u64,
+    #[prost(uint64, tag = "9")]
+    full_compaction_offset: u64,
+}
+
+impl From<&Layout> for LayoutV2 {
+    fn from(layout: &Layout) -> Self {
+        Self {
+            segments: layout.segments.iter().map(Into::into).collect(),
+            runs: layout.runs.iter().map(Into::into).collect(),
+            last_index: layout.last_index.0,
+            indexed_index: layout.indexed_index.0,
+            compacted_index: layout.compacted_index.0,
+            reference_index: layout.reference_index.0,
+            dropped_tombstone_index: layout.dropped_tombstone_index.0,
+            compaction_offset: layout.compaction_offset,
+            full_compaction_offset: layout.full_compaction_offset,
+        }
+    }
+}
+
+impl From<LayoutV2> for Layout {
+    fn from(stored: LayoutV2) -> Self {
+        Self {
+            segments: stored.segments.into_iter().map(Into::into).collect(),
+            runs: stored.runs.into_iter().map(Into::into).collect(),
+            last_index: LogIndex(stored.last_index),
+            indexed_index: LogIndex(stored.indexed_index),
+            compacted_index: LogIndex(stored.compacted_index),
+            reference_index: LogIndex(stored.reference_index),
+            dropped_tombstone_index: LogIndex(stored.dropped_tombstone_index),
+            compaction_offset: stored.compaction_offset,
+            full_compaction_offset: stored.full_compaction_offset,
+        }
+    }
+}
+
+#[derive(Message)]
+struct SegmentV2 {
+    #[prost(message, required, tag = "1")]
+    extent: ExtentV2,
+    #[prost(uint64, tag = "2")]
+    first_index: u64,
+    #[prost(uint64, tag = "3")]
+    last_index: u64,
+    #[prost(uint64, tag = "4")]
+    end_offset: u64,
+    #[prost(uint64, tag = "5")]
+    record_count: u64,
+    #[prost(uint64, optional, tag = "6")]
+    min_timestamp_ms: Option<u64>,
+    #[prost(uint64, optional, tag = "7")]
+    max_timestamp_ms: Option<u64>,
+    #[prost(uint64, tag = "8")]
+    block_count: u64,
+    #[prost(fixed32, tag = "9")]
+    index_checksum: u32,
+}
+
+impl From<&Segment> for SegmentV2 {
+    fn from(segment: &Segment) -> Self {
+        let (min_timestamp_ms, max_timestamp_ms) = segment.timestamps_ms.unzip();
+        Self {
+            extent: segment.extent.into(),
+            first_index: segment.first_index.0,
+            last_index: segment.last_index.0,
+            end_offset: segment.end_offset,
+            record_count: segment.record_count,
+            min_timestamp_ms,
+            max_timestamp_ms,
+            block_count: segment.block_count,
+            index_checksum: segment.index_checksum,
+        }
+    }
+}
+
+impl From<SegmentV2> for Segment {
+    fn from(stored: SegmentV2) -> Self {
+        Self {
+            extent: stored.extent.into(),
+            first_index: LogIndex(stored.first_index),
+            last_index: LogIndex(stored.last_index),
+            end_offset: stored.end_offset,
+            record_count: stored.record_count,
+            timestamps_ms: stored.min_timestamp_ms.zip(stored.max_timestamp_ms),
+            block_count: stored.block_count,
+            index_checksum: stored.index_checksum,
+        }
+    }
+}
+
+#[derive(Message)]
+struct KeyRunV2 {
+    #[prost(message, required, tag = "1")]
+    extent: ExtentV2,
+    #[prost(uint64, tag = "2")]
+    row_count: u64,
+}
+
+impl From<&KeyRun> for KeyRunV2 {
+    fn from(run: &KeyRun) -> Self {
+        Self { extent: run.extent.into(), row_count: run.row_count }
+    }
+}
+
+impl From<KeyRunV2> for KeyRun {
+    fn from(stored: KeyRunV2) -> Self {
+        Self { extent: stored.extent.into(), row_count: stored.row_count }
+    }
+}
+
+#[derive(Message)]
+struct ExtentV2 {
+    #[prost(uint64, tag = "1")]
+    file_id: u64,
+    #[prost(uint64, tag = "2")]
+    position: u64,
+    #[prost(uint64, tag = "3")]
+    length: u64,
+}
+
+impl From<Extent> for ExtentV2 {
+    fn from(Extent { file_id, position, length }: Extent) -> Self {
+        Self { file_id, position, length }
+    }
+}
+
+impl From<ExtentV2> for Extent {
+    fn from(ExtentV2 { file_id, position, length }: ExtentV2) -> Self {
+        Self { file_id, position, length }
+    }
+}

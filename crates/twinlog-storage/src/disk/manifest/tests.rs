@@ -1,0 +1,97 @@
+//! Golden bytes of the manifest, with a distinct value in every field.
+
+use twinlog_consensus::{
+    EntryPayload, EpochStart, Generation, LogIndex, NodeId, Pair, ReplicaId, StorageId, StoreId, Subterm, Term,
+};
+
+use super::*;
+use crate::disk::{key_run::KeyRun, segment::Segment};
+use crate::golden::assert_golden_bytes;
+
+const EPOCH: Epoch = Epoch { term: Term(2), subterm: Subterm(3) };
+
+pub(crate) fn create_sample_entries() -> Vec<Entry> {
+    let [first, second] = [4, 5].map(|number| ReplicaId { node_id: NodeId(number), storage_id: StorageId(6) });
+    let start = EpochStart {
+        pair: Pair::new(first, second),
+        is_solo: true,
+        generation: Generation(7),
+        store_id: StoreId(8),
+        two_copy_index: LogIndex(9),
+    };
+    vec![
+        Entry { index: LogIndex(1), epoch: EPOCH, payload: EntryPayload::EpochStart(Box::new(start)) },
+        Entry { index: LogIndex(2), epoch: EPOCH, payload: EntryPayload::Command("command".into()) },
+    ]
+}
+
+fn create_sample_layout() -> Layout {
+    let segment = Segment {
+        extent: Extent { file_id: 10, position: 11, length: 12_000 },
+        first_index: LogIndex(13),
+        last_index: LogIndex(14),
+        end_offset: 15,
+        record_count: 16,
+        timestamps_ms: Some((17, 18)),
+        block_count: 19,
+        index_checksum: 20 << 24,
+    };
+    Layout {
+        segments: vec![segment, Segment { timestamps_ms: None, ..segment }],
+        runs: vec![KeyRun { extent: Extent { file_id: 21, position: 22, length: 23 }, row_count: 24 }],
+        last_index: LogIndex(25),
+        indexed_index: LogIndex(26),
+        compacted_index: LogIndex(27),
+        reference_index: LogIndex(28),
+        dropped_tombstone_index: LogIndex(29),
+        compaction_offset: 30,
+        full_compaction_offset: 31,
+    }
+}
+
+pub(crate) fn create_sample_replica() -> StoredReplica {
+    let mut summary = LogSummary::default();
+    summary.push(&create_sample_entries()[0]).unwrap();
+    let checkpoint = Checkpoint {
+        sequence: WriteSequence(32),
+        hard_state: "hard state".into(),
+        disk_status: DiskStatus::Old,
+        summary,
+        state: "state".into(),
+        start_offset: 33,
+        unapplied_entries: create_sample_entries(),
+    };
+    let staged = StagedData { layout: create_sample_layout(), last_epoch: Some(EPOCH), prefix_id: Some(34) };
+    StoredReplica {
+        group_id: GroupId(35),
+        checkpoint: Arc::new(checkpoint),
+        layout: Arc::new(create_sample_layout()),
+        staged: Some(Arc::new(staged)),
+    }
+}
+
+fn create_sample_manifest() -> Manifest {
+    let archived = ArchivedReplica {
+        sequence: WriteSequence(36),
+        group_id: GroupId(37),
+        layout: Arc::new(create_sample_layout()),
+        entries: create_sample_entries(),
+    };
+    let empty_replica =
+        StoredReplica { group_id: GroupId(0), checkpoint: Arc::default(), layout: Arc::default(), staged: None };
+    Manifest {
+        wal_start: WalStart { file_number: 38, sequence: WriteSequence(39) },
+        durable_sequence: WriteSequence(40),
+        replicas: vec![empty_replica, create_sample_replica()],
+        archived_replicas: vec![Arc::new(archived)],
+    }
+}
+
+#[test]
+fn manifest_has_its_golden_bytes() {
+    for version in FormatVersion::ALL {
+        let bytes = create_sample_manifest().encode(version);
+        assert_golden_bytes(version, "manifest", &bytes);
+        assert_eq!(Manifest::decode(version, &bytes), Ok(create_sample_manifest()));
+    }
+}

@@ -1,0 +1,236 @@
+//! The manifest of format version 2: protobuf messages, so that a later version can add a field under a new tag.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use twinlog_consensus::{Entry, Epoch, GroupId, Subterm, Term};
+
+use super::layout_v2::LayoutV2;
+use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, WalStart};
+use crate::codec::{decode_entries, decode_value, encode_value, put_entry};
+use crate::{DecodeError, WriteSequence};
+
+const MALFORMED: DecodeError = DecodeError("a protobuf message is malformed");
+
+pub(super) fn encode_manifest(manifest: &Manifest) -> Bytes {
+    ManifestV2::from(manifest).encode_to_vec().into()
+}
+
+pub(super) fn decode_manifest(bytes: &[u8]) -> Result<Manifest, DecodeError> {
+    ManifestV2::decode(bytes).map_err(|_| MALFORMED)?.try_into()
+}
+
+pub(crate) fn put_replica(output: &mut Vec<u8>, replica: &StoredReplica) {
+    StoredReplicaV2::from(replica).encode(output).expect("a vector accepts any message");
+}
+
+pub(crate) fn decode_replica(bytes: &[u8]) -> Result<StoredReplica, DecodeError> {
+    StoredReplicaV2::decode(bytes).map_err(|_| MALFORMED)?.try_into()
+}
+
+fn encode_entries(entries: &[Entry]) -> Bytes {
+    let mut bytes = Vec::new();
+    entries.iter().for_each(|entry| put_entry(&mut bytes, entry));
+    bytes.into()
+}
+
+#[derive(Message)]
+struct ManifestV2 {
+    #[prost(uint64, tag = "1")]
+    wal_start_file_number: u64,
+    #[prost(uint64, tag = "2")]
+    wal_start_sequence: u64,
+    #[prost(uint64, tag = "3")]
+    durable_sequence: u64,
+    #[prost(message, repeated, tag = "4")]
+    replicas: Vec<StoredReplicaV2>,
+    #[prost(message, repeated, tag = "5")]
+    archived_replicas: Vec<ArchivedReplicaV2>,
+}
+
+impl From<&Manifest> for ManifestV2 {
+    fn from(manifest: &Manifest) -> Self {
+        Self {
+            wal_start_file_number: manifest.wal_start.file_number,
+            wal_start_sequence: manifest.wal_start.sequence.0,
+            durable_sequence: manifest.durable_sequence.0,
+            replicas: manifest.replicas.iter().map(Into::into).collect(),
+            archived_replicas: manifest.archived_replicas.iter().map(|replica| replica.as_ref().into()).collect(),
+        }
+    }
+}
+
+impl TryFrom<ManifestV2> for Manifest {
+    type Error = DecodeError;
+
+    fn try_from(stored: ManifestV2) -> Result<Self, DecodeError> {
+        let archived_replicas = stored.archived_replicas.into_iter().map(|replica| replica.try_into().map(Arc::new));
+        Ok(Self {
+            wal_start: WalStart {
+                file_number: stored.wal_start_file_number,
+                sequence: WriteSequence(stored.wal_start_sequence),
+            },
+            durable_sequence: WriteSequence(stored.durable_sequence),
+            replicas: stored.replicas.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
+            archived_replicas: archived_replicas.collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+#[derive(Message)]
+struct StoredReplicaV2 {
+    #[prost(uint32, tag = "1")]
+    group_id: u32,
+    #[prost(message, required, tag = "2")]
+    checkpoint: CheckpointV2,
+    #[prost(message, required, tag = "3")]
+    layout: LayoutV2,
+    #[prost(message, optional, tag = "4")]
+    staged: Option<StagedDataV2>,
+}
+
+impl From<&StoredReplica> for StoredReplicaV2 {
+    fn from(replica: &StoredReplica) -> Self {
+        Self {
+            group_id: replica.group_id.0,
+            checkpoint: replica.checkpoint.as_ref().into(),
+            layout: replica.layout.as_ref().into(),
+            staged: replica.staged.as_deref().map(Into::into),
+        }
+    }
+}
+
+impl TryFrom<StoredReplicaV2> for StoredReplica {
+    type Error = DecodeError;
+
+    fn try_from(stored: StoredReplicaV2) -> Result<Self, DecodeError> {
+        Ok(Self {
+            group_id: GroupId(stored.group_id),
+            checkpoint: Arc::new(stored.checkpoint.try_into()?),
+            layout: Arc::new(stored.layout.into()),
+            staged: stored.staged.map(|staged| Arc::new(staged.into())),
+        })
+    }
+}
+
+#[derive(Message)]
+struct CheckpointV2 {
+    #[prost(uint64, tag = "1")]
+    sequence: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    hard_state: Bytes,
+    /// In the encoding of version 1, like `summary`.
+    #[prost(bytes = "bytes", tag = "3")]
+    disk_status: Bytes,
+    #[prost(bytes = "bytes", tag = "4")]
+    summary: Bytes,
+    #[prost(bytes = "bytes", tag = "5")]
+    state: Bytes,
+    #[prost(uint64, tag = "6")]
+    start_offset: u64,
+    /// In the encoding of segments.
+    #[prost(bytes = "bytes", tag = "7")]
+    unapplied_entries: Bytes,
+}
+
+impl From<&Checkpoint> for CheckpointV2 {
+    fn from(checkpoint: &Checkpoint) -> Self {
+        Self {
+            sequence: checkpoint.sequence.0,
+            hard_state: checkpoint.hard_state.clone(),
+            disk_status: encode_value(&checkpoint.disk_status),
+            summary: encode_value(&checkpoint.summary),
+            state: checkpoint.state.clone(),
+            start_offset: checkpoint.start_offset,
+            unapplied_entries: encode_entries(&checkpoint.unapplied_entries),
+        }
+    }
+}
+
+impl TryFrom<CheckpointV2> for Checkpoint {
+    type Error = DecodeError;
+
+    fn try_from(stored: CheckpointV2) -> Result<Self, DecodeError> {
+        Ok(Self {
+            sequence: WriteSequence(stored.sequence),
+            hard_state: stored.hard_state,
+            disk_status: decode_value(&stored.disk_status)?,
+            summary: decode_value(&stored.summary)?,
+            state: stored.state,
+            start_offset: stored.start_offset,
+            unapplied_entries: decode_entries(&stored.unapplied_entries).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+#[derive(Message)]
+struct StagedDataV2 {
+    #[prost(message, required, tag = "1")]
+    layout: LayoutV2,
+    #[prost(uint64, optional, tag = "2")]
+    last_term: Option<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    last_subterm: Option<u64>,
+    #[prost(fixed64, optional, tag = "4")]
+    prefix_id: Option<u64>,
+}
+
+impl From<&StagedData> for StagedDataV2 {
+    fn from(staged: &StagedData) -> Self {
+        Self {
+            layout: (&staged.layout).into(),
+            last_term: staged.last_epoch.map(|epoch| epoch.term.0),
+            last_subterm: staged.last_epoch.map(|epoch| epoch.subterm.0),
+            prefix_id: staged.prefix_id,
+        }
+    }
+}
+
+impl From<StagedDataV2> for StagedData {
+    fn from(stored: StagedDataV2) -> Self {
+        let last_epoch = stored.last_term.zip(stored.last_subterm);
+        Self {
+            layout: stored.layout.into(),
+            last_epoch: last_epoch.map(|(term, subterm)| Epoch { term: Term(term), subterm: Subterm(subterm) }),
+            prefix_id: stored.prefix_id,
+        }
+    }
+}
+
+#[derive(Message)]
+struct ArchivedReplicaV2 {
+    #[prost(uint64, tag = "1")]
+    sequence: u64,
+    #[prost(uint32, tag = "2")]
+    group_id: u32,
+    #[prost(message, required, tag = "3")]
+    layout: LayoutV2,
+    /// In the encoding of segments.
+    #[prost(bytes = "bytes", tag = "4")]
+    entries: Bytes,
+}
+
+impl From<&ArchivedReplica> for ArchivedReplicaV2 {
+    fn from(replica: &ArchivedReplica) -> Self {
+        Self {
+            sequence: replica.sequence.0,
+            group_id: replica.group_id.0,
+            layout: replica.layout.as_ref().into(),
+            entries: encode_entries(&replica.entries),
+        }
+    }
+}
+
+impl TryFrom<ArchivedReplicaV2> for ArchivedReplica {
+    type Error = DecodeError;
+
+    fn try_from(stored: ArchivedReplicaV2) -> Result<Self, DecodeError> {
+        Ok(Self {
+            sequence: WriteSequence(stored.sequence),
+            group_id: GroupId(stored.group_id),
+            layout: Arc::new(stored.layout.into()),
+            entries: decode_entries(&stored.entries).collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,51 @@
+//! Golden bytes of the transfer messages.
+
+use twinlog_consensus::{Subterm, Term};
+
+use super::*;
+use crate::disk::manifest::tests::create_sample_replica;
+use crate::golden::assert_golden_bytes;
+
+fn create_sample_messages() -> [Message; 7] {
+    let prefix = Prefix {
+        id: 1,
+        compacted_index: LogIndex(2),
+        reference_index: LogIndex(3),
+        dropped_tombstone_index: LogIndex(4),
+        full_compaction_offset: 5,
+    };
+    let last_epoch = Some(Epoch { term: Term(6), subterm: Subterm(7) });
+    let request = ChunkRequest { download_id: 8, first_index: LogIndex(9), last_index: LogIndex(10), last_epoch };
+    let summary = create_sample_replica().checkpoint.summary.clone();
+    let generation = Some(Generation(11));
+    [
+        Message::Offer(Offer { transfer_id: 12, summary, state: "state".into(), prefix, context: "context".into() }),
+        Message::Probe { transfer_id: 13 },
+        Message::InProgress { transfer_id: 14 },
+        Message::Ended { transfer_id: 15, installed_index: Some(LogIndex(16)) },
+        Message::RequestChunk(request),
+        Message::Chunk(ChunkHeader { request, last_index: LogIndex(17), prefix, generation, checksum: 18 << 24 }),
+        Message::ChunkUnavailable(request),
+    ]
+}
+
+#[test]
+fn messages_have_their_golden_bytes() {
+    for version in FormatVersion::ALL {
+        let mut all_bytes = Vec::new();
+        for message in create_sample_messages() {
+            let bytes = message.encode(version, GroupId(300), b"entries");
+            let expected = (version, GroupId(300), message, Bytes::from("entries"));
+            assert_eq!(format!("{:?}", Message::decode(&bytes).unwrap()), format!("{expected:?}"));
+            all_bytes.extend(bytes);
+        }
+        assert_golden_bytes(version, "transfer-messages", &all_bytes);
+    }
+}
+
+#[test]
+fn unknown_version_is_refused() {
+    let mut bytes = Message::Probe { transfer_id: 1 }.encode(FormatVersion::NEWEST, GroupId(0), &[]).to_vec();
+    bytes[0] += 1;
+    assert!(Message::decode(&bytes.into()).unwrap_err().to_string().contains("format version"));
+}

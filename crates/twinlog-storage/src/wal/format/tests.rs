@@ -1,0 +1,55 @@
+//! Golden bytes of the WAL and of the restart marker.
+
+use twinlog_consensus::StorageId;
+
+use super::*;
+use crate::disk::manifest::tests::{create_sample_entries, create_sample_replica};
+use crate::golden::assert_golden_bytes;
+use crate::wal::restart_marker::RestartMarker;
+
+#[test]
+fn records_have_their_golden_bytes() {
+    let entries = create_sample_entries();
+    let records: [WalRecord<&[Entry]>; _] = [
+        WalRecord::Empty,
+        WalRecord::Append { applied_index: LogIndex(300), entries: &entries },
+        WalRecord::Truncate { last_kept_index: LogIndex(301) },
+        WalRecord::HardState("hard state".into()),
+        WalRecord::Replace(create_sample_replica()),
+        WalRecord::Remove,
+        WalRecord::Archive,
+        WalRecord::Resume { position: entries[1].get_position(), disk_status: DiskStatus::Unverified },
+    ];
+    for version in FormatVersion::ALL {
+        let mut bytes = Vec::new();
+        records.iter().for_each(|record| record.encode(version, GroupId(302), &mut bytes));
+        seal_records(&mut bytes);
+        assert_golden_bytes(version, "wal-records", &bytes);
+        let decoded: Vec<_> = decode_records(&bytes.into()).map(|(_, record)| record.unwrap()).collect();
+        assert_eq!(format!("{decoded:?}"), format!("{records:?}"));
+    }
+}
+
+#[test]
+fn frame_header_has_its_golden_bytes() {
+    let header = FrameHeader {
+        file_number: 1,
+        boot_id: BootId(2),
+        first_sequence: WriteSequence(3),
+        last_sequence: WriteSequence(4),
+        records_length: 5,
+        records_checksum: 6,
+    };
+    assert_golden_bytes(FormatVersion::V1, "wal-frame-header", &header.encode(*b"walmagic"));
+}
+
+#[test]
+fn restart_marker_has_its_golden_bytes() {
+    let marker = RestartMarker {
+        storage_id: StorageId(1),
+        writer_boot_id: BootId(2),
+        boot_id: BootId(3),
+        sequence: WriteSequence(4),
+    };
+    assert_golden_bytes(FormatVersion::V1, "restart-marker", &marker.encode());
+}
