@@ -102,7 +102,7 @@ impl AdminClient {
 
     /// The wait exceeds the report timeout only before the first answer and while answers keep arriving. Both show a
     /// busy machine rather than dead nodes.
-    async fn request_reports(
+    pub(crate) async fn request_reports(
         &self,
         cluster_id: u64,
         nodes: &[&NodeDescriptor],

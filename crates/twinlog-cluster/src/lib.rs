@@ -14,6 +14,7 @@ mod move_planner;
 mod node_health;
 mod placement;
 mod recovery;
+mod retention;
 mod status;
 mod store_rebuild;
 
@@ -27,6 +28,7 @@ pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, plan_moves};
 pub use node_health::NodeFault;
 pub use placement::create_placement;
 pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
+pub use retention::RetentionImpact;
 pub use status::{
     ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup,
     summarize_reports,

@@ -51,7 +51,8 @@ async fn serve_readiness(State(context): State<Arc<NodeContext>>) -> Result<&'st
 }
 
 async fn get_status(context: &NodeContext, groups: Vec<u32>) -> Result<NodeStatus, Failure> {
-    let status = timeout(STATUS_TIMEOUT, context.get_node_status(GetNodeStatusRequest { groups })).await;
+    let request = GetNodeStatusRequest { groups, ..GetNodeStatusRequest::default() };
+    let status = timeout(STATUS_TIMEOUT, context.get_node_status(request)).await;
     let status = status.map_err(|_| create_failure(format!("the shard did not answer within {STATUS_TIMEOUT:?}")))?;
     status.map_err(|error| create_failure(error.message))
 }

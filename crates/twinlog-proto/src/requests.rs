@@ -30,7 +30,7 @@ impl GetNodeStatusRequest {
     /// Creates a request for the status of a node without that of its replicas.
     pub fn new_without_replicas() -> Self {
         // No group has this ID.
-        Self { groups: vec![u32::MAX] }
+        Self { groups: vec![u32::MAX], ..Self::default() }
     }
 }
 

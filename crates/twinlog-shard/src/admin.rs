@@ -11,7 +11,11 @@ impl Shard {
     pub(crate) fn handle_admin_request(&mut self, request_id: u64, request: AdminRequest) {
         let changed_group = match request {
             AdminRequest::GetNodeStatus(request) => {
-                let reply = Ok(AdminReply::NodeStatus(Box::new(self.get_node_status(&request.groups))));
+                let mut status = self.get_node_status(&request.groups);
+                if let Some(policy) = request.retention_preview {
+                    self.host.preview_retention(policy, &mut status.replicas);
+                }
+                let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
                 return self.host.outputs.push(Output::AdminReply { request_id, reply });
             }
             AdminRequest::ReadReplica(request) => return self.read_replica(request_id, request),

@@ -19,6 +19,7 @@ mod peers;
 mod prefetch;
 mod reconcile;
 mod replication;
+mod retention_policy;
 mod shard;
 mod shutdown;
 mod startup;

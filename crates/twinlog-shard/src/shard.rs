@@ -255,6 +255,7 @@ impl Shard {
         let previous = mem::replace(&mut self.host.metadata, metadata);
         let host = &mut self.host;
         host.adopt_metadata_format_version();
+        host.log_retention_change(&previous);
         host.probes.set_node_count(host.metadata.nodes.len());
         host.peers.is_outdated = true;
         let store_id = StoreId(host.metadata.store_id);

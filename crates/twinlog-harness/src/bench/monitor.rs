@@ -109,7 +109,7 @@ impl Monitor {
                 let cached_channel =
                     channel.take().map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)?;
                 // No group has this ID, so the reply holds only the counters.
-                let request = GetNodeStatusRequest { groups: vec![u32::MAX] };
+                let request = GetNodeStatusRequest::new_without_replicas();
                 let status = AdminClient::new(cached_channel.clone()).get_node_status(request).await?.into_inner();
                 channel = Some(cached_channel);
                 Result::<_>::Ok(status)

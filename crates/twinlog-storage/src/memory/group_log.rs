@@ -270,7 +270,7 @@ impl GroupLog {
     }
 
     /// Iterates over the applied entries in memory, from the one that holds `offset`.
-    fn get_entries_from_offset(&self, offset: u64) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn get_entries_from_offset(&self, offset: u64) -> impl Iterator<Item = &Entry> {
         let previous_index = self.memtable.find_last_index(|end| end.offset <= offset);
         self.memtable.get_entries_after(previous_index).take_while(|entry| entry.index <= self.applied.index)
     }

@@ -5,6 +5,7 @@ mod group_log;
 pub(crate) mod key_table;
 pub(crate) mod memtable;
 mod replica_table;
+mod retention_estimate;
 
 pub(crate) use arena::Arena;
 pub use group_log::{CommitPrefetchStep, GroupLog};

@@ -8,6 +8,7 @@ mod imports;
 mod ledger;
 mod request_limits;
 mod retention;
+mod retention_changes;
 mod retries;
 mod shell;
 mod subscriptions;

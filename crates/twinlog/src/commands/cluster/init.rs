@@ -28,6 +28,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
+    arguments.retention.check_age_unit()?;
     let options = InitOptions {
         node_addresses: arguments.store.cluster.resolve_endpoints()?,
         group_count: arguments.groups,

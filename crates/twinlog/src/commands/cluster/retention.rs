@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
-use serde_json::json;
-use twinlog_cluster::MetadataChange;
+use twinlog_cluster::{MetadataChange, RetentionImpact};
 use twinlog_proto::v1::RetentionPolicy;
 
 use super::StoreArguments;
@@ -20,9 +20,12 @@ const DAY_MS: u64 = 86_400_000;
 pub struct Arguments {
     #[command(flatten)]
     retention: RetentionArguments,
-    /// Print the resulting limits without applying them
+    /// Print the resulting limits and what they would delete, without applying them
     #[arg(long)]
     dry_run: bool,
+    /// Confirm a change that deletes existing records
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     store: StoreArguments,
 }
@@ -31,17 +34,47 @@ pub struct Arguments {
 #[derive(clap::Args)]
 pub struct RetentionArguments {
     /// Drop records that are older than this, such as 90d. 0s turns the limit off
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    retention_age: Option<Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = parse_age)]
+    retention_age: Option<RetentionAge>,
     /// Drop a group's oldest records beyond this size, such as 20GB. 0 turns the limit off
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     retention_size: Option<ByteSize>,
 }
 
+#[derive(Clone, Copy)]
+struct RetentionAge {
+    duration: Duration,
+    /// True for the unit `m`, which is minutes, and easily meant as months.
+    has_ambiguous_unit: bool,
+}
+
+fn parse_age(text: &str) -> anyhow::Result<RetentionAge> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration.is_zero() || duration.as_millis() > 0, "the age is below 1 ms");
+    let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
+    Ok(RetentionAge { duration, has_ambiguous_unit })
+}
+
+fn parse_size(text: &str) -> anyhow::Result<ByteSize> {
+    let size: ByteSize = text.parse().map_err(|message: String| anyhow!(message))?;
+    if text.contains(|character| ('1'..='9').contains(&character)) {
+        ensure!(text.ends_with(char::is_alphabetic), "a size needs a unit, as in {text}GB");
+        ensure!(size.as_u64() > 0, "the size is below 1 byte");
+    }
+    Ok(size)
+}
+
 impl RetentionArguments {
+    /// Fails if the age may have been meant as months.
+    pub fn check_age_unit(&self) -> anyhow::Result<()> {
+        let is_ambiguous = self.retention_age.is_some_and(|age| age.has_ambiguous_unit && !age.duration.is_zero());
+        ensure!(!is_ambiguous, "--retention-age has the unit m, which means minutes: write min or months");
+        Ok(())
+    }
+
     /// Returns `policy` with each limit that is set replaced.
     pub fn apply_to(&self, policy: RetentionPolicy) -> RetentionPolicy {
-        let convert_age = |age: Duration| u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
+        let convert_age = |age: RetentionAge| u64::try_from(age.duration.as_millis()).unwrap_or(u64::MAX);
         RetentionPolicy {
             max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_age),
             max_bytes: self.retention_size.map_or(policy.max_bytes, |size| size.as_u64()),
@@ -51,14 +84,52 @@ impl RetentionArguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let editor = arguments.store.create_editor()?;
-    let current_policy = editor.load_cluster().await?.0.metadata.retention.unwrap_or_default();
+    let metadata = editor.load_cluster().await?.0.metadata;
+    let current_policy = metadata.retention.unwrap_or_default();
     let policy = arguments.retention.apply_to(current_policy);
+    let impact = editor.admin.preview_retention(&metadata, policy).await;
     if policy != current_policy && !arguments.dry_run {
+        if !arguments.yes {
+            check_harmless(&arguments.retention, policy, impact)?;
+        }
         editor.apply_changes(&[MetadataChange::SetRetention(policy)]).await?;
     }
     if output.json {
-        return print_json(&json!({ "max_age_ms": policy.max_age_ms, "max_bytes": policy.max_bytes }));
+        let mut result = serde_json::to_value(impact)?;
+        result["max_age_ms"] = policy.max_age_ms.into();
+        result["max_bytes"] = policy.max_bytes.into();
+        return print_json(&result);
     }
+    let note = if arguments.dry_run { " (dry run)" } else { "" };
+    print_line(format_args!("retention per group{note}: {}", describe_policy(policy)))?;
+    if impact != RetentionImpact::default() {
+        let verb = if arguments.dry_run { "would delete" } else { "deletes" };
+        print_line(format_args!("this {verb} {}", describe_impact(impact)))?;
+    }
+    Ok(())
+}
+
+/// Fails unless the change can be applied without a confirmation.
+fn check_harmless(limits: &RetentionArguments, policy: RetentionPolicy, impact: RetentionImpact) -> anyhow::Result<()> {
+    ensure!(
+        impact == RetentionImpact::default(),
+        "nothing was changed: the limits ({}) would permanently delete {}; to confirm, add --yes",
+        describe_policy(policy),
+        describe_impact(impact)
+    );
+    limits.check_age_unit().map_err(|error| anyhow!("nothing was changed: {error}, or add --yes"))
+}
+
+fn describe_impact(impact: RetentionImpact) -> String {
+    let RetentionImpact { deleted_record_count, affected_group_count, unknown_group_count } = impact;
+    let text = format!("up to {deleted_record_count} records in {affected_group_count} groups");
+    if unknown_group_count == 0 {
+        return text;
+    }
+    format!("{text}, and an unknown number in {unknown_group_count} groups that did not answer")
+}
+
+fn describe_policy(policy: RetentionPolicy) -> String {
     let describe_limit = |limit: u64, text: String| if limit == 0 { "unlimited".to_owned() } else { text };
     // `humantime` would print 90 days as months, days, hours, minutes and seconds.
     let age = match policy.max_age_ms % DAY_MS {
@@ -66,10 +137,5 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         _ => humantime::format_duration(Duration::from_millis(policy.max_age_ms)).to_string(),
     };
     let size = ByteSize(policy.max_bytes).display().si().to_string();
-    print_line(format_args!(
-        "retention per group{}: age {}, size {}",
-        if arguments.dry_run { " (dry run)" } else { "" },
-        describe_limit(policy.max_age_ms, age),
-        describe_limit(policy.max_bytes, size)
-    ))
+    format!("age {}, size {}", describe_limit(policy.max_age_ms, age), describe_limit(policy.max_bytes, size))
 }
