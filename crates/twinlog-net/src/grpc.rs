@@ -12,12 +12,18 @@ use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse
 
 /// The HTTP/2 flow control windows bound the bytes that were received but not processed.
 const CLIENT_STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// Larger than the window of a stream, so that one unread subscription does not stop the others.
-const CLIENT_CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// For a connection and for each of its streams.
-const SERVER_WINDOW_BYTES: u32 = 1 << 20;
+/// The largest that HTTP/2 allows, so that unread subscriptions do not stop the other calls of their connection.
+const CLIENT_CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+const SERVER_STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// `h2` closes a connection whose unread small frames, counted as 256 bytes each, take half of this window. So it
+/// also sets the backlog of requests that a paused server survives: 8,192 small ones.
+const SERVER_CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
-const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+/// The calls that a server accepts at once on one connection.
+pub const MAX_STREAMS_PER_CONNECTION: u32 = 2048;
+/// The calls that a client may cancel before the server has seen them, as it does while the server is paused. One more
+/// closes the connection, which bounds the memory of a flood of cancellations.
+const MAX_CANCELLED_UNSEEN_STREAMS: usize = 16_384;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server pings a silent client at this interval, and disconnects it after as long again without an answer.
@@ -65,10 +71,11 @@ fn create_endpoint(address: &str) -> Result<Endpoint, NetError> {
 /// Returns a server builder with twinlog's HTTP/2 limits. Pass a [`crate::Listener`] to `serve_with_incoming`.
 pub fn create_grpc_server() -> Server {
     Server::builder()
-        .initial_stream_window_size(SERVER_WINDOW_BYTES)
-        .initial_connection_window_size(SERVER_WINDOW_BYTES)
+        .initial_stream_window_size(SERVER_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(SERVER_CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .http2_max_pending_accept_reset_streams(Some(MAX_CANCELLED_UNSEEN_STREAMS))
         .http2_max_header_list_size(MAX_HEADER_BYTES)
         .http2_keepalive_interval(Some(SERVER_KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(SERVER_KEEPALIVE_INTERVAL))

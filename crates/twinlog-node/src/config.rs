@@ -147,6 +147,9 @@ pub struct ClientLimits {
     pub max_buffer_mb: u32,
     /// The requests and replies of one IP address.
     pub max_buffer_per_address_mb: u32,
+    /// How long a call whose client reads nothing keeps its replies while the buffers are nearly full.
+    #[serde(with = "humantime_serde")]
+    pub stalled_reader_timeout: Duration,
 }
 
 impl Default for ClientLimits {
@@ -156,6 +159,7 @@ impl Default for ClientLimits {
             max_connections_per_address: 256,
             max_buffer_mb: 256,
             max_buffer_per_address_mb: 64,
+            stalled_reader_timeout: Duration::from_secs(5),
         }
     }
 }
@@ -230,6 +234,7 @@ impl NodeConfig {
             ("limits.max_connections", limits.max_connections as u128, 1),
             ("limits.max_connections_per_address", limits.max_connections_per_address as u128, 1),
             ("limits.max_buffer_per_address_mb", address_mb, MIN_BUFFER_PER_ADDRESS_MB.into()),
+            ("limits.stalled_reader_timeout in ms", limits.stalled_reader_timeout.as_millis(), 100),
             ("limits.max_buffer_mb", limits.max_buffer_mb.into(), address_mb),
         ];
         match minimums.into_iter().find(|(_, value, minimum)| value < minimum) {

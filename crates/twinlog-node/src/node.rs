@@ -20,7 +20,6 @@ use crate::{
     NodeConfig, NodeError,
     budget::ClientBudgets,
     client_threads::ClientThreads,
-    config::convert_to_bytes,
     context::NodeContext,
     controller::start_controller,
     data_directory::watch_data_directory,
@@ -184,15 +183,12 @@ fn create_context(
     metadata: Arc<MetadataCache>,
     network: &Network,
 ) -> NodeContext {
-    let [node_limit_bytes, address_limit_bytes] =
-        [config.limits.max_buffer_mb, config.limits.max_buffer_per_address_mb]
-            .map(|mebibytes| convert_to_bytes(mebibytes) as usize);
     NodeContext {
         info,
         events,
         forwarder: Forwarder::new(network.clone(), metadata.clone()),
         metadata,
-        budgets: ClientBudgets::new(node_limit_bytes, address_limit_bytes),
+        budgets: ClientBudgets::new(&config.limits),
         metrics: NodeMetrics::default(),
         intake: Default::default(),
         stopping: Default::default(),

@@ -100,6 +100,10 @@ impl BatchSession {
             }
             self.pending_charge.set_byte_count(self.pending_bytes);
             self.send_replies();
+            if self.output.is_closed() {
+                // No reply would reach the client, so no further call is read.
+                end_status = Some(Ok(()));
+            }
         }
         if let Some(Err(error)) = end_status {
             let _disconnected = self.output.send(Err(error));

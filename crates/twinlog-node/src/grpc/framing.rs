@@ -3,15 +3,13 @@
 //! The `Log` service does not use tonic's codec, which reserves the announced size of each message unchecked and
 //! keeps its largest buffer for the life of a stream (journal/client-limits.md).
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::{Stream, StreamExt};
-use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
-use http_body::Frame;
-use http_body_util::{BodyExt, StreamBody};
+use http::HeaderMap;
+use http_body_util::BodyExt;
 use prost::Message;
-use tonic::{Status, body::Body};
+use tonic::{Status, body::Body, metadata::MetadataValue};
 use twinlog_proto::{
     limits::{MAX_CALL_TIMEOUT_MS, MAX_MESSAGE_BYTES},
     v1::{Error, ErrorCode},
@@ -109,27 +107,22 @@ pub(super) fn encode_message(message: &impl Message, budget: &Arc<Budget>) -> By
     bytes.put_u8(0);
     bytes.put_u32(message_bytes as u32);
     message.encode_raw(&mut bytes);
+    charge_bytes(bytes, budget)
+}
+
+/// Returns `bytes`, which count toward `budget` until they are dropped.
+pub(super) fn charge_bytes(bytes: Vec<u8>, budget: &Arc<Budget>) -> Bytes {
     Bytes::from_owner(ChargedBuffer { _charge: budget.force_charge(bytes.len()), bytes })
 }
 
-/// Returns a response that carries `messages`. The first error ends it, and becomes its status.
-pub(super) fn create_response(messages: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> Response<Body> {
-    let frames = futures::stream::unfold(Some(messages.boxed()), |messages| async {
-        let mut messages = messages?;
-        let status = match messages.next().await {
-            Some(Ok(bytes)) => return Some((Frame::data(bytes), Some(messages))),
-            Some(Err(error)) => error.into(),
-            None => Status::ok(""),
-        };
-        let mut trailers = HeaderMap::new();
-        if let Err(status) = status.add_header(&mut trailers) {
-            tracing::error!(%status, "cannot encode a gRPC status");
-        }
-        Some((Frame::trailers(trailers), None))
-    });
-    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    response
+/// Refuses a request that announces compression, in the way that gRPC specifies.
+pub(super) fn check_encoding(headers: &HeaderMap) -> Result<(), Status> {
+    let Some(encoding) = headers.get("grpc-encoding").filter(|encoding| *encoding != "identity") else { return Ok(()) };
+    let mut status = Status::unimplemented(format!(
+        "not applied: grpc-encoding is {encoding:?}, and the node accepts only identity"
+    ));
+    status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static("identity"));
+    Err(status)
 }
 
 /// Returns the `timeout_ms` for a unary call, from its `grpc-timeout` header. 0 selects the default.
@@ -155,6 +148,12 @@ pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::convert::Infallible;
+
+    use http::HeaderValue;
+    use http_body::Frame;
+    use http_body_util::StreamBody;
+
     use super::*;
 
     fn create_reader(chunks: &[&'static [u8]], budget_bytes: usize) -> MessageReader {

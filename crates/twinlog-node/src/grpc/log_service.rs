@@ -8,13 +8,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use http::{Request, Response};
 use prost::Message;
 use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, body::Body, codegen::Service, server::NamedService};
-use twinlog_net::{ConnectionInfo, Permission};
+use twinlog_net::ConnectionInfo;
 use twinlog_proto::{
     limits::MAX_CALL_TIMEOUT_MS,
     v1::{self as api, Call, Error, ErrorCode, call, call_reply, log_server},
@@ -24,20 +24,18 @@ use super::{
     Caller,
     batch::BatchSession,
     decoding::{decode_request, estimate_call_bytes},
-    framing::{MessageReader, create_response, encode_message, parse_timeout_ms},
+    framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
+    response::{create_streaming_response, create_unary_response},
     subscription::create_subscription,
 };
 use crate::{
+    budget::Priority,
     context::NodeContext,
     forwarding::{copy_for_forwarding, is_forwardable},
 };
 
-/// The charge for the state of one open HTTP/2 stream. It limits the streams of a client address.
-const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
 /// The time in which a client must send the request of a unary call or a subscription.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
-
-type Messages = BoxStream<'static, Result<Bytes, Error>>;
 
 /// Serves `twinlog.v1.Log`.
 #[derive(Clone)]
@@ -68,51 +66,59 @@ impl LogService {
         let (mut head, body) = request.into_parts();
         let connection = head.extensions.remove::<ConnectionInfo>();
         let connection = connection.ok_or_else(|| Status::unauthenticated("not applied: unknown connection"))?;
-        let budget = self.context.budgets.create_stream_budget(connection.remote_address.ip());
-        let caller = Caller { connection, budget };
-        caller.check_permission(Permission::Read)?;
-        caller.check_budget(STREAM_OVERHEAD_BYTES)?;
+        let mut caller = Caller::admit_stream(&self.context, connection)?;
+        check_encoding(&head.headers)?;
         let metadata = self.context.get_metadata()?;
-        let stream_charge = caller.budget.force_charge(STREAM_OVERHEAD_BYTES);
         let reader = MessageReader::new(body, caller.budget.clone());
         let timeout_ms = parse_timeout_ms(&head.headers);
 
-        let messages = match head.uri.path().rsplit('/').next().unwrap_or_default() {
+        let response = match head.uri.path().rsplit('/').next().unwrap_or_default() {
             "Append" => self.serve_unary::<api::AppendRequest, api::AppendReply>(caller, reader, timeout_ms).await?,
             "Get" => self.serve_unary::<api::GetRequest, api::GetReply>(caller, reader, timeout_ms).await?,
             "Read" => self.serve_unary::<api::ReadRequest, api::ReadReply>(caller, reader, timeout_ms).await?,
             "Trim" => self.serve_unary::<api::TrimRequest, api::TrimReply>(caller, reader, timeout_ms).await?,
             "Subscribe" => {
+                caller.check_budget(Priority::NewSubscription, 0)?;
+                caller.admit_long_call(&self.context)?;
                 let request = decode_request(read_only_message(reader).await?)?;
-                create_subscription(self.context, caller, request).boxed()
+                create_streaming_response(create_subscription(self.context, caller.clone(), request).boxed(), caller)
             }
             "Batch" => {
+                caller.admit_long_call(&self.context)?;
                 let (output, messages) = mpsc::unbounded_channel();
-                tokio::spawn(BatchSession::new(self.context, caller, output).run(reader));
-                UnboundedReceiverStream::new(messages).boxed()
+                tokio::spawn(BatchSession::new(self.context, caller.clone(), output).run(reader));
+                create_streaming_response(UnboundedReceiverStream::new(messages).map_ok(Into::into).boxed(), caller)
             }
             "GetMetadata" => {
                 decode_request::<api::GetMetadataRequest>(read_only_message(reader).await?)?;
-                caller.check_budget(metadata.encoded_len())?;
-                create_single_message(&*metadata, &caller)
+                // A client needs the metadata in order to write.
+                caller.check_budget(Priority::Call, metadata.encoded_len())?;
+                create_unary_response(encode_message(&*metadata, &caller.budget), caller)
             }
             method => return Err(Status::unimplemented(format!("not applied: Log has no method {method:?}"))),
         };
-        Ok(create_response(messages.inspect(move |_| {
-            let _held_until_the_response_is_dropped = &stream_charge;
-        })))
+        Ok(response)
     }
 
-    async fn serve_unary<T, R>(&self, caller: Caller, reader: MessageReader, timeout_ms: u32) -> Result<Messages, Error>
+    async fn serve_unary<T, R>(
+        &self,
+        mut caller: Caller,
+        reader: MessageReader,
+        timeout_ms: u32,
+    ) -> Result<Response<Body>, Error>
     where
         T: Message + Default + Into<call::Request>,
         R: Message + TryFrom<call_reply::Result, Error = Error>,
     {
         let message = read_only_message(reader).await?;
         let encoded_bytes = message.len();
-        let call = Call { id: 0, timeout_ms, request: Some(decode_request::<T>(message)?.into()) };
+        let request = decode_request::<T>(message)?.into();
+        if matches!(&request, call::Request::Read(read) if read.wait_ms > 0) {
+            caller.admit_long_call(&self.context)?;
+        }
+        let call = Call { id: 0, timeout_ms, request: Some(request) };
         let reply = R::try_from(execute_call(&self.context, &caller, call, encoded_bytes).await)?;
-        Ok(create_single_message(&reply, &caller))
+        Ok(create_unary_response(encode_message(&reply, &caller.budget), caller))
     }
 }
 
@@ -145,8 +151,4 @@ async fn read_only_message(mut reader: MessageReader) -> Result<Bytes, Error> {
         Error::not_applied(ErrorCode::DeadlineExceeded, format!("the request was incomplete after {REQUEST_TIMEOUT:?}"))
     })?;
     message?.map(|(message, _charge)| message).ok_or_else(|| Error::invalid_argument("the call has no request message"))
-}
-
-fn create_single_message(message: &impl Message, caller: &Caller) -> Messages {
-    futures::stream::iter([Ok(encode_message(message, &caller.budget))]).boxed()
 }

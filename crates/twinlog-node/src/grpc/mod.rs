@@ -6,6 +6,7 @@ mod caller;
 mod decoding;
 mod framing;
 mod log_service;
+mod response;
 mod subscription;
 mod turns;
 

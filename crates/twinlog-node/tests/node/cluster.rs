@@ -9,7 +9,7 @@ use tonic::transport::Channel;
 use twinlog_cas_server::LocalService;
 use twinlog_cluster::{AdminClient, InitOptions, initialize_cluster};
 use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
-use twinlog_node::{Node, NodeConfig, NodeError};
+use twinlog_node::{ClientLimits, Node, NodeConfig, NodeError};
 use twinlog_proto::v1::{AppendRequest, ClusterMetadata, NewRecord, NodeInfo, log_client::LogClient};
 use twinlog_witness::WitnessConfig;
 
@@ -95,6 +95,17 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts nodes that belong to no cluster yet.
     pub async fn start_uninitialized(node_count: u32, uses_tls: bool) -> Self {
+        Self::start_nodes(node_count, uses_tls, ClientLimits::default()).await
+    }
+
+    /// Starts a cluster of two nodes with `limits`, and waits until every group is paired.
+    pub async fn start_with_limits(limits: ClientLimits) -> Self {
+        let mut cluster = Self::start_nodes(2, false, limits).await;
+        cluster.initialize_metadata().await;
+        cluster
+    }
+
+    async fn start_nodes(node_count: u32, uses_tls: bool, limits: ClientLimits) -> Self {
         let directory = TempDir::new().unwrap();
         let authority = uses_tls.then(|| CertificateAuthority::create(directory.path(), 1).unwrap());
         let create_network = |role| Network::new(&issue_tls_options(authority.as_ref(), role)).unwrap();
@@ -103,7 +114,11 @@ impl TestCluster {
         let mut nodes = Vec::new();
         for node_id in 0..node_count {
             let tls = issue_tls_options(authority.as_ref(), Role::Node);
-            let config = NodeConfig { tls, ..create_config(directory.path(), node_id, witness.get_addresses()) };
+            let config = NodeConfig {
+                tls,
+                limits: limits.clone(),
+                ..create_config(directory.path(), node_id, witness.get_addresses())
+            };
             nodes.push(TestNode::start(config).await);
         }
         let admin = AdminClient::new(create_network(Role::Operator));

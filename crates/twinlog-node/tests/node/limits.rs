@@ -29,7 +29,9 @@ fn is_overloaded(reply: &CallReply) -> bool {
 }
 
 async fn start_cluster_with_large_records(record_count: usize) -> TestCluster {
-    let cluster = TestCluster::start(2, false).await;
+    // These tests check the bounds that hold before a stalled reader is ended.
+    let limits = ClientLimits { stalled_reader_timeout: std::time::Duration::from_secs(3600), ..Default::default() };
+    let cluster = TestCluster::start_with_limits(limits).await;
     let mut client = cluster.nodes[0].create_client();
     for _ in 0..record_count {
         client.append(create_append(vec![7; MEBIBYTE as usize])).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod configuration;
+mod connection_limits;
 mod forwarding;
 mod lifecycle;
 mod limits;
