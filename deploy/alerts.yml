@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} cannot lead. `twinlog cluster status` says why."
 
+      - alert: TwinlogReplicasStopped
+        expr: twinlog_replicas_stopped > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped. The node's log says why."
+
       - alert: TwinlogSlowAppends
         expr: >-
           sum(rate(twinlog_call_duration_seconds_bucket{method="append",le="0.01"}[5m]))

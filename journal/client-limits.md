@@ -34,3 +34,18 @@ reply until HTTP/2 drops its bytes. Three rules keep this free of deadlock and o
 A client is an IP address and not a certificate, because the instances of a service share one certificate.
 
 Memory limits do not share the CPU. The FIFO intake of [node-speed.md](node-speed.md) does that.
+
+## Clients that stall or cancel
+
+Three faults were seen on real processes: 30 to 100 subscribers that stopped reading made appends from their address
+fail, 21 calls that expired during a pause of the node closed their connection, and the 1,025th subscription of a
+connection made every later call hang in the client's library.
+
+| Attempt | Result |
+|---|---|
+| Raise `h2`'s limit of cancelled, unseen streams from 20 to 16,384 | Not enough. The test with 3,000 cancelled calls then met a second limit, `too_many_data_frames`: `h2` charges each unread frame 256 bytes against half the connection window, so 2,100 small requests closed the connection. `hyper` does not expose that budget, so the window went from 1 to 4 MiB. |
+| Admit replies by priority: new subscriptions, their replies, other reads, then writes | Appends and gets keep working at once. Other subscribers of the address stay blocked for as long as the stalled ones stay. |
+| End a stalled call from its body | Not possible: `hyper` does not poll a body without window, and `h2` never returns bytes. So a response hands over chunks of 32 KiB, and a task can drop the rest. |
+| End a stalled subscription with a status after the dropped rest | A wrong guess. The status follows half a message, and `tonic` reports "Unexpected EOF decoding stream" instead of it. |
+| Read the dropped reply again when the subscriber continues (chosen) | Committed records do not change, so the bytes are the same. 100 stalled subscribers and a new one all get every record. Other calls cannot be repeated, and still end. |
+| Smaller replies under pressure | Not built: one append of 2 MiB is the smallest reply, so 30 subscribers would still fill the budget. |

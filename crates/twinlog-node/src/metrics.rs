@@ -130,6 +130,7 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
     let gauges = [
         ("replicas", status.replicas.len() as u64),
         ("replicas_unverified", count_replicas(|replica| replica.unverified)),
+        ("replicas_stopped", count_replicas(|replica| replica.role() == ReplicaRole::Stopped)),
         ("replicas_blocked", count_replicas(|replica| !replica.blocked_reason.is_empty())),
         ("single_copy_age_seconds", single_copy_ms.unwrap_or(0) / 1000),
         ("single_copy_bytes", iterate_leaders(status).map(|replica| replica.exposed_bytes).sum()),
