@@ -7,7 +7,7 @@ use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{
     AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports,
-    admin_client::find_newest_node, plan_moves,
+    admin_client::find_newest_node, plan_moves, upgrade::check_editable,
 };
 
 const MAX_EDIT_ATTEMPTS: usize = 20;
@@ -80,12 +80,13 @@ impl ClusterEditor {
         Ok(self.edit_metadata(edit).await?.1)
     }
 
-    async fn edit_metadata<T>(
+    pub(crate) async fn edit_metadata<T>(
         &self,
         edit: impl Fn(&mut ClusterMetadata, &NodeReports) -> Result<T, ClusterError>,
     ) -> Result<(ClusterMetadata, T), ClusterError> {
         for _ in 0..MAX_EDIT_ATTEMPTS {
             let (stored, reports) = self.load_cluster().await?;
+            check_editable(&stored.metadata)?;
             let mut metadata = stored.metadata.clone();
             let result = edit(&mut metadata, &reports)?;
             if metadata != stored.metadata {

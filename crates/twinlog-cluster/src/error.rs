@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinlog_proto::format::UnsupportedFormatVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
 /// Why a procedure was refused or did not complete. A procedure can be run again after any of them.
@@ -46,6 +47,22 @@ pub enum ClusterError {
          store that was restored from a backup is lost, so run `twinlog cluster rebuild-store`"
     )]
     StoreBehind { store_version: u64, node_id: u32, node_version: u64 },
+    #[error("the cluster's {0}; use the release that the nodes run")]
+    UnsupportedFormat(#[from] UnsupportedFormatVersion),
+    #[error("{reason}, but the cluster has format version {format_version}; upgrade the node first")]
+    NodeTooOld { reason: String, format_version: u32 },
+    #[error(
+        "the format version is unchanged, because not every node is known to support version {format_version}: {}; \
+         upgrade or start these nodes, or remove a node that is lost with `twinlog cluster remove-node`",
+        reasons.join("; ")
+    )]
+    UpgradeBlocked { format_version: u32, reasons: Vec<String> },
+    #[error(
+        "the cluster has format version {format_version}, but not every node has confirmed it: {}; these nodes adopt \
+         it by themselves when they run the new release",
+        reasons.join("; ")
+    )]
+    UpgradeNotConfirmed { format_version: u32, reasons: Vec<String> },
     #[error("the metadata changed concurrently in each of {attempt_count} attempts to edit it")]
     EditConflict { attempt_count: usize },
     #[error("node {node_id} is in rack {rack:?}, expected one of {expected_racks:?}")]

@@ -71,6 +71,8 @@ async fn initialize_store(
 ) -> Result<ClusterMetadata, ClusterError> {
     let mut metadata = build_initial_metadata(infos, options.group_count, rand::random_range(1..=u64::MAX))?;
     metadata.retention = Some(options.retention);
+    metadata.format_version =
+        infos.iter().map(NodeInfo::get_newest_format_version).fold(metadata.format_version, u32::min);
     let mut stored = witness.get_metadata().await?;
     let stored_cluster_id = stored.as_ref().map_or(0, |stored| stored.metadata.cluster_id);
     // New registers would erase the fences of a cluster whose store was lost (R13).

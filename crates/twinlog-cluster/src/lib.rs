@@ -17,6 +17,7 @@ mod recovery;
 mod retention;
 mod status;
 mod store_rebuild;
+mod upgrade;
 
 pub use admin_client::AdminClient;
 pub use controller::{ControllerConfig, run_controller};
@@ -34,3 +35,4 @@ pub use status::{
     summarize_reports,
 };
 pub use store_rebuild::{StoreCondition, build_rebuilt_metadata};
+pub use upgrade::Finalization;

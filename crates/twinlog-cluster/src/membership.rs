@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
 
-use crate::ClusterError;
+use crate::{ClusterError, upgrade::check_format_support};
 
 /// One edit of the metadata. Applying it twice has the same result as applying it once.
 #[derive(Clone, Debug)]
@@ -53,6 +53,8 @@ fn add_node(metadata: &mut ClusterMetadata, info: &NodeInfo) -> Result<(), Clust
     if ![0, metadata.cluster_id].contains(&info.cluster_id) {
         return Err(ClusterError::ForeignNode { node_id, cluster_id: info.cluster_id });
     }
+    let format_version = metadata.format_version;
+    check_format_support(info, format_version).map_err(|reason| ClusterError::NodeTooOld { reason, format_version })?;
     let allowed_racks: BTreeSet<&String> = match metadata.find_node(node_id) {
         Some(known_node) => BTreeSet::from([&known_node.rack]),
         None => metadata.nodes.iter().map(|node| &node.rack).collect(),

@@ -9,6 +9,7 @@ use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
 
 use crate::node_health::{NodeFault, find_node_faults};
+use crate::upgrade::{can_finalize_upgrade, find_format_version};
 
 /// The status of each node by node ID, or the reason why the node did not answer.
 pub type NodeReports = BTreeMap<u32, Result<NodeStatus, String>>;
@@ -22,6 +23,9 @@ pub struct ClusterStatus {
     /// Hexadecimal, because many JSON parsers round 64-bit integers.
     pub cluster_id: String,
     pub metadata_version: u64,
+    pub format_version: u32,
+    /// True if every node answers and supports a newer format version than the cluster has.
+    pub can_finalize_upgrade: bool,
     pub groups: GroupCounts,
     /// The groups whose replicas are not yet on the nodes of their placement.
     pub moving_group_count: usize,
@@ -52,6 +56,8 @@ pub struct NodeSummary {
     pub node_id: u32,
     pub rack: String,
     pub address: String,
+    /// The version of the node's program, if the node answers.
+    pub release: Option<String>,
     pub is_draining: bool,
     pub is_reachable: bool,
     /// Why the node did not answer.
@@ -159,6 +165,8 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     let mut status = ClusterStatus {
         cluster_id: format!("{:016x}", metadata.cluster_id),
         metadata_version: metadata.version,
+        format_version: find_format_version(metadata, reports),
+        can_finalize_upgrade: can_finalize_upgrade(metadata, reports),
         groups: GroupCounts { total: metadata.groups.len(), ..GroupCounts::default() },
         moving_group_count: 0,
         displaced_leader_count: 0,
@@ -239,6 +247,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             node_id: node.node_id,
             rack: node.rack.clone(),
             address: node.client_address.clone(),
+            release: status.and_then(|status| status.info.as_ref()).map(|info| info.get_release().to_owned()),
             is_draining: node.state() == NodeState::Draining,
             is_reachable: status.is_some(),
             error: report.and_then(|report| report.as_ref().err().cloned()),

@@ -6,6 +6,7 @@
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::StoredMetadata;
 
+use crate::upgrade::{check_editable, find_format_version};
 use crate::{ClusterEditor, ClusterError};
 
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
@@ -70,7 +71,11 @@ impl ClusterEditor {
         let stored_metadata = stored.as_ref().map(|stored| &stored.metadata);
         let newest =
             stored_metadata.filter(|stored| stored.version > cached_metadata.version).unwrap_or(cached_metadata);
-        let metadata = build_rebuilt_metadata(newest, rand::random());
+        let mut metadata = build_rebuilt_metadata(newest, rand::random());
+        let reports = self.admin.collect_reports(&metadata).await;
+        let stored_format_version = stored_metadata.map_or(0, |stored| stored.format_version);
+        metadata.format_version = find_format_version(cached_metadata, &reports).max(stored_format_version);
+        check_editable(&metadata)?;
         let written = match &stored {
             None => self.witness.create_metadata(metadata).await?,
             Some(stored) => self.witness.replace_metadata(stored, metadata).await?,

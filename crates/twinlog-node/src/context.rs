@@ -7,6 +7,7 @@ use std::sync::{
 
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{
     Call, ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply,
 };
@@ -46,10 +47,17 @@ impl NodeContext {
         ClientId(self.next_stream_id.fetch_add(1, Relaxed) + 1)
     }
 
-    /// Returns the node's identity and the version of its metadata.
+    /// Returns the node's identity, and the versions of its program, formats and metadata.
     pub fn get_node_info(&self) -> NodeInfo {
         let metadata = self.metadata.get_current().unwrap_or_default();
-        NodeInfo { cluster_id: metadata.cluster_id, metadata_version: metadata.version, ..self.info.clone() }
+        NodeInfo {
+            cluster_id: metadata.cluster_id,
+            metadata_version: metadata.version,
+            release: env!("CARGO_PKG_VERSION").into(),
+            format_version: self.metadata.get_format_version().get_number(),
+            newest_format_version: FormatVersion::NEWEST.get_number(),
+            ..self.info.clone()
+        }
     }
 
     /// Returns the cluster metadata. Until the node has metadata that lists it at its own address, the shard does

@@ -91,6 +91,11 @@ impl MetadataCache {
         }
     }
 
+    /// Returns the format version of the data directory. It is ahead of the metadata if a peer has raised it.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.node_file.get_format_version()
+    }
+
     /// Returns a receiver of every later version.
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<ClusterMetadata>>> {
         self.current.subscribe()

@@ -254,7 +254,9 @@ impl ShardLauncher {
         let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
         let _controller = start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver)
             .map_err(NodeError::SpawnThread)?;
-        let peers = PeerTransport::new(self.network, identity, self.peer_listener, events.clone());
+        let version_source = cache.clone();
+        let get_format_version = Arc::new(move || version_source.get_format_version());
+        let peers = PeerTransport::new(self.network, identity, get_format_version, self.peer_listener, events.clone());
         let metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
             while metadata_updates.changed().await.is_ok() {
                 if let Some(metadata) = metadata_updates.borrow_and_update().clone() {

@@ -2,7 +2,7 @@
 
 pub use twinlog_format::{FormatVersion, UnsupportedFormatVersion};
 
-use crate::v1::{ClusterMetadata, Error, ErrorCode};
+use crate::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 
 impl ClusterMetadata {
     /// Returns the format version of the cluster.
@@ -13,6 +13,18 @@ impl ClusterMetadata {
     /// Returns whether the cluster may store and send the formats of `version`.
     pub fn allows_format_version(&self, version: FormatVersion) -> bool {
         self.format_version >= version.get_number()
+    }
+}
+
+impl NodeInfo {
+    /// Returns the version of the node's program. The first release does not report it.
+    pub fn get_release(&self) -> &str {
+        if self.release.is_empty() { "0.1.0" } else { &self.release }
+    }
+
+    /// Returns the number of the newest format version that the node supports. The first release does not report it.
+    pub fn get_newest_format_version(&self) -> u32 {
+        self.newest_format_version.max(FormatVersion::V1.get_number())
     }
 }
 

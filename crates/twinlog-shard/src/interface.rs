@@ -11,9 +11,6 @@ use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
 /// The largest peer frame. A driver closes a connection that announces a larger one.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
-/// The version of the frame format. A driver refuses a peer that announces another one.
-pub const FRAME_FORMAT_VERSION: u32 = 1;
-
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {

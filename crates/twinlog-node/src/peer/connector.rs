@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -12,6 +13,7 @@ use tokio::{
 };
 use twinlog_consensus::NodeId;
 use twinlog_net::{Connection, Listener, Network, Permission, ServerIdentity};
+use twinlog_proto::format::FormatVersion;
 use twinlog_shard::Lane;
 
 use super::{
@@ -36,11 +38,15 @@ pub(crate) struct PeerConnection {
     pub(super) handshake_start_time: Instant,
 }
 
+/// Returns the current format version of the node.
+pub(crate) type FormatVersionSource = Arc<dyn Fn() -> FormatVersion + Send + Sync>;
+
 /// What the dialing and accepting tasks share.
 #[derive(Clone)]
 pub(super) struct Connector {
     pub network: Network,
     pub identity: PeerIdentity,
+    pub get_format_version: FormatVersionSource,
     pub events: EventSender,
 }
 
@@ -76,7 +82,8 @@ impl Connector {
         let handshake_start_time = Instant::now();
         let connect = self.network.connect(address, ServerIdentity::Node);
         let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
-        let handshake = initiate_handshake(&mut connection, Hello { identity: self.identity, lane }, node_id);
+        let hello = Hello { identity: self.identity, lane, format_version: (self.get_format_version)() };
+        let handshake = initiate_handshake(&mut connection, hello, node_id);
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
         Ok(PeerConnection { connection, peer, handshake_start_time })
     }
@@ -89,7 +96,7 @@ impl Connector {
             tokio::select! {
                 Some(Ok(connection)) = listener.next() => {
                     let remote_address = connection.get_info().remote_address;
-                    let handshake = Self::accept_once(connection, self.identity);
+                    let handshake = self.clone().accept_once(connection);
                     handshakes.spawn(async move { (remote_address, handshake.await) });
                 }
                 Some(Ok((remote_address, result))) = handshakes.join_next() => match result {
@@ -105,10 +112,10 @@ impl Connector {
         }
     }
 
-    async fn accept_once(mut connection: Connection, identity: PeerIdentity) -> Result<PeerConnection, HandshakeError> {
+    async fn accept_once(self, mut connection: Connection) -> Result<PeerConnection, HandshakeError> {
         let handshake_start_time = Instant::now();
         connection.get_info().check_permission(Permission::Replicate).map_err(io::Error::other)?;
-        let handshake = accept_handshake(&mut connection, identity);
+        let handshake = accept_handshake(&mut connection, self.identity, (self.get_format_version)());
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
         Ok(PeerConnection { connection, peer, handshake_start_time })
     }

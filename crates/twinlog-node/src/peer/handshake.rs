@@ -5,13 +5,18 @@
 //! 2. The node with the higher ID sends [`READY`]. So a connection that its dialer abandoned in the backlog of a
 //!    paused process never replaces a working one.
 //! 3. The arbiter sends [`ADOPTED`] if it uses the connection, and otherwise closes it.
+//!
+//! A node can use the format versions from that of its cluster metadata to the newest one of its release. Its hello
+//! names the lower bound, and the receiver checks that against its own upper bound. So a connection exists only if the
+//! two ranges overlap, and at version 1 the hello is that of release 0.1, whose range is that one version.
 
 use std::io;
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use twinlog_consensus::{BootId, NodeId, StorageId};
-use twinlog_shard::{FRAME_FORMAT_VERSION, Lane};
+use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
+use twinlog_shard::Lane;
 
 const MAGIC: [u8; 8] = *b"TWINPEER";
 /// The version of the handshake and of the length prefix.
@@ -34,6 +39,8 @@ pub(crate) struct PeerIdentity {
 pub(crate) struct Hello {
     pub identity: PeerIdentity,
     pub lane: Lane,
+    /// The oldest version that the sender can still use.
+    pub format_version: FormatVersion,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,8 +49,10 @@ pub(crate) enum HandshakeError {
     Io(#[from] io::Error),
     #[error("the remote does not speak the peer protocol; check peer_address, and that both nodes use TLS or neither")]
     WrongMagic,
-    #[error("the peer's {name} version is {actual}, expected {expected}")]
-    WrongVersion { name: &'static str, actual: u32, expected: u32 },
+    #[error("the peer's transport version is {0}, expected {TRANSPORT_VERSION}")]
+    WrongTransportVersion(u32),
+    #[error("the peer's {0}; upgrade this node")]
+    UnsupportedFormatVersion(#[from] UnsupportedFormatVersion),
     #[error("the peer belongs to cluster {actual:016x}, expected {expected:016x}")]
     WrongCluster { actual: u64, expected: u64 },
     #[error("the peer is node {actual}, expected node {expected}")]
@@ -58,7 +67,7 @@ impl Hello {
     async fn send_to(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         let mut bytes = MAGIC.to_vec();
         bytes.put_u32(TRANSPORT_VERSION);
-        bytes.put_u32(FRAME_FORMAT_VERSION);
+        bytes.put_u32(self.format_version.get_number());
         bytes.put_u64(self.identity.cluster_id);
         bytes.put_u32(self.identity.node_id.0);
         bytes.put_u64(self.identity.storage_id.0);
@@ -71,12 +80,11 @@ impl Hello {
         if stream.read_u64().await?.to_be_bytes() != MAGIC {
             return Err(HandshakeError::WrongMagic);
         }
-        for (name, expected) in [("transport", TRANSPORT_VERSION), ("frame format", FRAME_FORMAT_VERSION)] {
-            let actual = stream.read_u32().await?;
-            if actual != expected {
-                return Err(HandshakeError::WrongVersion { name, actual, expected });
-            }
+        let transport_version = stream.read_u32().await?;
+        if transport_version != TRANSPORT_VERSION {
+            return Err(HandshakeError::WrongTransportVersion(transport_version));
         }
+        let format_version = stream.read_u32().await?.try_into()?;
         let mut body = [0; HELLO_BODY_BYTES];
         stream.read_exact(&mut body).await?;
         let mut body = &body[..];
@@ -93,8 +101,8 @@ impl Hello {
             return Err(HandshakeError::DuplicateNodeId(own.node_id));
         }
         match body.get_u8() {
-            0 => Ok(Self { identity, lane: Lane::Replication }),
-            1 => Ok(Self { identity, lane: Lane::Bulk }),
+            0 => Ok(Self { identity, lane: Lane::Replication, format_version }),
+            1 => Ok(Self { identity, lane: Lane::Bulk, format_version }),
             byte => Err(HandshakeError::InvalidByte(byte)),
         }
     }
@@ -107,21 +115,23 @@ pub(crate) async fn initiate_handshake(
     expected_node_id: NodeId,
 ) -> Result<Hello, HandshakeError> {
     own.send_to(stream).await?;
-    let identity = Hello::receive_from(stream, own.identity).await?.identity;
+    let peer = Hello::receive_from(stream, own.identity).await?;
+    let identity = peer.identity;
     if identity.node_id != expected_node_id {
         return Err(HandshakeError::WrongNode { actual: identity.node_id, expected: expected_node_id });
     }
     confirm_connection(stream, own.identity, identity).await?;
-    Ok(Hello { identity, lane: own.lane })
+    Ok(Hello { lane: own.lane, ..peer })
 }
 
 /// Runs the acceptor's side, up to the arbiter's decision, and returns the peer's hello.
 pub(crate) async fn accept_handshake(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     own: PeerIdentity,
+    format_version: FormatVersion,
 ) -> Result<Hello, HandshakeError> {
     let peer = Hello::receive_from(stream, own).await?;
-    Hello { identity: own, lane: peer.lane }.send_to(stream).await?;
+    Hello { identity: own, lane: peer.lane, format_version }.send_to(stream).await?;
     confirm_connection(stream, own, peer.identity).await?;
     Ok(peer)
 }

@@ -20,7 +20,7 @@ use twinlog_shard::{Input, Lane, LinkId};
 
 pub(crate) use self::handshake::PeerIdentity;
 use self::{
-    connector::{Connector, PeerConnection},
+    connector::{Connector, FormatVersionSource, PeerConnection},
     handshake::is_arbiter,
     link::LinkTask,
 };
@@ -62,8 +62,14 @@ pub(crate) struct PeerTransport {
 
 impl PeerTransport {
     /// Starts to accept connections on `listener`.
-    pub fn new(network: Network, identity: PeerIdentity, listener: Listener, events: EventSender) -> Self {
-        let connector = Connector { network, identity, events };
+    pub fn new(
+        network: Network,
+        identity: PeerIdentity,
+        get_format_version: FormatVersionSource,
+        listener: Listener,
+        events: EventSender,
+    ) -> Self {
+        let connector = Connector { network, identity, get_format_version, events };
         Self {
             _accept_task: AbortOnDropHandle::new(tokio::spawn(connector.clone().accept_peers(listener))),
             connector,

@@ -1,6 +1,6 @@
 //! Tests of the peer transport on loopback sockets, without a shard.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -9,6 +9,7 @@ use tokio::{
 };
 use twinlog_consensus::{BootId, StorageId};
 use twinlog_net::ConnectionLimits;
+use twinlog_proto::format::FormatVersion;
 use twinlog_shard::MAX_FRAME_BYTES;
 
 use super::{
@@ -22,7 +23,7 @@ fn create_identity(node_id: u32) -> PeerIdentity {
 }
 
 fn create_hello(node_id: u32) -> Hello {
-    Hello { identity: create_identity(node_id), lane: Lane::Replication }
+    Hello { identity: create_identity(node_id), lane: Lane::Replication, format_version: FormatVersion::V1 }
 }
 
 struct TestPeer {
@@ -37,7 +38,13 @@ impl TestPeer {
         let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
         let address = listener.get_local_address().to_string();
         let (sender, events) = EventSender::create_channel();
-        let transport = PeerTransport::new(Network::default(), create_identity(node_id), listener, sender);
+        let transport = PeerTransport::new(
+            Network::default(),
+            create_identity(node_id),
+            Arc::new(|| FormatVersion::NEWEST),
+            listener,
+            sender,
+        );
         Self { transport, events, node_id: NodeId(node_id), address }
     }
 
@@ -189,7 +196,7 @@ async fn invalid_hello_is_refused_with_its_cause() {
     let cases = [
         (0, b'X', "does not speak the peer protocol"),
         (11, 9, "transport version is 9, expected 1"),
-        (15, 99, "frame format version is 99"),
+        (15, 99, "format version 99 is not supported"),
         (23, 6, "cluster 0000000000000006, expected 0000000000000007"),
         (27, 1, "own node_id 1"),
         (44, 2, "invalid handshake byte 0x02"),
@@ -198,10 +205,42 @@ async fn invalid_hello_is_refused_with_its_cause() {
         let mut bytes = valid_bytes.clone();
         bytes[index] = byte;
         let mut stream = tokio::io::join(&bytes[..], Vec::new());
-        let message = accept_handshake(&mut stream, create_identity(1)).await.unwrap_err().to_string();
+        let message =
+            accept_handshake(&mut stream, create_identity(1), FormatVersion::V1).await.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
     let mut stream = tokio::io::join(&valid_bytes[..], Vec::new());
     let result = initiate_handshake(&mut stream, create_hello(1), NodeId(3)).await;
     assert!(matches!(result, Err(HandshakeError::WrongNode { actual: NodeId(2), expected: NodeId(3) })));
+}
+
+#[tokio::test]
+async fn hello_of_version_1_has_the_bytes_of_release_0_1_0() {
+    let expected_bytes = [
+        b"TWINPEER".as_slice(),
+        &[0, 0, 0, 1, 0, 0, 0, 1],
+        &7_u64.to_be_bytes(),
+        &2_u32.to_be_bytes(),
+        &8_u64.to_be_bytes(),
+        &9_u64.to_be_bytes(),
+        &[0],
+    ];
+    assert_eq!(encode_hello(create_hello(2)).await, expected_bytes.concat());
+}
+
+#[tokio::test]
+async fn nodes_connect_whichever_of_them_has_learned_of_the_newer_version() {
+    for dialer_version in FormatVersion::ALL {
+        for acceptor_version in FormatVersion::ALL {
+            let (mut dialer, mut acceptor) = tokio::io::duplex(1024);
+            let hello = Hello { format_version: dialer_version, ..create_hello(2) };
+            let accept = async {
+                let received = accept_handshake(&mut acceptor, create_identity(1), acceptor_version).await.unwrap();
+                super::handshake::announce_adoption(&mut acceptor).await.unwrap();
+                received
+            };
+            let (answer, received) = tokio::join!(initiate_handshake(&mut dialer, hello, NodeId(1)), accept);
+            assert_eq!((received, answer.unwrap().format_version), (hello, acceptor_version));
+        }
+    }
 }

@@ -8,7 +8,6 @@ use twinlog_proto::v1::{
     BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest, RetireReplicaRequest,
     TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
 };
-use twinlog_shard::FRAME_FORMAT_VERSION;
 use twinlog_witness::WitnessConfig;
 
 use crate::cluster::{TestCluster, create_append};
@@ -32,7 +31,7 @@ async fn execute_in_batch(client: &mut LogClient<tonic::transport::Channel>, req
 /// Returns whether node 0 answers the peer hello of a node with ID 9.
 async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
     let mut connection = network.connect(&cluster.nodes[0].info.peer_address, ServerIdentity::Node).await.unwrap();
-    let versions = [1, FRAME_FORMAT_VERSION].map(u32::to_be_bytes).concat();
+    let versions = [1, cluster.metadata.format_version].map(u32::to_be_bytes).concat();
     let hello =
         [b"TWINPEER", &versions[..], &cluster.metadata.cluster_id.to_be_bytes(), &[0, 0, 0, 9], &[0; 17]].concat();
     connection.write_all(&hello).await.is_ok() && connection.flush().await.is_ok() && connection.read_u8().await.is_ok()

@@ -1,5 +1,6 @@
 //! `twinlog cluster`.
 
+mod finalize_upgrade;
 mod init;
 mod moves;
 mod rebuild_store;
@@ -34,6 +35,7 @@ enum Command {
     Move(moves::Command),
     Recover(recover::Arguments),
     RebuildStore(rebuild_store::Arguments),
+    FinalizeUpgrade(finalize_upgrade::Arguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -49,6 +51,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Move(command) => moves::run(command, output).await,
             Command::Recover(arguments) => recover::run(arguments, output).await,
             Command::RebuildStore(arguments) => rebuild_store::run(arguments, output).await,
+            Command::FinalizeUpgrade(arguments) => finalize_upgrade::run(arguments, output).await,
         }
     })
 }

@@ -76,12 +76,15 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
     print_line(format_args!(
         "cluster {}, metadata version {}\n\
+         format:  version {}{}\n\
          nodes:   {reachable_count} of {} reachable\n\
          groups:  {total} total, {paired} paired, {solo} solo, {catching_up} catching_up, {unavailable} unavailable\n\
          exposed: {} on one copy\n\
          moving:  {} groups; {} leaders are not on their preferred node",
         status.cluster_id,
         status.metadata_version,
+        status.format_version,
+        if status.can_finalize_upgrade { "; every node is ready for `twinlog cluster finalize-upgrade`" } else { "" },
         status.nodes.len(),
         ByteSize(status.exposed_bytes).display().si(),
         status.moving_group_count,
@@ -95,7 +98,8 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             (is_working, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
         });
     }
-    let header = format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "STATE"]);
+    let header =
+        format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "RELEASE", "STATE"]);
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
 
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
@@ -160,12 +164,13 @@ fn format_node(node: &NodeSummary) -> String {
         &show_if_reachable(node.replica_count.to_string()),
         &show_if_reachable(node.leader_count.to_string()),
         &show_if_reachable(if node.is_safe_to_stop { "yes" } else { "no" }.to_owned()),
+        node.release.as_deref().unwrap_or("-"),
         &state,
     ])
 }
 
-fn format_node_row([node_id, rack, address, replicas, leaders, safety, state]: [&str; 7]) -> String {
-    format!("{node_id:<5} {rack:<8} {address:<21} {replicas:>8} {leaders:>7}  {safety:<12}  {state}")
+fn format_node_row([node_id, rack, address, replicas, leaders, safety, release, state]: [&str; 8]) -> String {
+    format!("{node_id:<5} {rack:<8} {address:<21} {replicas:>8} {leaders:>7}  {safety:<12}  {release:<7}  {state}")
 }
 
 fn format_single_copy_row([group, state, node_id, exposed, duration, remark]: [&str; 6]) -> String {

@@ -1,0 +1,142 @@
+//! Raises the format version of a cluster once every node runs a release that supports it.
+
+use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo};
+
+use crate::{ClusterEditor, ClusterError, NodeReports};
+
+/// The result of [`ClusterEditor::finalize_upgrade`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Finalization {
+    pub previous_version: u32,
+    pub format_version: u32,
+}
+
+impl ClusterEditor {
+    /// Returns what [`Self::finalize_upgrade`] would do or why it would be refused, and changes nothing.
+    pub async fn preview_finalization(&self) -> Result<Finalization, ClusterError> {
+        let (mut stored, reports) = self.load_cluster().await?;
+        raise_format_version(&mut stored.metadata, &reports)
+    }
+
+    /// Raises the format version to the newest one of this release, and returns once every node has that on disk.
+    pub async fn finalize_upgrade(&self) -> Result<Finalization, ClusterError> {
+        let (metadata, finalization) = self.edit_metadata(raise_format_version).await?;
+        let failures = self.admin.distribute_metadata(&metadata, |_| true).await;
+        if failures.is_empty() {
+            return Ok(finalization);
+        }
+        let reasons = failures.iter().map(ToString::to_string).collect();
+        Err(ClusterError::UpgradeNotConfirmed { format_version: finalization.format_version, reasons })
+    }
+}
+
+/// Sets the newest format version in `metadata`, unless one of its nodes is not known to support that.
+fn raise_format_version(metadata: &mut ClusterMetadata, reports: &NodeReports) -> Result<Finalization, ClusterError> {
+    let (previous_version, format_version) = (metadata.format_version, FormatVersion::NEWEST.get_number());
+    if previous_version < format_version {
+        let node_ids = metadata.nodes.iter().map(|node| node.node_id);
+        let reasons: Vec<_> = node_ids.filter_map(|node_id| check_node(node_id, reports).err()).collect();
+        if !reasons.is_empty() {
+            return Err(ClusterError::UpgradeBlocked { format_version, reasons });
+        }
+        metadata.format_version = format_version;
+    }
+    Ok(Finalization { previous_version, format_version })
+}
+
+/// Returns whether [`ClusterEditor::finalize_upgrade`] would raise the format version.
+pub(crate) fn can_finalize_upgrade(metadata: &ClusterMetadata, reports: &NodeReports) -> bool {
+    !metadata.allows_format_version(FormatVersion::NEWEST)
+        && metadata.nodes.iter().all(|node| check_node(node.node_id, reports).is_ok())
+}
+
+fn check_node(node_id: u32, reports: &NodeReports) -> Result<(), String> {
+    if let Some(Err(reason)) = reports.get(&node_id) {
+        return Err(format!("node {node_id} does not answer ({reason})"));
+    }
+    let info = get_node_info(node_id, reports).ok_or_else(|| format!("node {node_id} reports no release"))?;
+    check_format_support(info, FormatVersion::NEWEST.get_number())
+}
+
+fn get_node_info(node_id: u32, reports: &NodeReports) -> Option<&NodeInfo> {
+    reports.get(&node_id)?.as_ref().ok()?.info.as_ref()
+}
+
+/// Fails unless the node of `info` can run in a cluster of `format_version`.
+pub(crate) fn check_format_support(info: &NodeInfo, format_version: u32) -> Result<(), String> {
+    let newest_version = info.get_newest_format_version();
+    if newest_version >= format_version {
+        return Ok(());
+    }
+    Err(format!(
+        "node {} runs twinlog {}, which supports format versions up to {newest_version}",
+        info.node_id,
+        info.get_release()
+    ))
+}
+
+/// Returns the format version of the cluster. A node can have a newer one than the newest metadata names, if it has
+/// learned it from a peer.
+pub(crate) fn find_format_version(metadata: &ClusterMetadata, reports: &NodeReports) -> u32 {
+    let infos = reports.keys().filter_map(|node_id| get_node_info(*node_id, reports));
+    infos.map(|info| info.format_version).fold(metadata.format_version, u32::max)
+}
+
+/// Fails if `metadata` is of a later release. An edit would drop the fields that this release does not know.
+pub(crate) fn check_editable(metadata: &ClusterMetadata) -> Result<(), ClusterError> {
+    if metadata.format_version > FormatVersion::NEWEST.get_number() {
+        return Err(UnsupportedFormatVersion(metadata.format_version).into());
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::v1::{NodeDescriptor, NodeStatus};
+
+    use super::*;
+
+    fn create_metadata(format_version: u32) -> ClusterMetadata {
+        let nodes = (0..3).map(|node_id| NodeDescriptor { node_id, ..NodeDescriptor::default() }).collect();
+        ClusterMetadata { format_version, nodes, ..ClusterMetadata::default() }
+    }
+
+    fn create_report(node_id: u32, format_version: u32, newest_format_version: u32) -> Result<NodeStatus, String> {
+        let info = NodeInfo { node_id, format_version, newest_format_version, ..NodeInfo::default() };
+        Ok(NodeStatus { info: Some(info), ..NodeStatus::default() })
+    }
+
+    #[test]
+    fn every_old_or_silent_node_blocks_the_upgrade_and_is_named() {
+        let reports = [(0, create_report(0, 1, 2)), (1, create_report(1, 0, 0)), (2, Err("refused".into()))].into();
+        let mut metadata = create_metadata(1);
+        let message = raise_format_version(&mut metadata, &reports).unwrap_err().to_string();
+        assert!(message.contains("node 1 runs twinlog 0.1.0") && message.contains("node 2 does not answer (refused)"));
+        assert!(!message.contains("node 0"), "{message}");
+        assert_eq!(metadata, create_metadata(1));
+    }
+
+    #[test]
+    fn version_rises_once() {
+        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 1, 2))).collect();
+        let mut metadata = create_metadata(1);
+        for previous_version in [1, 2] {
+            let expected = Finalization { previous_version, format_version: 2 };
+            assert_eq!(raise_format_version(&mut metadata, &reports).unwrap(), expected);
+            assert_eq!(metadata, create_metadata(2));
+        }
+    }
+
+    #[test]
+    fn one_node_proves_the_newer_version() {
+        let reports = [(0, create_report(0, 1, 2)), (1, create_report(1, 2, 2)), (2, Err("refused".into()))].into();
+        assert_eq!(find_format_version(&create_metadata(1), &reports), 2);
+    }
+
+    #[test]
+    fn metadata_of_a_later_release_is_not_edited() {
+        let message = check_editable(&create_metadata(3)).unwrap_err().to_string();
+        assert!(message.contains("format version 3 is not supported"), "{message}");
+    }
+}
