@@ -1,11 +1,9 @@
 //! The end of a simulation: every group must commit again, on two identical copies.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use twinlog_cluster::MoveGoal;
-use twinlog_consensus::{
-    BlockedReason, GroupId, GroupState, Replica, ReplicaId, ReplicationSet, Role, StopReason, StoreId, Verification,
-};
+use twinlog_consensus::{GroupId, GroupState, Replica, ReplicaId, Role, StoreId};
 use twinlog_proto::{
     limits::MAX_GET_KEYS,
     v1::{AppendRequest, GetRequest, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult},
@@ -18,8 +16,10 @@ use crate::{
 };
 
 /// The bound on the time from the end of the faults until every group is paired on its placement.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The operator forces the recovery of a group that has lost storage and stays unavailable for this long.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// With a lower limit on catch-up, the load takes much of the rate, and the bound is twice as long.
+const THROTTLED_BYTES_PER_SECOND: u64 = 1 << 20;
+/// The period at which the operator looks for groups that need a forced recovery.
 const RECOVERY_DELAY: Duration = Duration::from_secs(3);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The gauges that return to 0 without load, unless something leaks.
@@ -29,8 +29,7 @@ const IDLE_GAUGES: [&str; 4] =
 impl Simulation {
     /// Ends all faults, and requires that every group becomes paired, commits, and has two correct copies.
     ///
-    /// The operator rebuilds a lost store. It forces a recovery only where the faults have destroyed
-    /// the storage that the group needs (R10, R12, R13), or where it began one earlier.
+    /// The operator rebuilds a lost store. It forces a recovery only for a documented cause, and once.
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.end_all_faults();
         if self.operator.is_store_lost {
@@ -39,27 +38,45 @@ impl Simulation {
         if self.get_metadata().version > 1 {
             self.change_cluster(None, MoveGoal::default());
         }
-        let deadline = self.now + CONVERGENCE_TIMEOUT;
-        while !self.try_run_until(RECOVERY_DELAY, |simulation| Ok(simulation.find_unsettled_group().is_none()))? {
-            if let Some(group) = self.find_unsettled_group().filter(|_| self.now >= deadline) {
-                let description = self.describe_group(group);
-                return Err(violation!(
-                    Liveness,
-                    "group {group} is not paired after {CONVERGENCE_TIMEOUT:?}: {description}"
-                ));
-            }
-            for group in 0..self.config.group_count {
-                if self.needs_forced_recovery(group) {
-                    self.recover_group(group, self.choose_kept_node(group), None)?;
-                }
-            }
-        }
+        self.wait_until_settled()?;
         self.set_request_rate(0.0);
         (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
         self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))
         })
+    }
+
+    /// Runs until every group is paired on its placement, and the status says so.
+    fn wait_until_settled(&mut self) -> Result<(), Violation> {
+        let catch_up_rate =
+            self.config.shard.catch_up_bytes_per_second.min(self.config.storage.transfer_bytes_per_second);
+        let timeout =
+            if catch_up_rate < THROTTLED_BYTES_PER_SECOND { 2 * CONVERGENCE_TIMEOUT } else { CONVERGENCE_TIMEOUT };
+        let mut deadline = self.now + timeout;
+        let mut attempts = BTreeSet::new();
+        let is_settled = |simulation: &mut Self| {
+            Ok(simulation.find_unsettled_group().is_none() && simulation.get_cluster_status()?.is_fully_paired())
+        };
+        while !self.try_run_until(RECOVERY_DELAY, is_settled)? {
+            for group in 0..self.config.group_count {
+                if let Some(cause) = self.find_recovery_cause(group)
+                    && attempts.insert(self.describe_recovery_attempt(group))
+                {
+                    self.statistics.add_count(cause.get_name(), 1);
+                    self.recover_group(group, self.choose_kept_node(group), None)?;
+                    deadline = self.now + timeout;
+                }
+            }
+            if self.now >= deadline {
+                let description = match self.find_unsettled_group() {
+                    Some(group) => format!("group {group}: {}", self.describe_group(group)),
+                    None => format!("{:?}", self.get_cluster_status()?),
+                };
+                return Err(violation!(Liveness, "not every group is paired after {timeout:?}: {description}"));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the replica of `group` on a node whose process runs.
@@ -85,11 +102,11 @@ impl Simulation {
         })
     }
 
-    fn has_storage(&self, replica_id: ReplicaId) -> bool {
+    pub(crate) fn has_storage(&self, replica_id: ReplicaId) -> bool {
         self.nodes[replica_id.node_id.0 as usize].storage_id == replica_id.storage_id
     }
 
-    fn has_valid_register(&self, group: u32) -> bool {
+    pub(crate) fn has_valid_register(&self, group: u32) -> bool {
         self.get_register(group).is_some_and(|register| register.store_id == StoreId(self.get_metadata().store_id))
     }
 
@@ -104,63 +121,6 @@ impl Simulation {
             };
             !(self.find_pair(group).is_some_and(is_settled) && self.has_valid_register(group))
         })
-    }
-
-    /// Returns whether the protocol has no way to elect a leader of `group`, or to give it a register, without an operator.
-    fn needs_forced_recovery(&self, group: u32) -> bool {
-        let is_verified = |replica: &Replica| replica.get_status().verification == Verification::Verified;
-        let has_damage = (0..self.config.node_count).any(|node_id| self.is_damaged(node_id, group));
-        let has_leader =
-            self.list_replicas(group).any(|(_, replica)| replica.get_status().group_state != GroupState::Unavailable);
-        let generation = self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max();
-        let has_stopped_replica = self.list_replicas(group).any(|(_, replica)| {
-            Some(replica.get_generation()) == generation && replica.get_status().role == Role::Stopped
-        });
-        let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation;
-        if self.operator.recovering_groups.contains(&group) && (has_stopped_replica || is_register_ahead || !has_leader)
-        {
-            return true;
-        }
-        if has_leader && self.has_valid_register(group) {
-            return false;
-        }
-        let Some(register) = self.get_register(group).filter(|_| self.has_valid_register(group)) else {
-            // Without a register, only two verified members of one pair can elect a leader.
-            let pairs: Vec<_> = self.list_replicas(group).map(|(_, replica)| replica.get_status().pair).collect();
-            let is_intact = !has_damage
-                && self.list_replicas(group).all(|(_, replica)| is_verified(replica) && replica.get_peer().is_some());
-            return !(is_intact && pairs.len() == 2 && pairs[0] == pairs[1]);
-        };
-        let has_lost_member = matches!(register.replication_set, ReplicationSet::Both(pair)
-            if pair.get_members().iter().any(|member| !self.has_storage(*member)));
-        let is_intact = |id: ReplicaId| self.has_storage(id) && !self.is_damaged(id.node_id.0, group);
-        let has_candidate = match register.replication_set {
-            ReplicationSet::Alone(survivor) => is_intact(survivor),
-            ReplicationSet::Both(pair) => (pair.get_members().into_iter())
-                .any(|member| is_intact(member) && self.get_replica(member.node_id.0, group).is_some_and(is_verified)),
-        };
-        (has_damage || has_lost_member) && !has_candidate
-    }
-
-    /// Returns the node of the leader, or else that with the newest usable log among those without corruption.
-    fn choose_kept_node(&self, group: u32) -> u32 {
-        let get_rank = |&(node_id, replica): &(u32, &Replica)| {
-            (
-                replica.get_status().group_state != GroupState::Unavailable,
-                !self.nodes[node_id as usize].is_corrupted,
-                replica.get_log().get_last_position(),
-            )
-        };
-        let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
-        let generation = self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max();
-        let is_usable = |(_, replica): &(u32, &Replica)| {
-            let is_superseded = matches!(
-                replica.get_status().blocked_reason,
-                Some(BlockedReason::Stopped(StopReason::Superseded { .. }))
-            );
-            !is_superseded && Some(replica.get_generation()) == generation && replica.get_log().get_last_index().0 > 0
-        };
-        self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
     }
 
     fn describe_group(&self, group: u32) -> String {

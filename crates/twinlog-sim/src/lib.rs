@@ -11,6 +11,7 @@ mod convergence;
 mod disk;
 mod event;
 mod fault;
+mod forced_recovery;
 mod library_client;
 mod limits;
 mod link;

@@ -80,7 +80,11 @@ impl Snapshot {
                     Some(ReplicationSet::Alone(replica_id)) => Some(replica_id.node_id.0),
                     _ => None,
                 };
-                UnpairedGroup { description: format!("{reason}; {register:?}; {replicas:?}"), survivor_node_id }
+                UnpairedGroup {
+                    description: format!("{reason}; {register:?}; {replicas:?}"),
+                    survivor_node_id,
+                    has_electable_replica: has_electable_replica(&replicas, survivor_node_id),
+                }
             });
             if log.unpaired.is_some() {
                 let best_replica = leader.or(replicas.iter().max_by_key(|(_, replica)| replica.end_offset));
@@ -92,6 +96,16 @@ impl Snapshot {
             }
         }
     }
+}
+
+/// Returns whether one of `replicas` leads or may be elected (R10), and none has stopped.
+fn has_electable_replica(replicas: &[(u32, &ReplicaStatus)], survivor_node_id: Option<u32>) -> bool {
+    let is_electable = |&(node_id, replica): &(u32, &ReplicaStatus)| match survivor_node_id {
+        _ if replica.role() == ReplicaRole::Leader => true,
+        Some(survivor_node_id) => node_id == survivor_node_id && !replica.old,
+        None => !replica.unverified,
+    };
+    replicas.iter().any(is_electable) && replicas.iter().all(|(_, replica)| replica.role() != ReplicaRole::Stopped)
 }
 
 /// Sets `restored_us` of each fault that has ended, once every group is paired. Never returns.

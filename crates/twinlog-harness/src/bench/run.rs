@@ -234,7 +234,8 @@ async fn create_final_jobs(collector: &Collector, logs: Vec<GroupLog>) -> Vec<Co
             Ok(cursor) => (job.log.start_offset, job.end_offset) = (cursor.start_offset, Some(cursor.end_offset)),
             Err(error) => {
                 let description = format!("it is reported as paired, but a read fails: {error}");
-                job.log.unpaired = Some(UnpairedGroup { description, survivor_node_id: None });
+                job.log.unpaired =
+                    Some(UnpairedGroup { description, survivor_node_id: None, has_electable_replica: true });
             }
         }
     }

@@ -52,6 +52,7 @@ pub fn accepts_unavailability(faults: &[FaultRecord], log: &GroupLog) -> bool {
     let is_destroyed = |node_id: &u32| get_faults(*node_id).any(|spec| spec.kind.destroys_storage());
     let is_rebooted = |node_id: &u32| get_faults(*node_id).any(|spec| spec.reboot);
     log.unpaired.as_ref().is_some_and(|unpaired| match unpaired.survivor_node_id {
+        _ if unpaired.has_electable_replica => false,
         Some(node_id) => is_destroyed(&node_id),
         None => {
             log.node_ids.iter().any(is_destroyed)

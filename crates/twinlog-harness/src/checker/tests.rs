@@ -366,6 +366,10 @@ fn unavailable_group_is_accepted_only_if_the_storage_that_it_needs_was_destroyed
         test.get_log().unpaired = Some(UnpairedGroup { survivor_node_id, ..UnpairedGroup::default() });
         faults.iter().for_each(|arguments| _ = test.add_fault(arguments, 5000..6000));
         test.assert_violations(if is_accepted { &[] } else { &[NotRestored] });
+        let unpaired = test.get_log().unpaired.clone();
+        test.get_log().unpaired.iter_mut().for_each(|unpaired| unpaired.has_electable_replica = true);
+        test.assert_violations(&[NotRestored]);
+        test.get_log().unpaired = unpaired;
         test.history.faults.iter_mut().for_each(|record| record.restored_us = Some(7000));
         test.assert_violations(&[NotRestored]);
     }

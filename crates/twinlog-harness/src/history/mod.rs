@@ -195,6 +195,8 @@ pub struct UnpairedGroup {
     pub description: String,
     /// The only node in the replication set of the group's register, if it names one.
     pub survivor_node_id: Option<u32>,
+    /// Whether a replica leads or may be elected, and none has stopped. The group must then pair by itself.
+    pub has_electable_replica: bool,
 }
 
 impl OperationKind {

@@ -1,0 +1,156 @@
+//! The documented cases in which a group cannot pair again without an operator, and the operator's choice then.
+
+use twinlog_consensus::{
+    BlockedReason, Generation, GroupState, Replica, ReplicaId, ReplicationSet, Role, StopReason, Verification,
+};
+
+use crate::Simulation;
+
+/// Why a group needs a forced recovery. docs/runbook.md describes each case.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RecoveryCause {
+    /// A forced recovery has retired a replica or written the register, and has not completed.
+    InterruptedRecovery,
+    /// The register names one replica alone, and a fault destroyed that replica's storage.
+    LostSurvivor,
+    /// A fault destroyed one replica's storage, and the other was destroyed or rebooted before it had fenced.
+    LostPair,
+    /// The store was lost, and a replica was rebooted, destroyed or replaced before the group had a new register.
+    LostRegister,
+}
+
+/// The circumstances of a forced recovery. The operator repeats one only if they have changed.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecoveryAttempt {
+    group: u32,
+    /// An injected flush error that strikes late interrupts the recovery.
+    pending_flush_error_count: u32,
+    /// An empty node learns of earlier recoveries from the first attempt. `twinlog cluster recover` then repeats it.
+    is_kept_replica_superseded: bool,
+}
+
+impl RecoveryCause {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::InterruptedRecovery => "limit_interrupted_recovery",
+            Self::LostSurvivor => "limit_lost_survivor",
+            Self::LostPair => "limit_lost_pair",
+            Self::LostRegister => "limit_lost_register",
+        }
+    }
+}
+
+fn get_verification(replica: &Replica) -> Verification {
+    replica.get_status().verification
+}
+
+fn is_committing(replica: &Replica) -> bool {
+    replica.get_status().group_state != GroupState::Unavailable
+}
+
+fn is_superseded(replica: &Replica) -> bool {
+    matches!(replica.get_status().blocked_reason, Some(BlockedReason::Stopped(StopReason::Superseded { .. })))
+}
+
+impl Simulation {
+    pub(crate) fn describe_recovery_attempt(&self, group: u32) -> RecoveryAttempt {
+        RecoveryAttempt {
+            group,
+            pending_flush_error_count: self.nodes.iter().map(|node| node.flush_error_count).sum(),
+            is_kept_replica_superseded: self
+                .get_replica(self.choose_kept_node(group), group)
+                .is_some_and(is_superseded),
+        }
+    }
+
+    /// Returns why the protocol can neither elect a leader of `group` nor give it a register, if a documented limit
+    /// says so. It judges by the state and by the injected faults, never by how long the group has waited.
+    pub(crate) fn find_recovery_cause(&self, group: u32) -> Option<RecoveryCause> {
+        if self.is_recovery_interrupted(group) {
+            return Some(RecoveryCause::InterruptedRecovery);
+        }
+        let Some(register) = self.get_register(group).filter(|_| self.has_valid_register(group)) else {
+            return (!self.can_create_register(group)).then_some(RecoveryCause::LostRegister);
+        };
+        if self.list_replicas(group).any(|(_, replica)| is_committing(replica)) {
+            return None;
+        }
+        match register.replication_set {
+            ReplicationSet::Alone(survivor) => {
+                self.is_replica_destroyed(survivor, group).then_some(RecoveryCause::LostSurvivor)
+            }
+            ReplicationSet::Both(pair) => {
+                let is_verified = |member: &ReplicaId| {
+                    self.find_member(*member, group).map(get_verification) == Some(Verification::Verified)
+                };
+                let members = pair.get_members();
+                let has_destroyed_member = members.iter().any(|member| self.is_replica_destroyed(*member, group));
+                (has_destroyed_member && !members.iter().any(is_verified)).then_some(RecoveryCause::LostPair)
+            }
+        }
+    }
+
+    /// Returns the node that an interrupted recovery has kept, or that of the leader, or else that with the newest
+    /// usable log among those without corruption.
+    pub(crate) fn choose_kept_node(&self, group: u32) -> u32 {
+        let is_recovering = |node_id: u32, replica: &Replica| {
+            self.get_register(group).is_some_and(|register| {
+                register.generation > replica.get_generation()
+                    && matches!(register.replication_set, ReplicationSet::Alone(kept) if kept.node_id.0 == node_id)
+            })
+        };
+        let get_rank = |&(node_id, replica): &(u32, &Replica)| {
+            (
+                is_recovering(node_id, replica),
+                is_committing(replica),
+                !self.nodes[node_id as usize].is_corrupted,
+                replica.get_log().get_last_position(),
+            )
+        };
+        let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
+        let generation = self.find_newest_generation(group);
+        let is_usable = |(_, replica): &(u32, &Replica)| {
+            !is_superseded(replica)
+                && Some(replica.get_generation()) == generation
+                && replica.get_log().get_last_index().0 > 0
+        };
+        self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
+    }
+
+    fn find_newest_generation(&self, group: u32) -> Option<Generation> {
+        self.list_replicas(group).map(|(_, replica)| replica.get_generation()).max()
+    }
+
+    fn is_recovery_interrupted(&self, group: u32) -> bool {
+        let generation = self.find_newest_generation(group);
+        let has_retired_replica = self.list_replicas(group).any(|(_, replica)| {
+            Some(replica.get_generation()) == generation && replica.get_status().role == Role::Stopped
+        });
+        let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation;
+        self.operator.recovering_groups.contains(&group) && (has_retired_replica || is_register_ahead)
+    }
+
+    /// Without a register, only two verified members of one pair can elect a leader, which then creates it (R13).
+    fn can_create_register(&self, group: u32) -> bool {
+        self.list_replicas(group).filter_map(|(_, replica)| replica.get_status().pair).any(|pair| {
+            let [first, second] = pair.get_members();
+            first != second
+                && [first, second].into_iter().all(|member| {
+                    self.find_member(member, group).is_some_and(|replica| {
+                        get_verification(replica) == Verification::Verified && replica.get_status().pair == Some(pair)
+                    })
+                })
+        })
+    }
+
+    fn find_member(&self, member: ReplicaId, group: u32) -> Option<&Replica> {
+        self.get_replica(member.node_id.0, group).filter(|_| self.has_storage(member))
+    }
+
+    /// Returns whether a fault has damaged the member's storage, and the member is missing or old as a result.
+    fn is_replica_destroyed(&self, member: ReplicaId, group: u32) -> bool {
+        let verification = self.find_member(member, group).map(get_verification);
+        !self.has_storage(member)
+            || (self.is_damaged(member.node_id.0, group) && matches!(verification, None | Some(Verification::Old)))
+    }
+}
