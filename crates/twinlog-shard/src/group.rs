@@ -14,8 +14,8 @@ use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
 use crate::host::{Host, ReplicaHandle, UnflushedWrite};
 use crate::peers::frame::Item;
-use crate::reconcile::ReconcileState;
-use crate::replication::Streams;
+use crate::reconcile::{FullPeerFence, ReconcileState};
+use crate::replication::{CommitMonitor, Streams};
 
 /// This node's replica of one group.
 pub(crate) struct Group {
@@ -27,6 +27,8 @@ pub(crate) struct Group {
     pub calls: GroupCalls,
     pub streams: Streams,
     pub reconcile: ReconcileState,
+    pub full_peer_fence: FullPeerFence,
+    pub commit_monitor: CommitMonitor,
     pub status_observer: StatusObserver,
     is_ready: bool,
 }
@@ -44,6 +46,8 @@ impl Group {
             calls: GroupCalls::default(),
             streams: Streams::default(),
             reconcile: ReconcileState::default(),
+            full_peer_fence: FullPeerFence::default(),
+            commit_monitor: CommitMonitor::default(),
             status_observer: StatusObserver::default(),
             is_ready: false,
         };
@@ -83,6 +87,7 @@ impl Group {
         }
         self.resume_calls(host);
         self.replicate_log(host);
+        self.observe_commits(host.now.monotonic);
         self.is_ready = false;
         // A status change during this call may allow the next step.
         if self.reconcile.has_status_changed {

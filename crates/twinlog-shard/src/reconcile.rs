@@ -3,12 +3,15 @@
 //! Consensus makes each of these safe at any time. This module only chooses the time, from the current state and not
 //! from events, so a group that has not settled is simply reconciled again at the next tick.
 
+mod full_disk;
+
 use std::mem;
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status};
 use twinlog_proto::v1::GroupPlacement;
 
+pub(crate) use self::full_disk::FullPeerFence;
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
@@ -73,6 +76,12 @@ impl Group {
         self.reconcile.has_status_changed = true;
         host.unsettled_groups.insert(self.id);
         self.mark_ready(host);
+    }
+
+    /// Schedules a reconciliation for the next tick.
+    pub fn request_reconcile_at_tick(&mut self, host: &mut Host) {
+        self.reconcile.is_settled = false;
+        host.unsettled_groups.insert(self.id);
     }
 
     /// Returns the replicas with which this one exchanges messages. The leader may repeat another.
@@ -168,6 +177,7 @@ impl Group {
         }
         let peer = self.replica.get_peer();
         let is_peer_healthy = peer.is_some_and(|peer| host.peers.get_suspicion(peer) == Suspicion::None);
+        self.log_lost_trim(host);
         self.fence_failed_peer(host);
         self.cancel_stalled_move(host);
 
@@ -191,13 +201,20 @@ impl Group {
 
     /// Starts a solo subterm if the peer has failed, or would hold up commits while it catches up (R1, R3).
     fn fence_failed_peer(&mut self, host: &mut Host) {
-        if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
-            return;
+        let needs_space = self.full_peer_fence.take_request();
+        match self.replica.get_commit_mode() {
+            Some(CommitMode::Paired | CommitMode::Moving) => {}
+            Some(CommitMode::Solo) => {
+                self.record_successful_fence();
+                return;
+            }
+            Some(CommitMode::Fencing) | None => return,
         }
         let threshold = if self.calls.is_empty() { Suspicion::FenceIdle } else { Suspicion::FenceBusy };
         let cause = match self.replica.get_peer() {
             None => Some("the replica has no peer"),
             Some(peer) if host.peers.get_suspicion(peer) >= threshold => host.peers.describe_failure(peer),
+            Some(_) if needs_space => Some("the peer's disk is full"),
             Some(peer) if self.is_far_behind(host, peer) => Some("the peer is too far behind"),
             Some(_) => None,
         };
@@ -231,6 +248,9 @@ impl Group {
         {
             return false;
         }
+        if host.peers.is_disk_full(follower) && !self.may_pair_with_full_follower(host) {
+            return false;
+        }
         let is_rejoin_allowed = host.peers.nodes.get(&follower.node_id).is_some_and(|peer| {
             peer.detector.is_rejoin_allowed(host.now.monotonic, &host.config) && !peer.detector.get_report().is_stopping
         });
@@ -239,7 +259,8 @@ impl Group {
             && self.step_replica(host, |replica, context| replica.pair_with(context, follower)).is_ok()
     }
 
-    /// Hands over the leadership if this node stops or is not the preferred one (R15). Returns whether it may stay.
+    /// Hands over the leadership if this node stops, is full or is not the preferred one (R15).
+    /// Returns whether it may stay.
     fn reconcile_leadership(
         &mut self,
         host: &mut Host,
@@ -256,13 +277,19 @@ impl Group {
         }
         self.reconcile.transfer_deadline = None;
         let is_stopping = host.lifecycle != Lifecycle::Running;
-        if !is_stopping && placement.primary_node_id == host.get_node_id().0 {
+        let is_leaving_full_disk = self.can_leave_full_disk(host);
+        let is_peer_full = self.replica.get_peer().is_some_and(|peer| host.peers.is_disk_full(peer));
+        let own_node_id = host.get_node_id().0;
+        let is_preferred =
+            placement.primary_node_id == own_node_id || (placement.secondary_node_id == own_node_id && is_peer_full);
+        if is_preferred && !is_stopping && !is_leaving_full_disk {
             return true;
         }
         let Some(peer) = self.replica.get_peer().and_then(|peer| host.peers.get_healthy_peer(peer)) else {
             return false;
         };
         let is_due = is_stopping
+            || (is_leaving_full_disk && now >= self.reconcile.next_transfer_at)
             || (is_peer_placed
                 && peer.detector.get_healthy_duration(now) >= host.config.leader_return_delay
                 && now >= self.reconcile.next_transfer_at

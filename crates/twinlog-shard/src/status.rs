@@ -48,6 +48,10 @@ impl Shard {
         api::NodeStatus {
             replicas,
             peers: peers.collect(),
+            disk_space: Some(api::DiskSpace {
+                full: host.storage.get_pressure().is_disk_full,
+                spare_bytes: host.storage.get_usable_disk_bytes(),
+            }),
             counters: collect_metrics(MetricKind::Counter, &mut host.counters.list_values().chain(witness_counters)),
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter()),
             ..Default::default()
@@ -65,7 +69,9 @@ impl Group {
             Role::Learner => api::ReplicaRole::Learner,
             Role::Stopped => api::ReplicaRole::Stopped,
         };
+        let commit_stall = self.describe_commit_stall(host);
         let state = match status.group_state {
+            _ if commit_stall.is_some() => api::GroupState::Unavailable,
             GroupState::Unavailable => api::GroupState::Unavailable,
             GroupState::Paired => api::GroupState::Paired,
             GroupState::Solo => api::GroupState::Solo,
@@ -91,9 +97,13 @@ impl Group {
             exposed_bytes: if status.role == Role::Leader { exposed_bytes } else { 0 },
             unverified: status.verification != Verification::Verified,
             old: status.verification == Verification::Old,
+            commit_stalled: commit_stall.is_some(),
+            stored_bytes: host.storage.get_stored_bytes(log),
+            lacks_disk_space: host.storage.lacks_space_for_snapshot(self.id),
             blocked_reason: status
                 .blocked_reason
                 .map(|reason| reason.to_string())
+                .or(commit_stall)
                 .or(register_problem)
                 .unwrap_or_default(),
             learner_node_id: status.learner.map(|learner| learner.node_id.0),

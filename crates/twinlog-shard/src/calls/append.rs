@@ -146,7 +146,7 @@ impl Group {
             self.check_producer_expiry(host, producer_id, is_producer_expired, &mut append.new_producer_proof)?;
             self.check_sequence(producer_id, request, header)?;
         }
-        check_storage_pressure(host)?;
+        self.check_capacity(host, request.min_copies).map_err(EarlyExit::Refuse)?;
         let first_offset = self.get_tail_state().get_next_offset();
         let outcome = if request.min_copies == 2 && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
             let message = format!("min_copies is 2, and group {} commits on one copy", self.id);
@@ -301,19 +301,6 @@ fn get_ready_value<T>(lookup: Result<Lookup<T>, StorageError>) -> Result<T, Earl
         Ok(Lookup::Pending(ticket)) => Err(EarlyExit::ReadDisk(ticket)),
         Err(error) => Err(EarlyExit::Refuse(convert_storage_error(error))),
     }
-}
-
-fn check_storage_pressure(host: &mut Host) -> Result<(), EarlyExit> {
-    let pressure = host.storage.get_pressure();
-    let (code, cause) = if pressure.is_disk_full {
-        (ErrorCode::DiskFull, "has less free disk space than min_free_disk_bytes")
-    } else if pressure.is_memory_full {
-        host.counters.overloaded_calls += 1;
-        (ErrorCode::Overloaded, "receives records faster than it writes segments")
-    } else {
-        return Ok(());
-    };
-    Err(EarlyExit::Refuse(api::Error::not_applied(code, format!("node {} {cause}", host.get_node_id()))))
 }
 
 /// Returns the records of `request` as they are logged: a balance change becomes its resulting balance.

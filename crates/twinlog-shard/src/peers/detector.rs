@@ -44,7 +44,6 @@ pub(crate) struct OwnHealth {
     pub resumed_at: MonotonicTime,
     /// The last time at which this node's own flush was slow. Nodes that share a disk stall together.
     pub flush_slow_at: MonotonicTime,
-    pub is_disk_full: bool,
 }
 
 /// Decides how far one peer node is suspected.
@@ -114,10 +113,17 @@ impl FailureDetector {
         }
         self.has_connected = true;
         self.has_process_exited = false;
-        self.record_frame(now, LinkReport::default());
+        // The disk counts as full until a frame says otherwise.
+        self.record_frame(now, LinkReport { is_disk_full: self.report.is_disk_full, ..LinkReport::default() });
     }
 
     pub fn record_frame(&mut self, now: MonotonicTime, report: LinkReport) {
+        // A disk that fills repeatedly delays the rejoin like any other failure, although it raises no suspicion.
+        match (self.report.is_disk_full, report.is_disk_full) {
+            (false, true) => self.count_failure(now),
+            (true, false) => self.healthy_since = now,
+            _ => {}
+        }
         self.last_frame_at = now;
         self.report = report;
     }
@@ -150,10 +156,14 @@ impl FailureDetector {
         if suspicion == Suspicion::None {
             self.healthy_since = now;
         } else if previous == Suspicion::None && !self.report.is_stopping {
-            let is_recent = now.duration_since(self.healthy_since) < FLAP_WINDOW;
-            self.recent_failure_count = if is_recent { self.recent_failure_count.saturating_add(1) } else { 1 };
+            self.count_failure(now);
         }
         Some(previous)
+    }
+
+    fn count_failure(&mut self, now: MonotonicTime) {
+        let is_recent = now.duration_since(self.healthy_since) < FLAP_WINDOW;
+        self.recent_failure_count = if is_recent { self.recent_failure_count.saturating_add(1) } else { 1 };
     }
 
     /// Returns when continued silence raises the suspicion.
@@ -175,9 +185,7 @@ impl FailureDetector {
         if self.has_process_exited {
             return (Duration::MAX, "the peer's process has exited");
         }
-        if self.report.is_disk_full && !own_health.is_disk_full {
-            return (Duration::MAX, "the peer's disk is full");
-        }
+
         // The peer's own silence reveals a link that works in one direction only.
         let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
         let flush_duration = self.report.flush_duration.min(now.duration_since(own_health.flush_slow_at));

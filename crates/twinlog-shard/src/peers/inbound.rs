@@ -10,6 +10,11 @@ use crate::{Lane, LinkId, Output, Shard};
 impl Shard {
     pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
         let Some(&(node_id, lane)) = self.host.peers.links.get(&link_id) else { return };
+        if lane == Lane::Bulk
+            && let Some(peer) = self.host.peers.nodes.get_mut(&node_id)
+        {
+            peer.bulk_activity_at = self.host.now.monotonic;
+        }
         let result = match lane {
             Lane::Replication => self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string()),
             Lane::Bulk => self.host.storage.handle_transfer_message(node_id, frame).map_err(|error| error.to_string()),

@@ -22,6 +22,8 @@ use crate::{Lane, LinkId};
 pub(crate) struct Peer {
     pub link: Option<Link>,
     pub bulk_link_id: Option<LinkId>,
+    /// When the bulk connection was established, or last delivered a frame.
+    bulk_activity_at: MonotonicTime,
     pub detector: FailureDetector,
     /// The process of the latest connection. It outlives the connection.
     pub last_process: Option<twinlog_consensus::ProcessId>,
@@ -47,6 +49,10 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
+    /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
+    full_node_ids: BTreeSet<NodeId>,
+    /// Since when this node has withheld the replication window of its peers.
+    window_withheld_since: Option<MonotonicTime>,
 }
 
 impl PeerTable {
@@ -55,6 +61,7 @@ impl PeerTable {
         self.nodes.entry(node_id).or_insert_with(|| Peer {
             link: None,
             bulk_link_id: None,
+            bulk_activity_at: grace_end,
             detector: FailureDetector::new(grace_end),
             last_process: None,
             blocked_groups: VecDeque::new(),
@@ -85,6 +92,15 @@ impl PeerTable {
             return Some("the peer's node runs on another disk");
         }
         peer.detector.get_failure_cause()
+    }
+
+    /// Returns whether the disk of this node or of any peer is full.
+    pub fn has_full_disk(&self) -> bool {
+        !self.full_node_ids.is_empty()
+    }
+
+    pub fn is_disk_full(&self, replica_id: ReplicaId) -> bool {
+        self.full_node_ids.contains(&replica_id.node_id)
     }
 
     /// Returns whether the latest report of `node_id` says that it stops gracefully.

@@ -11,6 +11,11 @@ use super::report::LinkReport;
 use crate::shutdown::Lifecycle;
 use crate::{Lane, LinkId, Output, Shard};
 
+/// Withholding the replication window for this many times `disk_stall_timeout` counts as a stalled flush.
+const CHECKPOINT_STALL_FACTOR: u32 = 10;
+/// A live peer answers the probes of a transfer, which are 2 s apart.
+const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
+
 impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, lane: Lane, remote: ProcessId) {
         let node_id = remote.replica_id.node_id;
@@ -28,6 +33,7 @@ impl Shard {
         let peer = self.host.peers.get_or_insert(node_id, now);
         if lane == Lane::Bulk {
             peer.bulk_link_id = Some(link_id);
+            peer.bulk_activity_at = now;
             return;
         }
         let was_running = peer.last_process.replace(remote) == Some(remote);
@@ -62,6 +68,16 @@ impl Shard {
     pub(crate) fn close_link(&mut self, link_id: LinkId) {
         self.host.outputs.push(Output::CloseLink { link_id });
         self.handle_link_closed(link_id);
+    }
+
+    /// Replaces the bulk connection to `node_id` after a failed transfer, if it has delivered nothing for long.
+    pub(crate) fn close_silent_bulk_link(&mut self, node_id: NodeId) {
+        if let Some(peer) = self.host.peers.nodes.get(&node_id)
+            && let Some(link_id) = peer.bulk_link_id
+            && self.host.now.monotonic.duration_since(peer.bulk_activity_at) >= MAX_BULK_SILENCE
+        {
+            self.close_link(link_id);
+        }
     }
 
     /// Records that this process did not run for `pause`.
@@ -102,7 +118,7 @@ impl Shard {
         if self.get_flush_duration() >= self.host.config.disk_stall_timeout / 2 {
             self.host.peers.own_health.flush_slow_at = now;
         }
-        self.host.peers.own_health.is_disk_full = self.host.storage.get_pressure().is_disk_full;
+        self.update_full_disks();
         let own_health = self.host.peers.own_health;
         let mut changes = Vec::new();
         for (&node_id, peer) in &mut self.host.peers.nodes {
@@ -119,6 +135,28 @@ impl Shard {
                 tracing::info!(peer = node_id.0, "peer has recovered");
             }
             self.notify_groups_of_peer(node_id, previous == Suspicion::None || suspicion == Suspicion::None);
+        }
+    }
+
+    /// Reconciles the groups of each node whose disk has become full or has space again.
+    fn update_full_disks(&mut self) {
+        let host = &mut self.host;
+        let own_node_id = host.get_node_id();
+        let peer_states = host.peers.nodes.iter().map(|(id, peer)| (*id, peer.detector.get_report().is_disk_full));
+        let states = peer_states.chain([(own_node_id, host.storage.get_pressure().is_disk_full)]);
+        let full_node_ids: BTreeSet<NodeId> = states.filter(|(_, is_full)| *is_full).map(|(id, _)| id).collect();
+        if full_node_ids == host.peers.full_node_ids {
+            return;
+        }
+        let changed_node_ids = &full_node_ids ^ &host.peers.full_node_ids;
+        host.peers.full_node_ids = full_node_ids;
+        for node_id in changed_node_ids {
+            if node_id == own_node_id {
+                self.report_to_peers();
+                self.groups.for_each_group(|group| group.request_reconcile(&mut self.host));
+            } else {
+                self.notify_groups_of_peer(node_id, false);
+            }
         }
     }
 
@@ -143,6 +181,11 @@ impl Shard {
         let flush_duration = self.get_flush_duration();
         let host = &mut self.host;
         let pressure = host.storage.get_pressure();
+        // Withholding the window makes leaders wait for a checkpoint. Uncommitted entries are no reason to: they leave the
+        // memory only after further replication, and the peer may be waiting in the same way.
+        let is_window_withheld = host.storage.is_checkpoint_behind();
+        let withheld_since = host.peers.window_withheld_since.unwrap_or(host.now.monotonic);
+        host.peers.window_withheld_since = is_window_withheld.then_some(withheld_since);
         let format_version = host.get_format_version();
         let report = LinkReport {
             metadata_version: host.metadata.version,
@@ -154,8 +197,7 @@ impl Shard {
         };
         for peer in host.peers.nodes.values_mut() {
             let Some(link) = &mut peer.link else { continue };
-            // Withholding the window makes leaders wait until checkpoints have caught up.
-            if !pressure.is_memory_full {
+            if !is_window_withheld {
                 link.record_flush(host.storage.get_durable_sequence());
             }
             let silence = peer.detector.get_silence(host.now.monotonic);
@@ -175,9 +217,15 @@ impl Shard {
         self.host.peers.nodes.values().filter_map(|peer| peer.detector.get_next_deadline(&self.host.config)).min()
     }
 
+    /// Returns for how long the disk has held up replication: by a flush, or by a checkpoint that is long overdue.
     fn get_flush_duration(&self) -> Duration {
-        let start_time = self.host.storage.get_flush_start_time();
-        start_time.map_or(Duration::ZERO, |start_time| self.host.now.monotonic.duration_since(start_time))
+        let host = &self.host;
+        let checkpoint_deadline = host
+            .peers
+            .window_withheld_since
+            .map(|since| since + host.config.disk_stall_timeout * CHECKPOINT_STALL_FACTOR);
+        let start_time = host.storage.get_flush_start_time().into_iter().chain(checkpoint_deadline).min();
+        start_time.map_or(Duration::ZERO, |start_time| host.now.monotonic.duration_since(start_time))
     }
 
     /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.

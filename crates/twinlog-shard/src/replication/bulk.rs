@@ -2,23 +2,44 @@
 //!
 //! Storage moves, paces and verifies the data.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, LogIndex, LogSummary, NodeId, ReplicaId, StorageId};
+use twinlog_consensus::{GroupId, LogIndex, LogSummary, MonotonicTime, NodeId, ReplicaId, StorageId};
 use twinlog_storage::TransferOutcome;
 
-use super::{CatchUpScheduler, Phase};
+use super::{CatchUpScheduler, Phase, Streams};
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
 
 /// The most outgoing transfers of a node. Several are needed to hide the flushes at the end of each.
 const MAX_TRANSFERS: usize = 8;
+/// The pause after a failed transfer doubles up to the maximum. A follower without space refuses each offer.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// What a follower lacked at the start of a transfer.
 pub(super) struct Transfer {
     pub follower: ReplicaId,
     next_index: LogIndex,
     bytes: u64,
+    /// Set if this transfer has failed: when the next may start.
+    retry_at: MonotonicTime,
+    /// The pause after the last of the consecutive failures.
+    retry_delay: Duration,
+}
+
+impl Streams {
+    /// Returns whether the pause after a failed transfer to `follower` has ended.
+    pub(super) fn is_transfer_due(&self, host: &Host, follower: ReplicaId) -> bool {
+        let is_waiting = |transfer: &Transfer| transfer.follower == follower && host.now.monotonic < transfer.retry_at;
+        !self.last_transfers.iter().any(is_waiting)
+    }
+
+    fn find_last_transfer(&mut self, follower: ReplicaId) -> Option<&mut Transfer> {
+        self.last_transfers.iter_mut().find(|transfer| transfer.follower == follower)
+    }
 }
 
 impl Shard {
@@ -43,12 +64,17 @@ impl Shard {
         let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
         host.catch_up.transferring_groups.remove(&group_id);
-        match outcome {
-            TransferOutcome::Completed(_) => {
-                group.streams.set_phase(follower, Phase::Behind);
-                group.resynchronize_with(host, follower);
-            }
-            TransferOutcome::Failed => group.restart_after_failure(host, follower, &"the bulk transfer failed"),
+        if let Some(transfer) = group.streams.find_last_transfer(follower) {
+            transfer.retry_delay = match outcome {
+                TransferOutcome::Completed(_) => Duration::ZERO,
+                TransferOutcome::Failed => (transfer.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+            };
+            transfer.retry_at = host.now.monotonic + transfer.retry_delay;
+        }
+        group.streams.set_phase(follower, Phase::Behind);
+        group.resynchronize_with(host, follower);
+        if outcome == TransferOutcome::Failed {
+            self.close_silent_bulk_link(node_id);
         }
     }
 
@@ -72,9 +98,17 @@ impl Shard {
 }
 
 impl Group {
-    /// Returns whether the entries from `next_index` are trimmed, or are cheaper to send as segments.
+    /// Returns whether the entries from `next_index` are trimmed, are cheaper to send as segments, or may not fit.
     pub(super) fn needs_transfer(&self, host: &Host, follower: ReplicaId, next_index: LogIndex) -> bool {
         let log = host.get_log(self.id);
+        if host.peers.is_disk_full(follower)
+            && self
+                .replica
+                .get_follower_progress(follower)
+                .is_some_and(|progress| self.is_out_of_space(host, follower, progress))
+        {
+            return next_index <= log.get_checkpoint_index();
+        }
         // New segments can appear during every transfer, whereas catch-up by entries always converges. So a further
         // transfer must be at most half as large as the last one.
         let is_completed = |transfer: &&Transfer| transfer.follower == follower && transfer.next_index < next_index;
@@ -91,6 +125,11 @@ impl Group {
         log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(log.get_checkpoint_index()))
     }
 
+    pub(super) fn queue_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
+        self.streams.set_phase(follower, Phase::AwaitingTransfer);
+        host.catch_up.transfer_queue.push_back((self.id, follower));
+    }
+
     fn start_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
         self.drop_outdated_streams(host);
         if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
@@ -100,7 +139,8 @@ impl Group {
         // Segments that appeared while the stream was queued can put the transfer above its size limit.
         if !self.needs_transfer(host, follower, next_index) {
             self.streams.set_phase(follower, Phase::Behind);
-            return self.queue_catch_up(host, follower);
+            self.mark_ready(host);
+            return;
         }
         let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
         match host.storage.start_transfer(self.id, follower.node_id, context) {
@@ -108,8 +148,16 @@ impl Group {
                 host.counters.bulk_transfers += 1;
                 host.catch_up.transferring_groups.insert(self.id);
                 let bytes = self.get_segment_bytes_from(host, next_index);
+                let retry_delay =
+                    self.streams.find_last_transfer(follower).map_or(Duration::ZERO, |last| last.retry_delay);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
-                self.streams.last_transfers.push(Transfer { follower, next_index, bytes });
+                self.streams.last_transfers.push(Transfer {
+                    follower,
+                    next_index,
+                    bytes,
+                    retry_at: host.now.monotonic,
+                    retry_delay,
+                });
                 self.streams.set_phase(follower, Phase::Transferring);
             }
             Err(error) => self.restart_after_failure(host, follower, &error),

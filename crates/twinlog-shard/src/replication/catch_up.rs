@@ -184,8 +184,7 @@ impl Group {
             return None;
         }
         if self.needs_transfer(host, follower, progress.next_index) {
-            self.streams.set_phase(follower, Phase::AwaitingTransfer);
-            host.catch_up.transfer_queue.push_back((self.id, follower));
+            self.queue_transfer(host, follower);
             return None;
         }
         let lag_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());

@@ -5,6 +5,8 @@
 
 mod bulk;
 mod catch_up;
+mod commit_monitor;
+mod full_follower;
 
 use std::mem;
 
@@ -15,6 +17,7 @@ use twinlog_consensus::{
 use twinlog_storage::{Lookup, Ticket};
 
 pub(crate) use self::catch_up::{CatchUpScheduler, PeerCatchUp};
+pub(crate) use self::commit_monitor::CommitMonitor;
 use crate::Shard;
 use crate::group::Group;
 use crate::host::Host;
@@ -155,7 +158,7 @@ impl Group {
         self.drop_outdated_streams(host);
         for stream in self.streams.streams.clone() {
             let is_due = self.replica.get_follower_progress(stream.follower).is_some_and(|p| p.is_commit_index_due);
-            if is_due && matches!(stream.phase, Phase::Live(_)) {
+            if is_due && (stream.is_blocked || matches!(stream.phase, Phase::Live(_))) {
                 self.send_append(host, stream.follower, Entries::new());
             }
         }
@@ -212,13 +215,20 @@ impl Group {
             self.streams.streams.push(stream);
             Phase::Behind
         });
+        if host.peers.has_full_disk() && self.is_out_of_space(host, follower, progress) {
+            self.replicate_without_entries(host, follower, progress);
+            return;
+        }
         let is_paired =
             || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);
         match phase {
             Phase::Live(_) => self.send_without_pacing(host, follower),
-            Phase::Behind | Phase::Queued if host.now.monotonic < self.streams.retry_at => {}
+            Phase::Behind | Phase::Queued if host.now.monotonic < self.streams.retry_at => {
+                self.request_reconcile_at_tick(host)
+            }
             Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(host, follower),
-            Phase::Behind => self.queue_catch_up(host, follower),
+            Phase::Behind if self.streams.is_transfer_due(host, follower) => self.queue_catch_up(host, follower),
+            Phase::Behind => self.request_reconcile_at_tick(host),
             Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
         }
     }
@@ -242,6 +252,10 @@ impl Group {
             {
                 if !mem::replace(&mut stream.is_blocked, true) {
                     peer.blocked_groups.push_back(self.id);
+                }
+                // The follower can move entries out of its memory only once it knows that they are committed.
+                if progress.is_commit_index_due {
+                    self.schedule_commit_notice(host);
                 }
                 return;
             }

@@ -24,6 +24,8 @@ pub(crate) struct ReplicaTable {
     dirty_group_ids: Vec<GroupId>,
     pub garbage: Garbage,
     pub memtable_bytes: u64,
+    /// The part of `memtable_bytes` that is applied, and that a checkpoint can therefore free.
+    applied_memtable_bytes: u64,
     pub cache_bytes: u64,
     /// The memory of the entries that were applied since the last checkpoint started.
     pub applied_bytes: u64,
@@ -50,6 +52,7 @@ impl ReplicaTable {
             dirty_group_ids: Vec::new(),
             garbage: Vec::new(),
             memtable_bytes: 0,
+            applied_memtable_bytes: 0,
             cache_bytes: 0,
             applied_bytes: 0,
             has_new_trim: false,
@@ -73,6 +76,11 @@ impl ReplicaTable {
 
     pub fn get_logs(&self) -> impl ExactSizeIterator<Item = &GroupLog> {
         self.logs.values().map(Box::as_ref)
+    }
+
+    /// Returns the memory of the entries that a checkpoint can free.
+    pub fn get_applied_memtable_bytes(&self) -> u64 {
+        self.applied_memtable_bytes
     }
 
     /// Returns the IDs of all groups in ascending order.
@@ -110,6 +118,7 @@ impl ReplicaTable {
     pub fn remove_replica(&mut self, group_id: GroupId) -> Result<(), StorageError> {
         let log = self.logs.remove(&group_id).ok_or(StorageError::UnknownGroup(group_id))?;
         self.memtable_bytes -= log.get_memtable_bytes();
+        self.applied_memtable_bytes -= count_applied_bytes(&log);
         self.cache_bytes -= log.get_cache_bytes();
         self.garbage.push(log);
         Ok(())
@@ -164,6 +173,7 @@ impl ReplicaTable {
             Ok((log.apply_entries(commit_index, &key_hasher)?, log.get_state().get_start_offset()))
         })?;
         self.applied_bytes += applied_bytes;
+        self.applied_memtable_bytes += applied_bytes;
         self.has_new_trim |= new_start_offset != start_offset;
         Ok(())
     }
@@ -191,7 +201,9 @@ impl ReplicaTable {
             return self.garbage.push(Box::new(capture));
         };
         self.memtable_bytes -= log.get_memtable_bytes();
+        self.applied_memtable_bytes -= count_applied_bytes(log);
         drop(log.memtable.release_frozen());
+        self.applied_memtable_bytes += count_applied_bytes(log);
         self.memtable_bytes += log.get_memtable_bytes();
         let frozen_index = log.get_checkpoint_index();
         let frozen_keys = log.keys.as_mut().map(|keys| keys.release_frozen(frozen_index));
@@ -213,6 +225,10 @@ impl ReplicaTable {
         let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
         Manifest { wal_start, durable_sequence, replicas, archived_replicas: self.archived.clone() }
     }
+}
+
+fn count_applied_bytes(log: &GroupLog) -> u64 {
+    log.memtable.get_end_at(log.get_applied_index()).get_memory_since(log.memtable.get_start())
 }
 
 /// The frozen entries of one replica, and its state after them.

@@ -78,6 +78,23 @@ impl Storage {
         }
     }
 
+    /// Returns whether the memtable is full and a checkpoint is going to free a good part of it, without any input.
+    pub fn is_checkpoint_behind(&self) -> bool {
+        // This much makes a checkpoint due. On a full disk that may have to wait for a trim.
+        let is_checkpoint_due = self.replicas.get_applied_memtable_bytes() >= self.disk.config.memory_budget_bytes / 8;
+        self.is_memtable_full() && is_checkpoint_due && !self.space.is_full()
+    }
+
+    pub(super) fn is_memtable_full(&self) -> bool {
+        self.replicas.memtable_bytes >= self.disk.config.memory_budget_bytes / 8 * 3
+    }
+
+    /// Returns whether the entries that no checkpoint can free have taken their share of the memtable.
+    pub(super) fn has_too_many_uncommitted_entries(&self) -> bool {
+        let uncommitted_bytes = self.replicas.memtable_bytes - self.replicas.get_applied_memtable_bytes();
+        uncommitted_bytes >= self.disk.config.memory_budget_bytes / 4
+    }
+
     /// Sets the pace of background jobs: half as fast again as the appends, and faster while memory fills up.
     fn update_demand(&mut self, checkpoint_bytes: u64) {
         let (sample_time, sample_bytes) = self.checkpoint.rate_sample;

@@ -203,7 +203,7 @@ impl Storage {
     pub fn get_pressure(&self) -> Pressure {
         Pressure {
             unflushed_bytes: self.wal.get_unflushed_bytes(),
-            is_memory_full: self.replicas.memtable_bytes >= self.disk.config.memory_budget_bytes / 8 * 3,
+            is_memory_full: self.is_memtable_full() || self.has_too_many_uncommitted_entries(),
             is_disk_full: self.space.is_full() || self.wal.is_waiting_for_space,
         }
     }

@@ -231,24 +231,21 @@ impl Storage {
         let space = &mut self.space;
         space.is_checking = true;
         space.is_check_requested = false;
-        let unwritten_bytes = self.replicas.memtable_bytes + space.get_missing_reserve_bytes();
-        let (consumed_bytes, reserve_bytes) = (space.consumed_bytes, space.reserve_bytes);
-        let measure = |disk: &Disk| disk.file_system.get_available_bytes();
-        self.start_job(Lane::Background, "check free space", measure, move |storage, result| {
+        let (memtable_bytes, consumed_bytes) = (self.replicas.memtable_bytes, space.consumed_bytes);
+        self.start_job(Lane::Background, "check free space", reserve_file::measure_space, move |storage, result| {
             let space = &mut storage.space;
             space.is_checking = false;
             space.timer.ensure_started(CHECK_INTERVAL);
-            // The result may or may not include space that the reserve file has released.
-            let is_ambiguous = space.reserve_bytes < reserve_bytes;
-            let available_bytes = result.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot measure the free disk space");
-                space.measurement.available_bytes
-            });
-            if is_ambiguous {
-                space.request_check();
-                return;
+            match result {
+                Ok((available_bytes, reserve_bytes)) => {
+                    let unwritten_bytes = memtable_bytes + space.target_reserve_bytes.saturating_sub(reserve_bytes);
+                    space.measurement = Measurement { available_bytes, unwritten_bytes, consumed_bytes };
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot measure the free disk space");
+                    space.measurement.consumed_bytes = consumed_bytes;
+                }
             }
-            space.measurement = Measurement { available_bytes, unwritten_bytes, consumed_bytes };
             storage.update_full_state();
             storage.adjust_reserve();
         });

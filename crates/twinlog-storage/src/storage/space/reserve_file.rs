@@ -21,6 +21,17 @@ pub(super) fn compute_size(config: &StorageConfig, data_bytes: u64, manifest_byt
     (step_bytes + 2 * manifest_bytes + unit_bytes).next_multiple_of(unit_bytes)
 }
 
+/// Returns the free space, and a size that the file had at least when that was measured.
+pub(super) fn measure_space(disk: &Disk) -> io::Result<(u64, u64)> {
+    let get_size = || match disk.file_system.open_file(FILE_NAME, OpenMode::Read) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        result => result?.get_size(),
+    };
+    let earlier_size = get_size()?;
+    let available_bytes = disk.file_system.get_available_bytes()?;
+    Ok((available_bytes, earlier_size.min(get_size()?)))
+}
+
 /// Extends or shortens the file to `size`, a multiple of [`PAGE_BYTES`].
 pub(super) fn resize_file(disk: &Disk, size: u64) -> io::Result<()> {
     let file = match disk.file_system.open_file(FILE_NAME, OpenMode::Write) {

@@ -1,0 +1,113 @@
+//! What a leader does while its own disk or its peer's is full.
+//!
+//! A full node has not failed: it still votes, and receives trims. So a group stays paired until an append needs space.
+//!
+//! | Full | An append |
+//! |---|---|
+//! | The follower | fences it, and commits on one copy. |
+//! | The leader | is retried on the follower, to which the leadership moves. |
+//! | Both | is refused. |
+
+use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, ReplicaId};
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use crate::group::Group;
+use crate::host::Host;
+
+/// When a leader fences a peer whose disk is full.
+#[derive(Default)]
+pub(crate) struct FullPeerFence {
+    /// Set from an append until the next reconciliation.
+    is_requested: bool,
+    /// A fence that has not succeeded by then is given up, so that reads and trims continue without the witness.
+    deadline: MonotonicTime,
+}
+
+impl FullPeerFence {
+    pub fn take_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_requested)
+    }
+}
+
+impl Group {
+    /// Refuses an append that the disks or the memory have no space for.
+    pub fn check_capacity(&mut self, host: &mut Host, min_copies: u32) -> Result<(), api::Error> {
+        let (pressure, node_id) = (host.storage.get_pressure(), host.get_node_id());
+        if pressure.is_disk_full && self.can_leave_full_disk(host) {
+            let message = format!("the disk of node {node_id} is full, so it hands over group {}", self.id);
+            return Err(api::Error::not_applied(ErrorCode::Unavailable, message));
+        }
+        if pressure.is_disk_full {
+            let message = format!("node {node_id} has less free disk space than min_free_disk_mb");
+            return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
+        }
+        if pressure.is_memory_full {
+            host.counters.overloaded_calls += 1;
+            let message = format!("node {node_id} receives records faster than it commits them and writes segments");
+            return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
+        }
+        if !host.peers.has_full_disk() || self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+            return Ok(());
+        }
+        match self.replica.get_peer() {
+            Some(peer) if host.peers.is_disk_full(peer) => self.request_fence_of_full_peer(host, peer, min_copies),
+            _ => Ok(()),
+        }
+    }
+
+    fn request_fence_of_full_peer(
+        &mut self,
+        host: &mut Host,
+        peer: ReplicaId,
+        min_copies: u32,
+    ) -> Result<(), api::Error> {
+        let (now, fence) = (host.now.monotonic, &mut self.full_peer_fence);
+        let has_recently_failed = fence.deadline != MonotonicTime::default()
+            && (fence.deadline..fence.deadline + host.config.leader_return_delay).contains(&now);
+        if min_copies == 2 || has_recently_failed {
+            let obstacle = if min_copies == 2 { "min_copies is 2" } else { "the witness has not answered a fence" };
+            let message =
+                format!("node {} has less free disk space than min_free_disk_mb, and {obstacle}", peer.node_id);
+            return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
+        }
+        fence.is_requested = true;
+        fence.deadline = now + host.config.link_timeout + host.registers.get_round_trip() * 4;
+        self.request_reconcile(host);
+        Ok(())
+    }
+
+    /// Returns whether this leader's disk is full and its peer can take over.
+    pub fn can_leave_full_disk(&self, host: &Host) -> bool {
+        let (Some(peer), Some(placement)) = (self.replica.get_peer(), host.get_placement(self.id)) else {
+            return false;
+        };
+        // A peer that is leaving the group would hand the leadership back.
+        let is_peer_staying = [placement.primary_node_id, placement.secondary_node_id].contains(&peer.node_id.0);
+        host.storage.get_pressure().is_disk_full
+            && is_peer_staying
+            && self.replica.get_status().group_state == GroupState::Paired
+            && host.peers.get_healthy_replica(peer.node_id) == Some(peer)
+            && !host.peers.is_disk_full(peer)
+    }
+
+    /// Returns whether pairing with a follower whose disk is full would last, because no append would fence it again.
+    pub fn may_pair_with_full_follower(&self, host: &Host) -> bool {
+        let is_fencing = self.replica.get_commit_mode() == Some(CommitMode::Fencing);
+        host.storage.get_pressure().is_disk_full || (is_fencing && host.now.monotonic >= self.full_peer_fence.deadline)
+    }
+
+    /// Ends the pause after a fence that was given up, once a fence has succeeded.
+    pub fn record_successful_fence(&mut self) {
+        self.full_peer_fence.deadline = MonotonicTime::default();
+    }
+
+    /// Logs a trim that this replica has acted on without having it in its log. A forced recovery has lost that entry.
+    pub fn log_lost_trim(&mut self, host: &mut Host) {
+        let compacted_offset = host.get_log(self.id).get_compacted_offset();
+        if self.tail.as_ref().is_some_and(|tail| tail.state.get_start_offset() < compacted_offset) {
+            self.record_trim_event(host, "a trim before a forced recovery", compacted_offset);
+            let command = host.calls.encoder.encode_trim(compacted_offset);
+            self.append_command(host, command);
+        }
+    }
+}

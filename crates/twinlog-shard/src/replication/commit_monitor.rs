@@ -1,0 +1,52 @@
+//! Notices a leader that cannot commit, whatever the cause, so that its status does not claim a healthy group.
+
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, LogIndex, MonotonicTime};
+
+use crate::group::Group;
+use crate::host::Host;
+
+/// A call with the default timeout fails during a stall of this length.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct CommitMonitor {
+    /// Set while a leader has uncommitted entries: its commit index, and since when that has not advanced.
+    waiting: Option<(LogIndex, MonotonicTime)>,
+}
+
+impl Group {
+    pub fn observe_commits(&mut self, now: MonotonicTime) {
+        let commit_index = self.replica.get_commit_index();
+        let waiting = &mut self.commit_monitor.waiting;
+        if self.tail.is_none() || commit_index == self.replica.get_log().get_last_index() {
+            *waiting = None;
+        } else if waiting.is_none_or(|(previous_index, _)| previous_index != commit_index) {
+            *waiting = Some((commit_index, now));
+        }
+    }
+
+    /// Returns why a leader that should be able to commit has been unable to for [`MAX_STALL_DURATION`].
+    pub fn describe_commit_stall(&self, host: &Host) -> Option<String> {
+        let paired_node_id = match self.replica.get_commit_mode()? {
+            CommitMode::Paired => self.replica.get_peer().map(|peer| peer.node_id),
+            CommitMode::Solo => None,
+            CommitMode::Fencing | CommitMode::Moving => return None,
+        };
+        let now = host.now.monotonic;
+        let flush_duration = now.duration_since(host.storage.get_flush_start_time().unwrap_or(now));
+        if flush_duration >= MAX_STALL_DURATION {
+            return Some(format!("a flush of the leader's disk has not finished for {MAX_STALL_DURATION:?}"));
+        }
+        if let Some(node_id) = paired_node_id
+            && let Some(peer) = host.peers.nodes.get(&node_id)
+            && peer.detector.get_report().flush_duration >= MAX_STALL_DURATION
+        {
+            return Some(format!("the disk of node {node_id} has stalled for {MAX_STALL_DURATION:?}"));
+        }
+        let (_, since) = self.commit_monitor.waiting?;
+        (now.duration_since(since) >= MAX_STALL_DURATION)
+            .then(|| format!("no entry has committed for {MAX_STALL_DURATION:?}"))
+    }
+}
