@@ -1,7 +1,9 @@
 //! One replica of a group as a pure state machine, without I/O, clock, thread or runtime.
 //!
-//! The protocol is Raft for two replicas and a witness register. `docs/protocol.md` states its rules R1 to R16, and
+//! The protocol is Raft for two replicas and a witness register. `docs/protocol.md` states its rules R1 to R17, and
 //! names the module of each. Start at [`Replica`], whose inputs are its methods, and at [`Output`].
+//!
+//! R17 concerns a whole node, and is [`RecordKeeper`].
 //!
 //! A replica holds no payloads. A leader's caller asks [`Replica::get_follower_progress`] what to send, fetches those
 //! entries from storage, and passes them to [`Replica::build_append`].
@@ -13,6 +15,7 @@ mod hard_state;
 mod identifiers;
 mod log_summary;
 mod message;
+mod node_record;
 mod output;
 mod prefetch;
 mod register;
@@ -26,6 +29,7 @@ pub use hard_state::{Ballot, HardState, StopReason, Verification};
 pub use identifiers::*;
 pub use log_summary::{EpochRun, LogSummary, LogSummaryError};
 pub use message::{Acknowledgement, Append, Message, MessageBody, SynchronizeReply, VoteDecision};
+pub use node_record::*;
 pub use output::{Context, DiskWrite, Output};
 pub use prefetch::{prefetch_address, prefetch_front, prefetch_value};
 pub use register::{

@@ -1,6 +1,6 @@
 //! The steps of a [`World`](crate::World), and the budgets that bound them.
 
-use twinlog_consensus::PeerHealth;
+use twinlog_consensus::{DiskVerdict, PeerHealth};
 
 /// An index into the world's nodes. Nodes 0 and 1 form the initial pair.
 pub type NodeIndex = usize;
@@ -37,6 +37,8 @@ pub enum Action {
     Read(NodeIndex),
     Transfer(NodeIndex),
     CancelTransfer(NodeIndex),
+    /// Makes a solo leader read its register again.
+    RecheckFence(NodeIndex),
     /// Compacts the node's log up to its commit index.
     Compact(NodeIndex),
     SendSnapshot {
@@ -54,6 +56,8 @@ pub enum Action {
         kind: RestartKind,
         kept_write_count: usize,
     },
+    /// Tells the running replica that its node's record was written by another copy of the disk (R17).
+    DistrustDisk(NodeIndex, DiskVerdict),
     BackUpDisk(NodeIndex),
     /// Restarts the node on an empty disk, with a new storage ID.
     Wipe(NodeIndex),
@@ -95,6 +99,7 @@ pub enum Budget {
     Append,
     Read,
     Transfer,
+    RecheckFence,
     Compact,
     Snapshot,
     CallTimeout,
@@ -104,6 +109,7 @@ pub enum Budget {
     Reorder,
     Crash,
     Reboot,
+    DistrustDisk,
     DiskBackup,
     OldDisk,
     DetectedOldDisk,
@@ -142,6 +148,8 @@ impl Action {
             Self::Append(_) => Budget::Append,
             Self::Read(_) => Budget::Read,
             Self::Transfer(_) => Budget::Transfer,
+            Self::RecheckFence(_) => Budget::RecheckFence,
+            Self::DistrustDisk(..) => Budget::DistrustDisk,
             Self::Compact(_) => Budget::Compact,
             Self::SendSnapshot { .. } => Budget::Snapshot,
             Self::TimeOutCall(_) => Budget::CallTimeout,

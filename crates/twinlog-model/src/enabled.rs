@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role, Verification,
+    BlockedReason, CommitMode, DiskVerdict, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role,
+    Verification,
 };
 
 use crate::{Action, Call, Delivery, Disk, Node, NodeIndex, RestartKind, World, store::get_written_register};
@@ -57,6 +58,7 @@ impl World {
         }
         let Some(mode) = status.commit_mode else { return };
         actions.push(Action::Read(index));
+        actions.extend((mode == CommitMode::Solo).then_some(Action::RecheckFence(index)));
         actions.push(if status.is_transferring_leadership {
             Action::CancelTransfer(index)
         } else {
@@ -83,6 +85,7 @@ impl World {
         let node = &self.nodes[index];
         actions.extend(node.call.is_some().then_some(Action::TimeOutCall(index)));
         actions.extend([Action::BackUpDisk(index), Action::Wipe(index)]);
+        actions.extend([DiskVerdict::Displaced, DiskVerdict::Old].map(|verdict| Action::DistrustDisk(index, verdict)));
         for kept_write_count in 0..=node.pending_disks.len() {
             let kinds = [RestartKind::Crash, RestartKind::Reboot];
             actions.extend(kinds.map(|kind| Action::Restart { node: index, kind, kept_write_count }));

@@ -4,7 +4,8 @@ use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
 use twinlog_model::{
-    Counterexample, Scenario, check_exhaustively, check_random_walks, list_long_scenarios, list_short_scenarios,
+    Counterexample, RecordScenario, Scenario, check_exhaustively, check_random_walks, check_record_scenario,
+    list_long_record_scenarios, list_long_scenarios, list_short_record_scenarios, list_short_scenarios,
 };
 
 /// Checks the consensus code against the promises. Prints the run that breaks one, if there is any.
@@ -21,6 +22,8 @@ struct Arguments {
 enum Command {
     /// Visits every state of the named scenarios, or of all, and prints a table of bounds and counts.
     Exhaustive { names: Vec<String> },
+    /// Does the same for the scenarios of a node's record (R17).
+    Record { names: Vec<String> },
     /// Runs random walks that mix all faults.
     Walk {
         #[arg(long, default_value_t = 0)]
@@ -58,17 +61,50 @@ fn run_scenarios(names: &[String], thread_count: usize) -> Result<(), Counterexa
     Ok(())
 }
 
+fn run_record_scenarios(scenarios: &[RecordScenario], thread_count: usize) -> Result<(), Counterexample> {
+    println!("| Scenario | Budgets | Highest counter | States | Steps | Seconds |\n|---|---|---|---|---|---|");
+    for scenario in scenarios {
+        let start_time = Instant::now();
+        let statistics = check_record_scenario(scenario, thread_count)?;
+        println!(
+            "| `{}` | {} | {} | {} | {} | {:.0} |",
+            scenario.name,
+            scenario.describe_budgets(),
+            scenario.max_counter,
+            statistics.state_count,
+            statistics.step_count,
+            start_time.elapsed().as_secs_f64(),
+        );
+    }
+    Ok(())
+}
+
+/// Prints an error and returns false if one of `names` is not in `known_names`.
+fn are_names_known(names: &[String], known_names: Vec<&str>) -> bool {
+    let unknown_name = names.iter().find(|name| !known_names.contains(&name.as_str()));
+    if let Some(name) = unknown_name {
+        eprintln!("unknown scenario {name:?}, expected one of: {}", known_names.join(", "));
+    }
+    unknown_name.is_none()
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let thread_count = usize::from(arguments.threads);
     let result = match arguments.command {
         Command::Exhaustive { names } => {
-            let known_names: Vec<_> = list_scenarios().iter().map(|scenario| scenario.name).collect();
-            if let Some(name) = names.iter().find(|name| !known_names.contains(&name.as_str())) {
-                eprintln!("unknown scenario {name:?}, expected one of: {}", known_names.join(", "));
+            if !are_names_known(&names, list_scenarios().iter().map(|scenario| scenario.name).collect()) {
                 return ExitCode::FAILURE;
             }
             run_scenarios(&names, thread_count)
+        }
+        Command::Record { names } => {
+            let mut scenarios = [list_short_record_scenarios(), list_long_record_scenarios()].concat();
+            if !are_names_known(&names, scenarios.iter().map(|scenario| scenario.name).collect()) {
+                return ExitCode::FAILURE;
+            }
+            scenarios.retain(|scenario| names.is_empty() || names.iter().any(|name| name == scenario.name));
+            run_record_scenarios(&scenarios, thread_count)
         }
         Command::Walk { first_seed, count } => {
             check_random_walks(first_seed..first_seed.saturating_add(count), thread_count).map(|statistics| {

@@ -152,6 +152,11 @@ impl World {
             Action::Read(node) => self.start_read(node),
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
+            Action::RecheckFence(node) => self.call_replica(node, Replica::recheck_fence),
+            Action::DistrustDisk(node, verdict) => {
+                self.get_history_mut().has_lost_storage = true;
+                self.call_replica(node, |replica, context| replica.distrust_disk(context, verdict))
+            }
             Action::Compact(node) => self.compact_log(node),
             Action::Restart { node, kind, kept_write_count } => self.restart_node(node, kind, kept_write_count),
             Action::Retire(node) => {

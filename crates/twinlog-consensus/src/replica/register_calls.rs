@@ -7,8 +7,8 @@ use std::{
 
 use super::Replica;
 use crate::{
-    Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId, StaleInput,
-    StopReason, Term, VersionedRegister,
+    CommitMode, Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId,
+    StaleInput, StopReason, Term, VersionedRegister,
 };
 
 /// The back-off after the second consecutive failed call. It doubles with each further failure.
@@ -106,6 +106,16 @@ impl Replica {
                 replica.adopt_term_of_unexpected_reply(context, &reply);
             }
         });
+    }
+
+    /// Makes a leader that commits alone read its register, which shows it a forced recovery without it (R12).
+    /// Returns whether the replica is such a leader.
+    pub fn recheck_fence(&mut self, context: &mut Context) -> bool {
+        let is_solo = self.get_commit_mode() == Some(CommitMode::Solo);
+        if is_solo {
+            self.process_input(context, |replica, context| replica.read_register(context, true));
+        }
+        is_solo
     }
 
     /// Acts on the deadline if it has passed.

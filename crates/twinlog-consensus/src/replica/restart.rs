@@ -2,9 +2,13 @@
 
 use super::Replica;
 use crate::{
-    Ballot, Context, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output, ProcessId, Register,
-    ReplicaConfig, ReplicaId, ReplicationSet, Verification,
+    Ballot, Context, DiskVerdict, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output, ProcessId,
+    Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
 };
+
+/// Invalidates the verification targets in flight (R10.4). It is large, so that the sum is no other process's boot ID
+/// even where those are consecutive numbers.
+const DISTRUST_NONCE_STEP: u64 = 1 << 48;
 
 /// What storage recovered for one replica. All of it must be durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +45,26 @@ impl Replica {
         replica.adopt_term(context, replica.log.get_last_position().epoch.term);
         replica.run_enabled_actions(context);
         replica
+    }
+
+    /// Makes a running replica act as if it had restarted on a disk with this `verdict` (R17).
+    ///
+    /// A displaced disk lacks only what an old copy of it did, and that copy cannot have continued a solo epoch. So a
+    /// replica whose log ends in one is merely unverified, and a lone survivor returns by R10.2.
+    pub fn distrust_disk(&mut self, context: &mut Context, verdict: DiskVerdict) {
+        self.process_input(context, |replica, context| {
+            let ends_solo = replica.log.get_last_epoch_start().is_some_and(|start| start.is_solo);
+            let verification = match verdict {
+                DiskVerdict::Displaced if ends_solo => Verification::Unverified,
+                DiskVerdict::Displaced | DiskVerdict::Old => Verification::Old,
+            };
+            replica.suspend(context);
+            replica.nonce = replica.nonce.wrapping_add(DISTRUST_NONCE_STEP);
+            replica.witness.forget_store();
+            replica.witness.has_read_register = false;
+            replica.hard_state.verification = replica.hard_state.verification.max(verification);
+            replica.save_hard_state(context);
+        });
     }
 
     /// R10.1: an unverified replica reads the register before it does anything else.

@@ -1,0 +1,136 @@
+//! When a [`RecordKeeper`] saves a stamp, and when it reads, writes and revokes.
+
+use std::time::Duration;
+
+use super::{
+    NodeRecord, RecordContext, RecordKeeper, RecordOutput, RecordReading, RecordRequest, RecordStamp, RecordTicket,
+    keeper::{PendingCall, Proposal, Standing},
+};
+use crate::MonotonicTime;
+
+/// The timeout of a call. It doubles with each failure. A reply that comes later still counts.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The delay after a failed call. It doubles with each failure too.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_DOUBLING_COUNT: u8 = 2;
+/// Bounds the saved state while the store answers reads and refuses writes.
+const MAX_PROPOSED_STAMPS: usize = 64;
+const MAX_DISPLACED_STAMPS: usize = 4;
+
+impl RecordKeeper {
+    /// Saves the next stamp or makes the next call, if one is due.
+    pub fn start_due_work(&mut self, context: &mut RecordContext) {
+        if self.call.is_some() {
+            return;
+        }
+        let may_write = self.may_write_at(context.now);
+        match self.proposal {
+            Some(Proposal { stamp, is_durable: true }) if may_write => self.write_record(context, stamp),
+            None if may_write && context.now >= self.next_write_at => self.propose_stamp(context),
+            _ if context.now < self.next_read_at => {}
+            _ if self.is_revocation_due() => self.send_request(context, RecordRequest::RevokeStore),
+            _ => self.send_request(context, RecordRequest::Read),
+        }
+    }
+
+    /// Reports that every [`RecordOutput::Save`] so far is durable.
+    pub fn handle_saves_durable(&mut self) {
+        if let Some(proposal) = &mut self.proposal {
+            proposal.is_durable = true;
+        }
+    }
+
+    /// Handles the reply to a [`RecordOutput::Call`], or `None` for its failure. Replies may come late or never.
+    pub fn handle_reply(&mut self, context: &mut RecordContext, ticket: RecordTicket, reading: Option<RecordReading>) {
+        let is_awaited = ticket.key == self.get_key() && self.call.is_some_and(|call| call.sent_at == ticket.sent_at);
+        match reading {
+            Some(reading) => {
+                self.call.take_if(|_| is_awaited);
+                self.handle_reading(context, ticket, reading);
+            }
+            None if is_awaited => self.fail_call(context.now),
+            None => {}
+        }
+    }
+
+    /// Gives up the call in flight if its deadline has passed.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        if self.call.is_some_and(|call| now >= call.deadline) {
+            self.fail_call(now);
+        }
+    }
+
+    fn may_write_at(&self, now: MonotonicTime) -> bool {
+        let is_entitled = match self.standing {
+            Standing::Claiming { .. } | Standing::Claimed { .. } => true,
+            Standing::Watching { until: time } | Standing::Superseded { takeover_at: time, .. } => now >= time,
+            Standing::Unchecked | Standing::Duplicate => false,
+        };
+        is_entitled && self.config.may_write && self.is_observation_current && self.store_loss.is_none()
+    }
+
+    /// Each attempt gets a stamp of its own, so that a late write cannot repeat a value that a rollback has undone.
+    fn propose_stamp(&mut self, context: &mut RecordContext) {
+        self.standing = match self.standing {
+            Standing::Claiming { attempt_count } => {
+                Standing::Claiming { attempt_count: attempt_count.saturating_add(1) }
+            }
+            Standing::Watching { .. } if self.failure_count > 0 => Standing::Claiming { attempt_count: 1 },
+            standing => standing,
+        };
+        let last_counter = self.state.proposed_stamps.last().map_or(0, |stamp| stamp.counter);
+        let counter = last_counter.max(self.get_newest_counter()).saturating_add(1);
+        let stamp = RecordStamp { counter, nonce: context.nonce };
+        if self.state.proposed_stamps.len() >= MAX_PROPOSED_STAMPS {
+            self.state.proposed_stamps.remove(0);
+        }
+        self.state.proposed_stamps.push(stamp);
+        self.proposal = Some(Proposal { stamp, is_durable: false });
+        self.last_proposal_at = context.now;
+        self.next_write_at = context.now + self.get_interval(self.config.period);
+        // If the disk is stalled or full, reads continue the checks.
+        self.next_read_at = context.now + self.config.period;
+        context.outputs.push(RecordOutput::Save(self.state.clone()));
+    }
+
+    fn write_record(&mut self, context: &mut RecordContext, stamp: RecordStamp) {
+        self.proposal = None;
+        let previous = self.newest.as_ref().map(|stored| &stored.record);
+        let mut displaced_stamps = previous.map_or_else(Vec::new, |record| record.displaced_stamps.clone());
+        if matches!(self.standing, Standing::Superseded { .. }) {
+            displaced_stamps.retain(|displaced| !self.is_own_stamp(*displaced));
+            displaced_stamps.extend(previous.map(|record| record.stamp));
+            displaced_stamps.drain(..displaced_stamps.len().saturating_sub(MAX_DISPLACED_STAMPS));
+        }
+        let record = NodeRecord {
+            stamp,
+            previous_counter: self.get_newest_counter(),
+            boot_id: self.config.process_id.boot_id,
+            unix_ms: context.unix_ms,
+            is_stopped: self.is_stopping,
+            displaced_stamps,
+        };
+        let expected_version = self.newest.as_ref().map(|stored| stored.version.clone());
+        self.send_request(context, RecordRequest::Write { expected_version, record });
+    }
+
+    fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
+        let deadline = context.now + MIN_CALL_TIMEOUT * (1 << self.failure_count.min(MAX_DOUBLING_COUNT));
+        self.call = Some(PendingCall { sent_at: context.now, deadline, is_read: request == RecordRequest::Read });
+        context.outputs.push(RecordOutput::Call { ticket: self.create_ticket(context.now), request });
+    }
+
+    fn fail_call(&mut self, now: MonotonicTime) {
+        self.call = None;
+        self.is_observation_current = false;
+        let delay = if self.failure_count == 0 { MIN_RETRY_DELAY } else { self.get_interval(self.config.period) };
+        self.next_read_at = now + delay;
+        self.failure_count = (self.failure_count + 1).min(MAX_DOUBLING_COUNT);
+    }
+
+    /// Returns `period`, or a short retry delay if something waits for the record.
+    fn get_interval(&self, period: Duration) -> Duration {
+        let is_awaited = !self.is_claim_settled() && self.standing != Standing::Duplicate;
+        if is_awaited || self.resumed_at.is_some() { MIN_RETRY_DELAY * (1 << self.failure_count) } else { period }
+    }
+}

@@ -1,0 +1,206 @@
+//! The state of R17 in one process, and what the node may do in it.
+
+use std::time::Duration;
+
+use super::{
+    DiskVerdict, InactiveReason, RecordConfig, RecordKey, RecordStamp, RecordState, RecordTicket, StoreLoss,
+    VersionedRecord,
+};
+use crate::MonotonicTime;
+
+/// After this many failed writes, a process whose disk is current calls registers without having written the record.
+/// A store that only answers reads then still lets a rebooted follower rejoin.
+pub(super) const MAX_CLAIM_ATTEMPTS: u8 = 3;
+
+/// R17 for one process.
+///
+/// It writes each stamp to the WAL before it sends it, so the store never holds a value that the current disk does
+/// not know. Every batch of register calls reads the record too, and its replies count only if that reading passes.
+///
+/// In each loop iteration, call [`Self::handle_timeout`] and then [`Self::start_due_work`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecordKeeper {
+    pub(super) config: RecordConfig,
+    pub(super) state: RecordState,
+    pub(super) standing: Standing,
+    /// The newest value that the store has shown to this process.
+    pub(super) newest: Option<VersionedRecord>,
+    /// False if the record must be read before the next write.
+    pub(super) is_observation_current: bool,
+    pub(super) store_loss: Option<StoreLoss>,
+    /// The stamp of the next write.
+    pub(super) proposal: Option<Proposal>,
+    pub(super) call: Option<PendingCall>,
+    pub(super) failure_count: u8,
+    pub(super) next_read_at: MonotonicTime,
+    pub(super) next_write_at: MonotonicTime,
+    pub(super) last_proposal_at: MonotonicTime,
+    /// The end of a pause that no reading has followed yet.
+    pub(super) resumed_at: Option<MonotonicTime>,
+    pub(super) is_stopping: bool,
+}
+
+/// How far the record has shown this process to be the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Standing {
+    /// The process started without a restart marker, and has not read the record.
+    Unchecked,
+    /// The record is this disk's. The process that wrote it may still run on a copy, and would soon write again.
+    Watching { until: MonotonicTime },
+    /// Nothing speaks against the disk, and the process tries to write the record.
+    Claiming { attempt_count: u8 },
+    /// The store has held only this process's values since `first_counter`.
+    Claimed { first_counter: u64 },
+    /// Another copy of the disk has written the record. It was seen to change `change_count` times.
+    Superseded { verdict: DiskVerdict, takeover_at: MonotonicTime, change_count: u8 },
+    /// The other copy runs, and has the better claim. Only a restart ends this.
+    Duplicate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Proposal {
+    pub stamp: RecordStamp,
+    pub is_durable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PendingCall {
+    pub sent_at: MonotonicTime,
+    pub deadline: MonotonicTime,
+    pub is_read: bool,
+}
+
+impl RecordKeeper {
+    /// Creates the keeper of a process from the last saved `state`. `is_disk_vouched_for` is true if the restart
+    /// marker matched the disk, or the disk is new. The process may then work with its peers without the store.
+    pub fn new(config: RecordConfig, state: RecordState, is_disk_vouched_for: bool) -> Self {
+        let mut keeper = Self {
+            config,
+            state,
+            standing: if is_disk_vouched_for { Standing::Claiming { attempt_count: 0 } } else { Standing::Unchecked },
+            newest: None,
+            is_observation_current: false,
+            store_loss: None,
+            proposal: None,
+            call: None,
+            failure_count: 0,
+            next_read_at: MonotonicTime(0),
+            next_write_at: MonotonicTime(0),
+            last_proposal_at: MonotonicTime(0),
+            resumed_at: None,
+            is_stopping: false,
+        };
+        keeper.set_config(config);
+        keeper
+    }
+
+    /// Applies new cluster metadata. A new store identity (R13) starts a new record.
+    pub fn set_config(&mut self, config: RecordConfig) {
+        self.config = config;
+        if self.state.store_id == config.store_id {
+            return;
+        }
+        self.state = RecordState { store_id: config.store_id, ..RecordState::default() };
+        self.standing = match self.standing {
+            Standing::Claiming { .. } | Standing::Claimed { .. } => Standing::Claiming { attempt_count: 0 },
+            Standing::Unchecked | Standing::Watching { .. } => Standing::Unchecked,
+            // The other copy must get the chance to write the new record first.
+            Standing::Superseded { verdict, change_count, .. } => {
+                Standing::Superseded { verdict, takeover_at: MonotonicTime(u64::MAX), change_count }
+            }
+            Standing::Duplicate => Standing::Duplicate,
+        };
+        (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
+        self.is_observation_current = false;
+        (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
+    }
+
+    /// Returns the ticket for a reading that is requested at `now`, such as that of a batch of register calls.
+    pub fn create_ticket(&self, now: MonotonicTime) -> RecordTicket {
+        RecordTicket { key: self.get_key(), min_counter: self.get_newest_counter(), sent_at: now }
+    }
+
+    /// Returns why the process must not dial its peers. It answers those that dial it, which its replicas can do
+    /// safely, because each of them waits for its register.
+    pub fn get_inactive_reason(&self) -> Option<InactiveReason> {
+        match self.standing {
+            Standing::Claiming { .. } | Standing::Claimed { .. } => None,
+            Standing::Unchecked | Standing::Watching { .. } => Some(InactiveReason::Checking),
+            Standing::Superseded { .. } => Some(InactiveReason::Superseded {
+                stored_counter: self.get_newest_counter(),
+                expected_counter: self.state.confirmed_stamp.counter,
+            }),
+            Standing::Duplicate => Some(InactiveReason::Duplicate),
+        }
+    }
+
+    /// Returns whether register calls may be sent. Those to a lost store may, so that the replicas report the loss.
+    pub fn may_call_registers(&self) -> bool {
+        self.store_loss.is_some() || self.is_claim_settled()
+    }
+
+    /// Returns whether a probe proves contact (R9). After a long pause, the record must be read first.
+    pub fn is_probe_sufficient(&self) -> bool {
+        self.resumed_at.is_none()
+    }
+
+    /// Returns why the store is lost, as the last reading showed it.
+    pub fn get_store_loss(&self) -> Option<StoreLoss> {
+        self.store_loss
+    }
+
+    /// Returns the counter of this disk's last confirmed write, or 0.
+    pub fn get_confirmed_counter(&self) -> u64 {
+        self.state.confirmed_stamp.counter
+    }
+
+    /// Returns whether a graceful stop has nothing to wait for: its write has succeeded, or none can.
+    pub fn is_stop_recorded(&self) -> bool {
+        let is_claimed = matches!(self.standing, Standing::Claimed { .. });
+        !is_claimed || self.store_loss.is_some() || self.newest.as_ref().is_some_and(|stored| stored.record.is_stopped)
+    }
+
+    /// Reports that the node has acknowledged a write on one copy, which only the next record protects.
+    pub fn handle_single_copy_write(&mut self) {
+        self.next_write_at = self.next_write_at.min(self.last_proposal_at + self.config.single_copy_period);
+    }
+
+    /// Reports that the process did not run for `pause`, in which a copy of the node may have taken over.
+    pub fn handle_pause(&mut self, now: MonotonicTime, pause: Duration) {
+        if self.config.may_write && pause >= self.config.period {
+            self.resumed_at = Some(now);
+            self.is_observation_current = false;
+            self.call = None;
+            self.next_read_at = now;
+        }
+    }
+
+    /// Requests the last write of a graceful stop, after which every earlier copy of the disk is detected.
+    pub fn begin_stop(&mut self) {
+        self.is_stopping = true;
+        self.proposal = None;
+        self.next_write_at = MonotonicTime(0);
+    }
+
+    pub(super) fn is_claim_settled(&self) -> bool {
+        match self.standing {
+            Standing::Claimed { .. } => true,
+            Standing::Claiming { attempt_count } => !self.config.may_write || attempt_count > MAX_CLAIM_ATTEMPTS,
+            _ => false,
+        }
+    }
+
+    pub(super) fn is_revocation_due(&self) -> bool {
+        matches!(self.store_loss, Some(StoreLoss::RolledBack { .. }))
+    }
+
+    pub(super) fn get_key(&self) -> RecordKey {
+        RecordKey { store_id: self.config.store_id, replica_id: self.config.process_id.replica_id }
+    }
+
+    /// Returns the highest counter that the store is known to have held.
+    pub(super) fn get_newest_counter(&self) -> u64 {
+        let seen_counter = self.newest.as_ref().map_or(0, |stored| stored.record.stamp.counter);
+        seen_counter.max(self.state.confirmed_stamp.counter)
+    }
+}

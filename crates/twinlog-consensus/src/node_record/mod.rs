@@ -1,0 +1,177 @@
+//! The record of a node's disk in the witness store (R17), and the calls that a node makes on it.
+//!
+//! The record shows a disk that is older than it looks, a second process that runs as the node, and a store that
+//! has gone back in time. [`RecordKeeper`] is the rule.
+
+mod calls;
+mod format;
+mod keeper;
+mod verdict;
+
+use std::time::Duration;
+
+pub use self::keeper::RecordKeeper;
+use crate::{BootId, MonotonicTime, ProcessId, RegisterVersion, ReplicaId, StoreId};
+
+/// Identifies one write of a record. The counter orders the writes, and the nonce tells those of two copies apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RecordStamp {
+    pub counter: u64,
+    pub nonce: u64,
+}
+
+/// The value in the store. It never holds a log index.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct NodeRecord {
+    pub stamp: RecordStamp,
+    /// The counter of the value that this one replaced, or 0.
+    pub previous_counter: u64,
+    pub boot_id: BootId,
+    /// The writer's wall clock. It only shortens the wait after a reboot.
+    pub unix_ms: u64,
+    /// Set if the writer was stopping gracefully.
+    pub is_stopped: bool,
+    /// The last values that outdated copies of the disk have overwritten, newest last.
+    pub displaced_stamps: Vec<RecordStamp>,
+}
+
+/// What the node keeps in its WAL.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RecordState {
+    /// The store to which the stamps refer.
+    pub store_id: StoreId,
+    /// The newest write of this disk that the store has returned or accepted. Its counter is 0 if there is none.
+    pub confirmed_stamp: RecordStamp,
+    /// The later writes that may have been sent, also by earlier processes. Any of them can still land.
+    pub proposed_stamps: Vec<RecordStamp>,
+}
+
+/// Names a record. A rebuilt store and an emptied disk each start a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordKey {
+    pub store_id: StoreId,
+    pub replica_id: ReplicaId,
+}
+
+/// What the node knew when it sent a request. The caller returns it unchanged with the reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordTicket {
+    pub key: RecordKey,
+    /// The highest counter that the store had shown.
+    min_counter: u64,
+    sent_at: MonotonicTime,
+}
+
+/// A call on a record. Each is answered with a [`RecordReading`], or fails.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RecordRequest {
+    Read,
+    /// Writes `record` if the stored value has `expected_version`, or is absent if that is `None`.
+    Write {
+        expected_version: Option<RegisterVersion>,
+        record: NodeRecord,
+    },
+    /// Deletes the store's identity, so that no node acts on its registers any more.
+    RevokeStore,
+}
+
+/// A stored record, with the version that a write must name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VersionedRecord {
+    pub record: NodeRecord,
+    pub version: RegisterVersion,
+}
+
+/// What the store held after a [`RecordRequest`], or during a batch of register calls.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecordReading {
+    pub stored: Option<VersionedRecord>,
+    /// False if the store is empty, is another store, or was revoked.
+    pub has_identity: bool,
+}
+
+/// How the node must treat the register replies that came with a reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RegisterTrust {
+    Trusted,
+    /// As calls with an unknown outcome.
+    Unknown,
+    /// As missing registers (R13).
+    StoreLost,
+}
+
+/// What a record that this disk did not write says about the disk, in increasing order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum DiskVerdict {
+    /// The disk was current until an outdated copy of it took over.
+    Displaced,
+    /// A newer copy of the disk has run.
+    Old,
+}
+
+/// Why the node treats the store as lost (R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum StoreLoss {
+    #[error(
+        "the witness store has gone back in time: it has lost counter {expected_counter} of this node's record, and \
+         now has {stored_counter}; run `twinlog cluster rebuild-store`"
+    )]
+    RolledBack { stored_counter: u64, expected_counter: u64 },
+    #[error(
+        "the witness store lacks identity {:016x}: it is empty or the wrong store, or a node has found that it went \
+         back in time; check the witness settings, then run `twinlog cluster rebuild-store`",
+        store_id.0
+    )]
+    IdentityMissing { store_id: StoreId },
+}
+
+/// Why the process neither dials its peers nor calls a register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum InactiveReason {
+    #[error("the node has no restart marker, and checks in the witness store that its disk is current")]
+    Checking,
+    #[error(
+        "another copy of this node's disk has run (its record has counter {stored_counter}, expected \
+         {expected_counter}); this process takes over unless that copy still runs"
+    )]
+    Superseded { stored_counter: u64, expected_counter: u64 },
+    #[error(
+        "a second process runs as this node, and this one has yielded; stop this one, or stop the other and restart this one"
+    )]
+    Duplicate,
+}
+
+/// The settings of a [`RecordKeeper`]. No safety rule depends on a period, but the periods bound what goes undetected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordConfig {
+    pub process_id: ProcessId,
+    pub store_id: StoreId,
+    /// False at cluster format version 1, in which a node only reads its record.
+    pub may_write: bool,
+    /// The time between two writes.
+    pub period: Duration,
+    /// The time between two writes while the node acknowledges writes on one copy.
+    pub single_copy_period: Duration,
+}
+
+/// The clocks and the entropy for one call of a [`RecordKeeper`], and its outputs.
+pub struct RecordContext<'a> {
+    pub now: MonotonicTime,
+    pub unix_ms: u64,
+    /// Must differ between two machines that were cloned with their memory.
+    pub nonce: u64,
+    pub outputs: &'a mut Vec<RecordOutput>,
+}
+
+/// What the caller must do, in this order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RecordOutput {
+    /// Append the state to the WAL, and call [`RecordKeeper::handle_saves_durable`] once every save is durable.
+    Save(RecordState),
+    Call {
+        ticket: RecordTicket,
+        request: RecordRequest,
+    },
+    /// Pass the verdict to [`crate::Replica::distrust_disk`] of every replica. Their writes precede later saves.
+    DistrustDisk(DiskVerdict),
+}

@@ -1,0 +1,159 @@
+//! What a reading of the record says about the store, the disk and the process.
+
+use std::time::Duration;
+
+use super::{
+    DiskVerdict, NodeRecord, RecordContext, RecordKeeper, RecordOutput, RecordReading, RecordStamp, RecordTicket,
+    RegisterTrust, StoreLoss, VersionedRecord, keeper::Standing,
+};
+use crate::MonotonicTime;
+
+/// A process without a restart marker waits until its own record is this many periods old.
+const WATCH_PERIOD_COUNT: u32 = 2;
+/// Bounds that wait, because a rebooted survivor serves nothing during it.
+const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
+/// A process takes over another copy's record once that has not changed for this many periods.
+const TAKEOVER_PERIOD_COUNT: u32 = 3;
+/// One change of another copy's record can be a late write of a process that has ended. Two cannot.
+const LIVE_CHANGE_COUNT: u8 = 2;
+
+impl RecordKeeper {
+    /// Handles a reading, and returns how to treat the register replies that came with it.
+    pub fn handle_reading(
+        &mut self,
+        context: &mut RecordContext,
+        ticket: RecordTicket,
+        reading: RecordReading,
+    ) -> RegisterTrust {
+        if ticket.key != self.get_key() {
+            return RegisterTrust::Unknown;
+        }
+        self.resumed_at.take_if(|resumed_at| ticket.sent_at >= *resumed_at);
+        let stored_counter = reading.stored.as_ref().map_or(0, |stored| stored.record.stamp.counter);
+        if !reading.has_identity {
+            self.store_loss = Some(StoreLoss::IdentityMissing { store_id: ticket.key.store_id });
+            self.next_read_at = context.now + self.config.period;
+            return RegisterTrust::StoreLost;
+        }
+        // Late writes can make a store that went back look intact again, so only its revocation ends this state.
+        if self.is_revocation_due() {
+            return RegisterTrust::StoreLost;
+        }
+        if let Some(expected_counter) = self.find_lost_counter(ticket, reading.stored.as_ref()) {
+            self.store_loss = Some(StoreLoss::RolledBack { stored_counter, expected_counter });
+            self.next_read_at = context.now;
+            return RegisterTrust::StoreLost;
+        }
+        // A lower counter than the newest comes from a request that a later write has overtaken.
+        if stored_counter >= self.get_newest_counter() {
+            self.observe_record(context, reading.stored);
+        }
+        let is_trusted = match self.standing {
+            Standing::Claimed { first_counter } => stored_counter >= first_counter,
+            _ => self.is_claim_settled(),
+        };
+        if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
+    }
+
+    pub(super) fn is_own_stamp(&self, stamp: RecordStamp) -> bool {
+        stamp == self.state.confirmed_stamp || self.state.proposed_stamps.contains(&stamp)
+    }
+
+    /// Returns a counter that the store has shown, and that is not in the history of its value `stored`.
+    fn find_lost_counter(&self, ticket: RecordTicket, stored: Option<&VersionedRecord>) -> Option<u64> {
+        let (previous_counter, counter) =
+            stored.map_or((0, 0), |stored| (stored.record.previous_counter, stored.record.stamp.counter));
+        if counter < ticket.min_counter {
+            return Some(ticket.min_counter);
+        }
+        // A late write can land on the restored value. It then has a high counter, but has skipped a lower one.
+        let newest_counter = self.get_newest_counter();
+        (previous_counter < newest_counter && newest_counter < counter).then_some(newest_counter)
+    }
+
+    fn observe_record(&mut self, context: &mut RecordContext, stored: Option<VersionedRecord>) {
+        let get_stamp = |stored: &Option<VersionedRecord>| stored.as_ref().map(|stored| stored.record.stamp);
+        let has_changed = get_stamp(&stored) != get_stamp(&self.newest);
+        self.store_loss = None;
+        self.is_observation_current = true;
+        self.call.take_if(|call| call.is_read);
+        self.next_read_at = context.now + self.config.period;
+        match stored.as_ref().map(|stored| &stored.record) {
+            Some(record) if !self.is_own_stamp(record.stamp) => {
+                self.handle_foreign_record(context, record, has_changed)
+            }
+            record => self.handle_own_record(context, record),
+        }
+        self.newest = stored;
+        let newest_counter = self.get_newest_counter();
+        self.proposal.take_if(|proposal| proposal.stamp.counter <= newest_counter);
+    }
+
+    /// `record` is `None` if no process of this disk has written one yet.
+    fn handle_own_record(&mut self, context: &mut RecordContext, record: Option<&NodeRecord>) {
+        let newly_confirmed = record.filter(|record| record.stamp != self.state.confirmed_stamp);
+        if let Some(record) = newly_confirmed {
+            self.state.confirmed_stamp = record.stamp;
+            self.state.proposed_stamps.retain(|stamp| stamp.counter > record.stamp.counter);
+            self.failure_count = 0;
+            context.outputs.push(RecordOutput::Save(self.state.clone()));
+        }
+        let own_write = newly_confirmed.filter(|record| record.boot_id == self.config.process_id.boot_id);
+        match (self.standing, own_write) {
+            (Standing::Claimed { .. } | Standing::Duplicate, _) => {}
+            (_, Some(record)) => {
+                self.standing = Standing::Claimed { first_counter: record.stamp.counter };
+                if !self.is_stopping {
+                    self.next_write_at = context.now + self.config.period;
+                }
+            }
+            (Standing::Unchecked, None) => {
+                self.standing = match record.map(|record| self.get_watch_duration(context, record)) {
+                    None | Some(Duration::ZERO) => Standing::Claiming { attempt_count: 0 },
+                    Some(duration) => Standing::Watching { until: context.now + duration },
+                };
+            }
+            (Standing::Superseded { verdict, takeover_at, change_count }, None) => {
+                let takeover_at = takeover_at.min(self.get_takeover_time(context));
+                self.standing = Standing::Superseded { verdict, takeover_at, change_count };
+            }
+            (Standing::Watching { .. } | Standing::Claiming { .. }, None) => {}
+        }
+    }
+
+    fn handle_foreign_record(&mut self, context: &mut RecordContext, record: &NodeRecord, has_changed: bool) {
+        let is_displaced = record.displaced_stamps.iter().any(|stamp| self.is_own_stamp(*stamp));
+        let verdict = if is_displaced { DiskVerdict::Displaced } else { DiskVerdict::Old };
+        let (previous_verdict, change_count) = match self.standing {
+            Standing::Duplicate => return,
+            Standing::Superseded { .. } if !has_changed => return,
+            Standing::Superseded { verdict, change_count, .. } => (Some(verdict), change_count + 1),
+            _ => (None, 0),
+        };
+        if Some(verdict) > previous_verdict {
+            context.outputs.push(RecordOutput::DistrustDisk(verdict));
+        }
+        let verdict = verdict.max(previous_verdict.unwrap_or(verdict));
+        self.proposal = None;
+        // A displaced disk may hold the only copy of some writes, so it returns by itself once the other copy ends.
+        self.standing = if verdict == DiskVerdict::Old && change_count >= LIVE_CHANGE_COUNT {
+            Standing::Duplicate
+        } else {
+            let takeover_at = if record.is_stopped { context.now } else { self.get_takeover_time(context) };
+            Standing::Superseded { verdict, takeover_at, change_count: change_count.min(LIVE_CHANGE_COUNT) }
+        };
+    }
+
+    fn get_takeover_time(&self, context: &RecordContext) -> MonotonicTime {
+        context.now + self.config.period * TAKEOVER_PERIOD_COUNT
+    }
+
+    /// Returns the time within which the writer of `record` would write again if it still ran.
+    fn get_watch_duration(&self, context: &RecordContext, record: &NodeRecord) -> Duration {
+        if record.is_stopped {
+            return Duration::ZERO;
+        }
+        let age = Duration::from_millis(context.unix_ms.saturating_sub(record.unix_ms));
+        (self.config.period * WATCH_PERIOD_COUNT).saturating_sub(age).min(MAX_WATCH_DURATION)
+    }
+}

@@ -1,0 +1,112 @@
+//! What R17 promises. The histories here are the model's own, and the keeper never sees them.
+
+use twinlog_consensus::{BootId, DiskVerdict, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
+
+use super::world::{Call, RecordWorld, Store};
+
+/// Stands for the data on a disk. A stamp stands for everything that its writer had acknowledged by then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct DiskHistory {
+    /// The stamps whose data the disk holds, in ascending order.
+    covered_stamps: Vec<RecordStamp>,
+    /// The newest of them that a reading has shown.
+    seen_stamp: Option<RecordStamp>,
+    /// The replicas are marked, and no register reply has let a leader refill them since.
+    is_distrusted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LandedWrite {
+    stamp: RecordStamp,
+    boot_id: BootId,
+    is_from_distrusted_disk: bool,
+}
+
+impl LandedWrite {
+    pub fn new(record: &NodeRecord, history: &DiskHistory) -> Self {
+        Self { stamp: record.stamp, boot_id: record.boot_id, is_from_distrusted_disk: history.is_distrusted }
+    }
+}
+
+impl DiskHistory {
+    pub fn record_proposals(&mut self, stamps: &[RecordStamp]) {
+        self.covered_stamps.extend(stamps);
+        self.covered_stamps.sort_unstable_by_key(|stamp| (stamp.counter, stamp.nonce));
+        self.covered_stamps.dedup();
+    }
+
+    pub fn record_reading(&mut self, store: &Store) {
+        let Some(write) = store.writes.last().filter(|write| self.covered_stamps.contains(&write.stamp)) else {
+            return;
+        };
+        if !self.is_distrusted && self.seen_stamp.is_none_or(|seen| seen.counter < write.stamp.counter) {
+            self.seen_stamp = Some(write.stamp);
+        }
+    }
+
+    pub fn distrust_disk(&mut self) {
+        (self.is_distrusted, self.seen_stamp) = (true, None);
+    }
+
+    pub fn forget_store(&mut self) {
+        (self.covered_stamps, self.seen_stamp) = (Vec::new(), None);
+    }
+
+    /// Returns whether `store` lacks a write that this disk has seen in it.
+    pub fn detects_rollback(&self, store: &Store) -> bool {
+        self.seen_stamp.is_some_and(|seen| store.writes.iter().all(|write| write.stamp != seen))
+    }
+
+    fn find_missing_write<'a>(&self, store: &'a Store) -> Option<&'a LandedWrite> {
+        store.writes.iter().find(|write| !self.covered_stamps.contains(&write.stamp))
+    }
+}
+
+impl RecordWorld {
+    /// Checks that the keeper raises no false alarm, after it has handled a reading of `store`.
+    pub(super) fn check_alarms(&mut self, index: usize, store: &Store, outputs: &[RecordOutput]) -> Result<(), String> {
+        let was_store_restored = self.was_store_restored;
+        let machine = self.get_machine(index);
+        if matches!(machine.keeper.get_store_loss(), Some(StoreLoss::RolledBack { .. })) && !was_store_restored {
+            return Err("false alarm: the store is reported as rolled back".into());
+        }
+        let history = &machine.get_cached_disk().history;
+        for output in outputs {
+            let RecordOutput::DistrustDisk(verdict) = output else { continue };
+            let Some(write) = history.find_missing_write(store) else {
+                return Err("false alarm: a disk that lacks nothing is distrusted".into());
+            };
+            if *verdict == DiskVerdict::Displaced && !write.is_from_distrusted_disk && !history.is_distrusted {
+                return Err(format!("old disk: it counts as displaced, but lacks {write:?} of a current disk"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the replicas may act on the register replies of `call`, which was executed in `store`.
+    pub(super) fn check_trusted_replies(
+        &mut self,
+        index: usize,
+        call: &Call,
+        store: &Store,
+        is_current_store: bool,
+    ) -> Result<(), String> {
+        let machine = self.get_machine(index);
+        let disk = machine.get_cached_disk();
+        if !is_current_store || store.is_revoked || call.history.detects_rollback(store) {
+            return Err("store rollback: replicas act on the registers of a lost store".into());
+        }
+        if let Some(write) = disk.history.find_missing_write(store).filter(|_| !disk.history.is_distrusted) {
+            return Err(format!("old disk: replicas act although the disk lacks {write:?}"));
+        }
+        if disk.is_upgraded && store.writes.last().is_none_or(|write| write.boot_id != machine.boot_id) {
+            return Err("exclusion: replicas act although the record is not of their process".into());
+        }
+        let stamps: Vec<_> = store.writes.iter().map(|write| write.stamp).collect();
+        machine.write_disk(|disk| {
+            disk.history.record_proposals(&stamps);
+            disk.history.is_distrusted = false;
+        });
+        Ok(())
+    }
+}

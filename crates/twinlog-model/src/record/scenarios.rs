@@ -1,0 +1,59 @@
+//! The scenarios of the exhaustive check of R17.
+
+use super::{
+    RecordScenario,
+    world::RecordBudget::{self, *},
+};
+
+impl RecordScenario {
+    fn new(name: &'static str, max_counter: u64, budgets: &'static [(RecordBudget, u8)]) -> Self {
+        Self { name, max_counter, starts_before_upgrade: false, budgets }
+    }
+
+    fn before_upgrade(self) -> Self {
+        Self { starts_before_upgrade: true, ..self }
+    }
+}
+
+/// Returns the scenarios that are small enough for the test suite.
+pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
+    vec![
+        RecordScenario::new("late-writes", 4, &[(Restart, 2), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new("old-disk", 4, &[(Snapshot, 1), (OldDisk, 1), (Restart, 1), (Batch, 1)]),
+        RecordScenario::new("copy", 3, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]),
+        RecordScenario::new("memory-copy", 3, &[(Snapshot, 1), (MemoryCopy, 1), (Batch, 1)]),
+        RecordScenario::new("old-memory", 3, &[(Snapshot, 1), (OldMemory, 1), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new(
+            "old-store",
+            3,
+            &[(StoreBackup, 1), (StoreRestore, 1), (Restart, 1), (CallTimeout, 1), (Batch, 1)],
+        ),
+        RecordScenario::new("new-store", 2, &[(NewStore, 1), (Restart, 1), (Stop, 1), (Batch, 1)]),
+        RecordScenario::new("upgrade", 2, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]).before_upgrade(),
+    ]
+}
+
+/// Returns the scenarios that take seconds to minutes each.
+pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
+    vec![
+        RecordScenario::new("many-restarts", 5, &[(Restart, 3), (CallTimeout, 2), (Stop, 1), (Batch, 1)]),
+        RecordScenario::new(
+            "copy-restarts",
+            4,
+            &[(Snapshot, 1), (Copy, 1), (Restart, 1), (CallTimeout, 1), (Batch, 1)],
+        ),
+        RecordScenario::new("copy-takeovers", 5, &[(Snapshot, 1), (Copy, 1), (Batch, 2)]),
+        RecordScenario::new("old-disks", 5, &[(Snapshot, 2), (OldDisk, 2), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new(
+            "old-disk-and-store",
+            4,
+            &[(Snapshot, 1), (OldDisk, 1), (StoreBackup, 1), (StoreRestore, 1), (Batch, 1)],
+        ),
+        RecordScenario::new(
+            "copy-and-old-store",
+            3,
+            &[(Snapshot, 1), (Copy, 1), (StoreBackup, 1), (StoreRestore, 1), (Batch, 1)],
+        ),
+        RecordScenario::new("copy-and-new-store", 3, &[(Snapshot, 1), (Copy, 1), (NewStore, 1), (Batch, 1)]),
+    ]
+}

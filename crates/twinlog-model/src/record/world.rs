@@ -1,0 +1,417 @@
+//! The machines, the stores and the calls between them, and the effect of each action.
+
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
+
+use twinlog_consensus::{
+    BootId, MonotonicTime, NodeId, NodeRecord, ProcessId, RecordConfig, RecordContext, RecordKeeper, RecordOutput,
+    RecordReading, RecordRequest, RecordStamp, RecordState, RecordTicket, RegisterTrust, RegisterVersion, ReplicaId,
+    StorageId, StoreId, VersionedRecord,
+};
+
+use super::properties::{DiskHistory, LandedWrite};
+
+/// The end of time, at which every wait is over.
+const NOW: MonotonicTime = MonotonicTime(u64::MAX);
+const MAX_CALLS_IN_FLIGHT: usize = 3;
+
+type MachineIndex = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RecordAction {
+    StartDueWork(MachineIndex),
+    Flush(MachineIndex),
+    /// Executes the call at this index, also if its caller has given up or ended.
+    ExecuteCall(usize),
+    DeliverReply(usize),
+    /// Gives the machine the newest store identity and format version.
+    UpdateMetadata(MachineIndex),
+
+    /// Sends a batch of register calls, which reads the record too.
+    SendBatch(MachineIndex),
+    /// The call stays in flight, so it can still land and be answered.
+    TimeOutCall(MachineIndex),
+    /// Restarts the process. Of its pending writes, the first `kept_write_count` reach the disk.
+    Restart {
+        machine: MachineIndex,
+        has_marker: bool,
+        kept_write_count: usize,
+    },
+    /// Copies the disk and the memory of machine 0.
+    TakeSnapshot,
+    /// Boots the snapshot's disk, on machine 0 as a rollback and on machine 1 as a copy.
+    BootSnapshot {
+        machine: MachineIndex,
+        has_marker: bool,
+    },
+    /// Does the same with the snapshot's memory.
+    ResumeSnapshot(MachineIndex),
+    BeginStop(MachineIndex),
+    BackUpStore,
+    RestoreStore,
+    RebuildStore,
+
+    CheckLiveness,
+}
+
+/// A kind of action of which a run may take only a limited number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordBudget {
+    Batch,
+    CallTimeout,
+    Restart,
+    Snapshot,
+    OldDisk,
+    Copy,
+    OldMemory,
+    MemoryCopy,
+    Stop,
+    StoreBackup,
+    StoreRestore,
+    NewStore,
+}
+
+impl RecordAction {
+    pub fn get_budget(self) -> Option<RecordBudget> {
+        Some(match self {
+            Self::StartDueWork(_)
+            | Self::Flush(_)
+            | Self::ExecuteCall(_)
+            | Self::DeliverReply(_)
+            | Self::UpdateMetadata(_)
+            | Self::CheckLiveness => return None,
+            Self::SendBatch(_) => RecordBudget::Batch,
+            Self::TimeOutCall(_) => RecordBudget::CallTimeout,
+            Self::Restart { .. } => RecordBudget::Restart,
+            Self::TakeSnapshot => RecordBudget::Snapshot,
+            Self::BootSnapshot { machine: 0, .. } => RecordBudget::OldDisk,
+            Self::BootSnapshot { .. } => RecordBudget::Copy,
+            Self::ResumeSnapshot(0) => RecordBudget::OldMemory,
+            Self::ResumeSnapshot(_) => RecordBudget::MemoryCopy,
+            Self::BeginStop(_) => RecordBudget::Stop,
+            Self::BackUpStore => RecordBudget::StoreBackup,
+            Self::RestoreStore => RecordBudget::StoreRestore,
+            Self::RebuildStore => RecordBudget::NewStore,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Disk {
+    state: RecordState,
+    /// The cached metadata.
+    store_id: StoreId,
+    pub is_upgraded: bool,
+    pub history: DiskHistory,
+}
+
+/// A machine with a running process.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Machine {
+    disk: Disk,
+    /// The disk after each pending write, in order.
+    pending_disks: Vec<Disk>,
+    pub keeper: RecordKeeper,
+    pub boot_id: BootId,
+    /// Unlike the boot ID, it changes when a process is resumed from a snapshot. It serves as the entropy.
+    run_id: u64,
+}
+
+impl Machine {
+    pub fn get_cached_disk(&self) -> &Disk {
+        self.pending_disks.last().unwrap_or(&self.disk)
+    }
+
+    /// Queues a write that makes `change`, unless that changes nothing.
+    pub fn write_disk(&mut self, change: impl FnOnce(&mut Disk)) {
+        let mut disk = self.get_cached_disk().clone();
+        change(&mut disk);
+        if disk != *self.get_cached_disk() {
+            self.pending_disks.push(disk);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Store {
+    record: Option<NodeRecord>,
+    pub is_revoked: bool,
+    /// Every value that the record has had, without those that a restore has undone.
+    pub writes: Vec<LandedWrite>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Call {
+    run_id: u64,
+    ticket: RecordTicket,
+    /// `None` for a batch of register calls.
+    request: Option<RecordRequest>,
+    /// The history of the sender's disk when it sent the call.
+    pub history: DiskHistory,
+    /// The store after the execution.
+    outcome: Option<Store>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecordWorld {
+    pub(super) machines: [Option<Machine>; 2],
+    snapshot: Option<Machine>,
+    /// The store with identity N is at index N.
+    pub(super) stores: Vec<Store>,
+    store_backup: Option<Store>,
+    pub(super) was_store_restored: bool,
+    pub(super) calls: Vec<Call>,
+    run_count: u64,
+}
+
+impl RecordWorld {
+    pub(super) fn new(starts_before_upgrade: bool) -> Self {
+        let mut world = Self {
+            machines: [None, None],
+            snapshot: None,
+            stores: vec![Store::default()],
+            store_backup: None,
+            was_store_restored: false,
+            calls: Vec::new(),
+            run_count: 0,
+        };
+        world.boot_machine(0, Disk { is_upgraded: !starts_before_upgrade, ..Disk::default() }, true);
+        // One round reads, one proposes and one writes.
+        for _ in 0..3 {
+            world.run_round(0).expect("a new node breaks no property");
+        }
+        world
+    }
+
+    pub(super) fn list_actions(&self, actions: &mut Vec<RecordAction>) {
+        use RecordAction::*;
+        for (index, call) in self.calls.iter().enumerate() {
+            actions.push(if call.outcome.is_some() { DeliverReply(index) } else { ExecuteCall(index) });
+        }
+        for (index, machine) in self.machines.iter().enumerate() {
+            if self.snapshot.is_some() {
+                actions.extend([false, true].map(|has_marker| BootSnapshot { machine: index, has_marker }));
+                actions.push(ResumeSnapshot(index));
+            }
+            let Some(machine) = machine else { continue };
+            actions.extend([
+                StartDueWork(index),
+                Flush(index),
+                UpdateMetadata(index),
+                TimeOutCall(index),
+                BeginStop(index),
+            ]);
+            actions.extend(machine.keeper.may_call_registers().then_some(SendBatch(index)));
+            for kept_write_count in 0..=machine.pending_disks.len() {
+                actions.extend([false, true].map(|has_marker| Restart {
+                    machine: index,
+                    has_marker,
+                    kept_write_count,
+                }));
+            }
+        }
+        actions.extend(self.store_backup.is_some().then_some(RestoreStore));
+        actions.extend([TakeSnapshot, BackUpStore, RebuildStore, CheckLiveness]);
+    }
+
+    /// Sorts the calls, so that states which differ only in the order of sending are merged.
+    pub(super) fn sort_calls(&mut self) {
+        self.calls.sort_by_cached_key(|call| BuildHasherDefault::<DefaultHasher>::default().hash_one(call));
+    }
+
+    pub(super) fn is_within_bounds(&self, max_counter: u64) -> bool {
+        let is_bounded = |machine: &Machine| {
+            machine.get_cached_disk().state.proposed_stamps.iter().all(|stamp| stamp.counter <= max_counter)
+        };
+        self.calls.len() <= MAX_CALLS_IN_FLIGHT && self.machines.iter().flatten().all(is_bounded)
+    }
+
+    pub(super) fn describe_action(&self, action: RecordAction) -> String {
+        match action {
+            RecordAction::ExecuteCall(index) | RecordAction::DeliverReply(index) => {
+                let call = &self.calls[index];
+                let stamp = call.outcome.as_ref().map(|store| store.record.as_ref().map(|record| record.stamp));
+                format!("{action:?} of run {}: {:?}, stored {stamp:?}", call.run_id, call.request)
+            }
+            _ => format!("{action:?}"),
+        }
+    }
+
+    pub(super) fn apply_action(&mut self, action: RecordAction) -> Result<(), String> {
+        match action {
+            RecordAction::StartDueWork(index) => {
+                let outputs = self.call_keeper(index, RecordKeeper::start_due_work).1;
+                self.perform_outputs(index, outputs);
+            }
+            RecordAction::Flush(index) => {
+                let machine = self.get_machine(index);
+                machine.disk = machine.get_cached_disk().clone();
+                machine.pending_disks.clear();
+                machine.keeper.handle_saves_durable();
+            }
+            RecordAction::ExecuteCall(index) => self.execute_call(index),
+            RecordAction::DeliverReply(index) => return self.deliver_reply(index).map(drop),
+            RecordAction::UpdateMetadata(index) => self.update_metadata(index),
+            RecordAction::SendBatch(index) => {
+                let ticket = self.get_machine(index).keeper.create_ticket(NOW);
+                self.send_call(index, ticket, None);
+            }
+            RecordAction::TimeOutCall(index) => self.get_machine(index).keeper.handle_timeout(NOW),
+            RecordAction::Restart { machine: index, has_marker, kept_write_count } => {
+                let machine = self.get_machine(index);
+                let disk = machine.pending_disks[..kept_write_count].last().unwrap_or(&machine.disk).clone();
+                self.boot_machine(index, disk, has_marker);
+            }
+            RecordAction::TakeSnapshot => self.snapshot = self.machines[0].clone(),
+            RecordAction::BootSnapshot { machine, has_marker } => {
+                let disk = self.snapshot.take().ok_or("there is no snapshot")?.disk;
+                self.boot_machine(machine, disk, has_marker);
+            }
+            RecordAction::ResumeSnapshot(index) => {
+                self.run_count += 1;
+                let machine = Machine { run_id: self.run_count, ..self.snapshot.take().ok_or("there is no snapshot")? };
+                self.replace_machine(index, Some(machine));
+            }
+            RecordAction::BeginStop(index) => self.get_machine(index).keeper.begin_stop(),
+            RecordAction::BackUpStore => self.store_backup = Some(self.stores[0].clone()),
+            RecordAction::RestoreStore => {
+                self.stores[0] = self.store_backup.take().ok_or("the store has no backup")?;
+                self.was_store_restored = true;
+            }
+            RecordAction::RebuildStore => self.stores.push(Store::default()),
+            RecordAction::CheckLiveness => unreachable!("take_step handles it"),
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_machine(&mut self, index: MachineIndex) -> &mut Machine {
+        self.machines[index].as_mut().expect("only the actions of a running machine are listed")
+    }
+
+    fn boot_machine(&mut self, index: MachineIndex, disk: Disk, has_marker: bool) {
+        self.run_count += 1;
+        let (run_id, boot_id) = (self.run_count, BootId(self.run_count));
+        let keeper = RecordKeeper::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
+        self.replace_machine(index, Some(Machine { disk, pending_disks: Vec::new(), keeper, boot_id, run_id }));
+    }
+
+    /// Ends the machine's process. Of its calls, only the writes that have not landed remain.
+    pub(super) fn replace_machine(&mut self, index: MachineIndex, machine: Option<Machine>) {
+        let Some(ended) = std::mem::replace(&mut self.machines[index], machine) else { return };
+        self.calls.retain(|call| {
+            let is_write = call.request.as_ref().is_some_and(|request| *request != RecordRequest::Read);
+            call.run_id != ended.run_id || (is_write && call.outcome.is_none())
+        });
+    }
+
+    fn update_metadata(&mut self, index: MachineIndex) {
+        let store_id = StoreId(self.stores.len() as u64 - 1);
+        let machine = self.get_machine(index);
+        for disk in std::iter::once(&mut machine.disk).chain(&mut machine.pending_disks) {
+            if disk.store_id != store_id {
+                disk.history.forget_store();
+            }
+            (disk.store_id, disk.is_upgraded) = (store_id, true);
+        }
+        machine.keeper.set_config(create_config(&machine.disk, machine.boot_id));
+    }
+
+    fn call_keeper<T>(
+        &mut self,
+        index: MachineIndex,
+        call: impl FnOnce(&mut RecordKeeper, &mut RecordContext) -> T,
+    ) -> (T, Vec<RecordOutput>) {
+        let (machine, mut outputs) = (self.get_machine(index), Vec::new());
+        let mut context = RecordContext { now: NOW, unix_ms: 0, nonce: machine.run_id, outputs: &mut outputs };
+        (call(&mut machine.keeper, &mut context), outputs)
+    }
+
+    fn perform_outputs(&mut self, index: MachineIndex, outputs: Vec<RecordOutput>) {
+        for output in outputs {
+            match output {
+                RecordOutput::Save(state) => self.get_machine(index).write_disk(|disk| {
+                    disk.history.record_proposals(&state.proposed_stamps);
+                    disk.state = state;
+                }),
+                RecordOutput::Call { ticket, request } => self.send_call(index, ticket, Some(request)),
+                RecordOutput::DistrustDisk(_) => {
+                    self.get_machine(index).write_disk(|disk| disk.history.distrust_disk())
+                }
+            }
+        }
+    }
+
+    fn send_call(&mut self, index: MachineIndex, ticket: RecordTicket, request: Option<RecordRequest>) {
+        let machine = self.get_machine(index);
+        let (run_id, history) = (machine.run_id, machine.get_cached_disk().history.clone());
+        self.calls.push(Call { run_id, ticket, request, history, outcome: None });
+    }
+
+    fn execute_call(&mut self, index: usize) {
+        let call = &mut self.calls[index];
+        let store = &mut self.stores[call.ticket.key.store_id.0 as usize];
+        match &call.request {
+            Some(RecordRequest::Write { expected_version, record })
+                if *expected_version == store.record.as_ref().map(|stored| compute_version(stored.stamp)) =>
+            {
+                store.writes.push(LandedWrite::new(record, &call.history));
+                store.record = Some(record.clone());
+            }
+            Some(RecordRequest::RevokeStore) => store.is_revoked = true,
+            _ => {}
+        }
+        call.outcome = Some(store.clone());
+        if self.find_caller(index).is_none() {
+            self.calls.remove(index);
+        }
+    }
+
+    fn find_caller(&self, call_index: usize) -> Option<MachineIndex> {
+        let run_id = self.calls[call_index].run_id;
+        self.machines.iter().position(|machine| machine.as_ref().is_some_and(|machine| machine.run_id == run_id))
+    }
+
+    /// Returns the keeper's decision if the call is a batch.
+    pub(super) fn deliver_reply(&mut self, call_index: usize) -> Result<Option<RegisterTrust>, String> {
+        let index = self.find_caller(call_index).ok_or("the caller has ended")?;
+        let call = self.calls.remove(call_index);
+        let store = call.outcome.as_ref().ok_or("the call has not been executed")?;
+        let stored =
+            store.record.clone().map(|record| VersionedRecord { version: compute_version(record.stamp), record });
+        let reading = RecordReading { stored, has_identity: !store.is_revoked };
+        let (trust, outputs) = self.call_keeper(index, |keeper, context| match call.request {
+            None => Some(keeper.handle_reading(context, call.ticket, reading)),
+            Some(_) => {
+                keeper.handle_reply(context, call.ticket, Some(reading));
+                None
+            }
+        });
+        let is_current_store = call.ticket.key.store_id == self.get_machine(index).disk.store_id;
+        self.check_alarms(index, store, &outputs)?;
+        self.perform_outputs(index, outputs);
+        if trust == Some(RegisterTrust::Trusted) {
+            self.check_trusted_replies(index, &call, store, is_current_store)?;
+        }
+        if is_current_store && self.get_machine(index).keeper.get_store_loss().is_none() {
+            self.get_machine(index).write_disk(|disk| disk.history.record_reading(store));
+        }
+        Ok(trust)
+    }
+}
+
+fn create_config(disk: &Disk, boot_id: BootId) -> RecordConfig {
+    RecordConfig {
+        process_id: ProcessId { replica_id: ReplicaId { node_id: NodeId(0), storage_id: StorageId(1) }, boot_id },
+        store_id: disk.store_id,
+        may_write: disk.is_upgraded,
+        period: Duration::from_secs(1),
+        single_copy_period: Duration::from_secs(1),
+    }
+}
+
+/// Derives the version from the value, so that a restored value has its old version again.
+fn compute_version(stamp: RecordStamp) -> RegisterVersion {
+    RegisterVersion(vec![stamp.counter as u8, stamp.nonce as u8].into())
+}
