@@ -1,16 +1,27 @@
 //! The operating system's file system.
 
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
+
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
 };
 
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
+use rustix::{
+    fs::{AtFlags, Dir, FileType, Mode, OFlags},
+    io::Errno,
+};
 
 use super::{File, FileSystem, OpenMode};
 use crate::OpenError;
 use crate::wal::restart_marker::MARKER_BYTES;
+
+/// How a kernel, a file system or a seccomp filter refuses an optional system call.
+const UNSUPPORTED_ERRORS: [Errno; 4] = [Errno::NOSYS, Errno::OPNOTSUPP, Errno::INVAL, Errno::PERM];
+/// The free space of a file system that reports none. A full disk then shows only in `ENOSPC`.
+const UNKNOWN_AVAILABLE_BYTES: u64 = 1 << 60;
 
 /// A data directory that this process holds an exclusive lock on.
 #[derive(Debug)]
@@ -96,7 +107,7 @@ impl FileSystem for RealFileSystem {
             let entry = entry?;
             let status = match rustix::fs::statat(&self.directory, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW) {
                 // Another job has renamed or removed the file since the directory was read.
-                Err(rustix::io::Errno::NOENT) => continue,
+                Err(Errno::NOENT) => continue,
                 result => result?,
             };
             // Skips directories, such as the `lost+found` of a mount point.
@@ -120,8 +131,13 @@ impl FileSystem for RealFileSystem {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        match rustix::fs::fstatvfs(&self.directory) {
+            // A file system that keeps no statistics can also report a size of zero.
+            Ok(statistics) if statistics.f_blocks == 0 => Ok(UNKNOWN_AVAILABLE_BYTES),
+            Ok(statistics) => Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize)),
+            Err(error) if UNSUPPORTED_ERRORS.contains(&error) => Ok(UNKNOWN_AVAILABLE_BYTES),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn read_restart_marker(&self) -> io::Result<Vec<u8>> {
@@ -143,6 +159,18 @@ struct RealFile {
 }
 
 impl RealFile {
+    /// Runs `access`. Some file systems accept `O_DIRECT`, and then refuse each access or need a larger
+    /// alignment. The file then changes to buffered I/O.
+    fn access_file(&self, mut access: impl FnMut(&fs::File) -> io::Result<()>) -> io::Result<()> {
+        let result = access(&self.file);
+        #[cfg(target_os = "linux")]
+        if result.as_ref().is_err_and(|error| Errno::from_io_error(error) == Some(Errno::INVAL)) {
+            rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+            return access(&self.file);
+        }
+        result
+    }
+
     /// Sends a dirty range to the device and waits for it. Unlike a flush, this writes no metadata.
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code, reason = "neither std nor rustix wraps sync_file_range")]
@@ -152,8 +180,15 @@ impl RealFile {
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
         let status = unsafe { libc::sync_file_range(self.file.as_raw_fd(), position as _, length as _, flags) };
+        if status == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if Errno::from_io_error(&error).is_some_and(|errno| UNSUPPORTED_ERRORS.contains(&errno)) {
+            return self.file.sync_data();
+        }
         // The wait consumes a writeback error, which the final flush would then not report.
-        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        Err(error)
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -164,11 +199,11 @@ impl RealFile {
 
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, position)
+        self.access_file(|file| file.read_exact_at(buffer, position))
     }
 
     fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()> {
-        self.file.write_all_at(bytes, position)?;
+        self.access_file(|file| file.write_all_at(bytes, position))?;
         if self.is_cached {
             // Otherwise the final flush would write the whole file in one burst.
             return self.write_back(position, bytes.len() as u64);
