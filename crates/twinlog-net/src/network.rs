@@ -1,10 +1,20 @@
 //! The credentials and injected faults of a process, and its outgoing connections.
 
-use std::{fmt, io, net::SocketAddr, sync::Arc};
+use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    net::{TcpSocket, TcpStream, lookup_host},
+    time::timeout,
+};
 
-use crate::{Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions, tls::TlsContext};
+use crate::{
+    Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions,
+    tls::{TlsContext, explain_handshake_error},
+};
+
+/// How long a connection attempt may be silent before one to the next address joins it.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 
 /// Creates the listeners and connections of a process. Clones share their state.
 ///
@@ -52,29 +62,46 @@ impl Network {
     pub async fn connect(&self, address: &str, identity: ServerIdentity) -> io::Result<Connection> {
         self.faults.traverse_outbound(address).await;
         self.faults.traverse_inbound(address).await;
-        let socket = self.connect_socket(address).await?;
+        let remote_addresses: Vec<_> = lookup_host(address).await?.collect();
+        let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
         let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None };
         let mut stream = self.faults.wrap_socket(socket, address);
         if let Some(tls) = &self.tls {
-            stream = Box::new(tls.connector.connect(identity.get_server_name(address)?, stream).await?);
+            let handshake = tls.connector.connect(identity.get_server_name(address)?, stream);
+            stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         }
         Ok(Connection { stream, info, _permit: None })
     }
 
-    async fn connect_socket(&self, address: &str) -> io::Result<TcpStream> {
-        let mut result = Err(io::Error::new(io::ErrorKind::NotFound, format!("{address} resolves to no IP address")));
-        for remote_address in lookup_host(address).await? {
-            let socket = if remote_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            if self.faults.is_enabled() && remote_address.is_ipv4() && remote_address.ip().is_loopback() {
-                bind_member_source(&socket);
-            }
-            result = socket.connect(remote_address).await.and_then(reject_self_connection);
-            if result.is_ok() {
-                break;
+    /// Returns a plain socket to the first of `remote_addresses` that accepts. The attempts start in order and
+    /// overlap, so an address that drops packets costs little time. The caller sets the timeout.
+    pub async fn connect_to_any(&self, remote_addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+        let mut attempts = FuturesUnordered::new();
+        let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host has no IP address");
+        for remote_address in remote_addresses {
+            attempts.push(self.connect_socket(*remote_address));
+            match timeout(ATTEMPT_DELAY, attempts.next()).await {
+                Ok(Some(Ok(socket))) => return Ok(socket),
+                Ok(Some(Err(error))) => last_error = error,
+                Ok(None) | Err(_) => {}
             }
         }
-        result
+        while let Some(result) = attempts.next().await {
+            match result {
+                Ok(socket) => return Ok(socket),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn connect_socket(&self, remote_address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if remote_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if self.faults.is_enabled() && remote_address.is_ipv4() && remote_address.ip().is_loopback() {
+            bind_member_source(&socket);
+        }
+        socket.connect(remote_address).await.and_then(reject_self_connection)
     }
 }
 

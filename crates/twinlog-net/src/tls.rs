@@ -7,7 +7,7 @@ use std::{
 };
 
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
@@ -86,6 +86,7 @@ impl TlsContext {
         }
         let roots = Arc::new(roots);
         let provider = Arc::new(create_crypto_provider());
+        // An external store may offer only TLS 1.2. Every listener of twinlog requires 1.3.
         let client_builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(create_tls_error)?
@@ -96,6 +97,10 @@ impl TlsContext {
         };
 
         let chain = load_certificates(cert_path)?;
+        if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
+            let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
+            return Err(create_file_error(cert_path, format!("its certificate {cause}")));
+        }
         let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
             .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
         let role = get_certificate_role(&chain[0]).ok();
@@ -105,7 +110,7 @@ impl TlsContext {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
         let mut server_config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
@@ -128,6 +133,34 @@ fn create_crypto_provider() -> CryptoProvider {
 fn create_connector(mut config: ClientConfig) -> TlsConnector {
     config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
     TlsConnector::from(Arc::new(config))
+}
+
+/// Adds to `error` what is wrong with the server's certificate, where rustls names only an internal check.
+pub(crate) fn explain_handshake_error(error: io::Error) -> io::Error {
+    let tls_error = error.get_ref().and_then(|source| source.downcast_ref());
+    match tls_error.and_then(describe_certificate_error) {
+        Some(cause) => io::Error::new(error.kind(), format!("the server's certificate {cause} ({error})")),
+        None => error,
+    }
+}
+
+fn describe_certificate_error(error: &rustls::Error) -> Option<&'static str> {
+    let rustls::Error::InvalidCertificate(error) = error else { return None };
+    match error {
+        CertificateError::UnknownIssuer | CertificateError::BadSignature => {
+            Some("is not signed by a CA in the configured CA file")
+        }
+        CertificateError::Other(other) => match other.0.downcast_ref()? {
+            webpki::Error::UnsupportedCertVersion => {
+                Some("has X.509 version 1, expected version 3: issue one with a subjectAltName extension")
+            }
+            webpki::Error::CaUsedAsEndEntity => {
+                Some("is a CA certificate, as most self-signed ones are: issue one with basicConstraints CA:FALSE")
+            }
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 pub(crate) fn create_tls_error(error: impl ToString) -> NetError {

@@ -1,5 +1,6 @@
 //! Tests of listeners, TLS, config files and injected faults, on loopback sockets.
 
+mod addresses;
 mod config;
 mod faults;
 mod listeners;

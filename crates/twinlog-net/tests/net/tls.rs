@@ -1,4 +1,4 @@
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
@@ -53,6 +53,21 @@ async fn client_without_trusted_certificate_is_disconnected() {
         let message = connection.read_u8().await.unwrap_err().to_string();
         assert!(message.contains("fatal alert"), "{message}");
     }
+}
+
+#[tokio::test]
+async fn listener_refuses_tls_1_2() {
+    let authority = TestAuthority::new();
+    let (_listener, address) = create_listener(&authority.create_network(Role::Node)).await;
+    #[allow(deprecated, reason = "the product uses ring as well")]
+    let provider = rustls::crypto::ring::default_provider();
+    let builder = rustls::ClientConfig::builder_with_provider(provider.into());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS12]).unwrap();
+    let config = builder.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+    let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let handshake = tokio_rustls::TlsConnector::from(Arc::new(config)).connect("127.0.0.1".try_into().unwrap(), socket);
+    let message = handshake.await.unwrap_err().to_string();
+    assert!(message.contains("fatal alert: ProtocolVersion"), "{message}");
 }
 
 #[tokio::test]
