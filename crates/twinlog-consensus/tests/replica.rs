@@ -175,7 +175,7 @@ fn rival_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
 }
 
 #[test]
-fn outage_of_the_store_does_not_prolong_the_wait_for_a_rival() {
+fn slow_store_prolongs_only_the_wait_for_a_rival_that_needs_it() {
     let create_driver = || Driver { witness_round_trip: Duration::from_secs(60), ..Driver::recover(&[1]) };
     let mut driver = create_driver();
     driver.run(|replica, context| replica.campaign(context, PeerHealth::Healthy));
@@ -187,7 +187,7 @@ fn outage_of_the_store_does_not_prolong_the_wait_for_a_rival() {
     let register =
         Register { term: Term(2), voted_for: Some(REMOTE.into()), ..Register::new_initial(STORE_ID, create_pair()) };
     let outputs = driver.answer_call(&outputs, create_value_reply(register));
-    assert_eq!(driver.wait_for_deadline(&outputs).0.as_micros().div_ceil(1000), 13_500);
+    assert_eq!(driver.wait_for_deadline(&outputs).0.as_micros().div_ceil(1000), 270_000);
 }
 
 #[test]

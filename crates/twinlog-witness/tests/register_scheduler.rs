@@ -77,6 +77,46 @@ fn batches_that_were_sent_together_may_be_answered_in_any_order() {
     assert_eq!(drain_replies(&mut scheduler), [1, 0].map(|id| (GroupId(id), RegisterReply::Missing)));
 }
 
+/// Sends one call at `*now`, and answers it and its loss checks together after `latency`.
+fn complete_call(scheduler: &mut RegisterScheduler, now: &mut MonotonicTime, latency: Duration) {
+    let end = *now + latency;
+    scheduler.submit(GroupId(0), RegisterRequest::Read, Priority::Idle);
+    let mut batches = Vec::new();
+    while *now < end {
+        scheduler.handle_timeouts(*now);
+        batches.extend(std::iter::from_fn(|| scheduler.poll_batch(*now)));
+        *now = scheduler.get_next_deadline().map_or(end, |deadline| deadline.min(end));
+    }
+    batches.iter().for_each(|batch| scheduler.complete_batch(end, answer_batch(batch)));
+}
+
+#[test]
+fn outages_do_not_enter_the_round_trip() {
+    let round_trip = Duration::from_millis(2);
+    for outage_seconds in [1, 6, 60] {
+        let (mut scheduler, mut now) = (RegisterScheduler::new(SchedulerConfig::default(), 0), START);
+        complete_call(&mut scheduler, &mut now, round_trip);
+        for _ in 0..3 {
+            complete_call(&mut scheduler, &mut now, Duration::from_secs(outage_seconds));
+            assert!(scheduler.get_round_trip() < Duration::from_millis(100), "{:?}", scheduler.get_round_trip());
+            now = now + Duration::from_secs(5);
+        }
+    }
+}
+
+#[test]
+fn round_trip_follows_a_slow_store_from_its_second_reply_until_it_recovers() {
+    let (mut scheduler, mut now) = (RegisterScheduler::new(SchedulerConfig::default(), 0), START);
+    let mut measure_call = |latency_ms| {
+        scheduler.submit(GroupId(0), RegisterRequest::Read, Priority::Idle);
+        let batch = scheduler.poll_batch(now).unwrap();
+        now = now + Duration::from_millis(latency_ms);
+        scheduler.complete_batch(now, answer_batch(&batch));
+        scheduler.get_round_trip().as_millis()
+    };
+    assert_eq!([2, 8000, 8000, 8000, 2].map(&mut measure_call), [2, 2, 8000, 8000, 108]);
+}
+
 #[derive(Clone, Copy, Default)]
 struct StoreModel {
     delay_ms: u64,

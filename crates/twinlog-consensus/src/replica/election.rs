@@ -10,8 +10,6 @@ use crate::{
 /// A rival needs a vote, a flush and a fence before the register shows that it has won.
 const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
 const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
-/// The first reply after an outage of the store measures that outage, and not a round trip.
-const MAX_RIVAL_DELAY: Duration = Duration::from_secs(9);
 /// A peer that answers needs no store to win. If it does vote there, the next read prolongs the wait.
 const MAX_PEER_RIVAL_DELAY: Duration = Duration::from_millis(500);
 /// How often a refused candidate reads the register while a fence of its own may still land.
@@ -307,5 +305,5 @@ impl Replica {
 }
 
 fn get_rival_delay(context: &Context) -> Duration {
-    context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).clamp(MIN_RIVAL_DELAY, MAX_RIVAL_DELAY)
+    context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).max(MIN_RIVAL_DELAY)
 }

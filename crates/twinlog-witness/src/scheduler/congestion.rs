@@ -7,24 +7,67 @@ use twinlog_consensus::MonotonicTime;
 /// Latency below this much above twice the minimum is not taken as queueing in the store.
 const QUEUEING_TOLERANCE: Duration = Duration::from_millis(100);
 
-/// A moving average that rises quickly and falls slowly, because the back-offs and timeouts that
-/// depend on it are harmful only when too short.
+/// A latency above twice the estimate plus this much may be an outage.
+const OUTLIER_MARGIN: Duration = Duration::from_millis(100);
+/// Only a request that is sent this soon after an outlier can confirm it. A later one may meet another outage.
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(1);
+
+/// A moving average of the store's latency that no outage enters.
+///
+/// A request that waits out an outage looks like one to a slow store. But an outage has ended when the first
+/// such reply arrives, and a slow store is still slow. So a much higher latency counts only once a request
+/// that was sent after that reply is slow too.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct RoundTripEstimate(Option<Duration>);
+pub(super) struct RoundTripEstimate {
+    average: Option<Duration>,
+    outliers: Option<Outliers>,
+}
+
+/// Slow replies to requests that were all sent before the first of these replies arrived.
+#[derive(Clone, Copy, Debug)]
+struct Outliers {
+    first_reply_time: MonotonicTime,
+    last_reply_time: MonotonicTime,
+    min_latency: Duration,
+}
 
 impl RoundTripEstimate {
     const INITIAL: Duration = Duration::from_millis(10);
 
-    pub fn add_sample(&mut self, sample: Duration) {
-        self.0 = Some(match self.0 {
+    /// Accounts for a reply that arrives at `now`.
+    pub fn record_reply(&mut self, now: MonotonicTime, sent_at: MonotonicTime) {
+        let latency = now.duration_since(sent_at);
+        let overlapping_outliers = self.outliers.filter(|outliers| sent_at < outliers.first_reply_time);
+        if latency <= self.get_value() * 2 + OUTLIER_MARGIN {
+            self.outliers = overlapping_outliers;
+            self.add_sample(latency);
+            return;
+        }
+        if let Some(outliers) = overlapping_outliers {
+            let min_latency = outliers.min_latency.min(latency);
+            self.outliers = Some(Outliers { last_reply_time: now, min_latency, ..outliers });
+            return;
+        }
+        if let Some(earlier) = self.outliers
+            && sent_at <= earlier.last_reply_time + CONFIRMATION_PERIOD
+        {
+            self.average = Some(latency.min(earlier.min_latency));
+        }
+        self.outliers = Some(Outliers { first_reply_time: now, last_reply_time: now, min_latency: latency });
+    }
+
+    /// Rises quickly and falls slowly, because the back-offs and timeouts that depend on it are most harmful
+    /// when too short. But one fast reply shows that a very slow period is over.
+    fn add_sample(&mut self, sample: Duration) {
+        self.average = Some(match self.average {
             None => sample,
-            Some(estimate) if sample > estimate => (estimate + sample) / 2,
-            Some(estimate) => (estimate * 3 + sample) / 4,
+            Some(average) if sample > average => (average + sample) / 2,
+            Some(average) => ((average * 3 + sample) / 4).min(sample * 4 + OUTLIER_MARGIN),
         });
     }
 
     pub fn get_value(self) -> Duration {
-        self.0.unwrap_or(Self::INITIAL)
+        self.average.unwrap_or(Self::INITIAL)
     }
 }
 

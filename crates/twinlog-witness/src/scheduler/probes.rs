@@ -143,7 +143,7 @@ impl ProbeScheduler {
             self.failure_count = self.failure_count.saturating_add(1);
             return;
         }
-        self.round_trip.add_sample(now.duration_since(self.probes_in_flight[index].1));
+        self.round_trip.record_reply(now, self.probes_in_flight[index].1);
         self.probes_in_flight.drain(..=index);
         self.proven_ticket = self.proven_ticket.max(ProbeTicket(id.0));
         self.last_reply_time = Some(now);
@@ -159,7 +159,7 @@ impl ProbeScheduler {
         let Some((_, last_send_time)) = self.last_probe else { return Some(MonotonicTime::default()) };
         if self.can_pipeline_probe() {
             // With a distant store, this adds at most a sixteenth to the wait.
-            return Some(last_send_time + self.spacing.max(self.round_trip.get_value().min(MAX_RETRY_INTERVAL) / 16));
+            return Some(last_send_time + self.spacing.max(self.round_trip.get_value() / 16));
         }
         let base_interval = (self.round_trip.get_value() * 2).max(MIN_RETRY_INTERVAL);
         let retry_interval =

@@ -114,6 +114,8 @@ pub struct RegisterScheduler {
     next_batch_id: BatchId,
     window: Window,
     round_trip: RoundTripEstimate,
+    /// The latency of the last reply since `busy_since`. In a storm it shows the store's queue before `round_trip` does.
+    last_latency: Duration,
     /// When the first batch was sent after a moment without any queued or unanswered call.
     busy_since: Option<MonotonicTime>,
     last_send_time: MonotonicTime,
@@ -147,6 +149,7 @@ impl RegisterScheduler {
             replies: VecDeque::new(),
             next_batch_id: BatchId(0),
             round_trip: RoundTripEstimate::default(),
+            last_latency: Duration::ZERO,
             busy_since: None,
             last_send_time: MonotonicTime::default(),
             last_reply_time: MonotonicTime::default(),
@@ -230,7 +233,7 @@ impl RegisterScheduler {
         [self.get_send_time(), self.get_loss_check_time(), timeout].into_iter().flatten().min()
     }
 
-    /// Returns the measured latency of a batch, queueing in the store included (R6).
+    /// Returns the measured latency of a batch, with the queueing in the store but without outages (R6).
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip.get_value()
     }
@@ -308,12 +311,13 @@ impl RegisterScheduler {
     /// Updates the latency estimate, and starts the loss timer of each batch that was overtaken.
     fn record_answer(&mut self, now: MonotonicTime, sent_at: MonotonicTime) {
         let latency = now.duration_since(sent_at);
-        self.round_trip.add_sample(latency);
+        self.round_trip.record_reply(now, sent_at);
+        self.last_latency = latency;
         self.last_reply_time = now;
         self.loss_check_count = 0;
         self.silence_factor = 1;
         self.backoff = None;
-        let timeout = (latency.max(self.round_trip.get_value()) * 3 / 2).max(self.config.min_timeout);
+        let timeout = (self.get_expected_latency() * 3 / 2).max(self.config.min_timeout);
         // If this node was paused, the overtaken reply may be next in its input queue.
         let earliest_deadline = now + self.config.min_timeout / 8;
         // Batches that were sent together can enter a saturated store's queue in any order.
@@ -343,11 +347,16 @@ impl RegisterScheduler {
         }
         if self.batches_in_flight.is_empty() && self.queue.count_queued_groups() == 0 {
             self.busy_since = None;
+            self.last_latency = Duration::ZERO;
         }
     }
 
+    fn get_expected_latency(&self) -> Duration {
+        self.round_trip.get_value().max(self.last_latency)
+    }
+
     fn get_first_timeout(&self) -> Option<(BatchId, MonotonicTime)> {
-        let silence_timeout = (self.config.silence_timeout * self.silence_factor).max(self.round_trip.get_value() * 4);
+        let silence_timeout = (self.config.silence_timeout * self.silence_factor).max(self.get_expected_latency() * 4);
         let get_deadline = |batch: &SentBatch| {
             batch.loss_deadline.unwrap_or(batch.sent_at.max(self.last_reply_time) + silence_timeout)
         };
@@ -357,7 +366,7 @@ impl RegisterScheduler {
     /// Returns when to send a loss check, if the newest batch has not been overtaken.
     fn get_loss_check_time(&self) -> Option<MonotonicTime> {
         self.batches_in_flight.last_key_value().filter(|(_, batch)| batch.loss_deadline.is_none())?;
-        let base_interval = (self.round_trip.get_value() / 2).max(self.config.min_timeout);
+        let base_interval = (self.get_expected_latency() / 2).max(self.config.min_timeout);
         let interval = base_interval * (1 << self.loss_check_count.min(8));
         let max_interval = (MAX_LOSS_CHECK_INTERVAL * self.silence_factor).max(base_interval);
         Some(self.last_send_time + interval.min(max_interval))
