@@ -57,10 +57,21 @@ pub struct WitnessConfig {
     pub tls: TlsOptions,
 }
 
-/// Has no `Debug` implementation, so that it cannot reach a log.
 pub(crate) struct Credentials {
     pub username: String,
-    pub password: String,
+    password_file: PathBuf,
+}
+
+impl Credentials {
+    pub fn read_password(&self) -> Result<String, String> {
+        let path = self.password_file.display();
+        let text = fs::read_to_string(&self.password_file)
+            .map_err(|error| format!("cannot read password_file {path}: {error}"))?;
+        match text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']) {
+            "" => Err(format!("password_file {path} is empty")),
+            password => Ok(password.into()),
+        }
+    }
 }
 
 impl Default for WitnessConfig {
@@ -104,12 +115,9 @@ impl WitnessConfig {
 
     fn load_credentials(&self) -> Result<Option<Credentials>, String> {
         let (Some(username), Some(path)) = (&self.username, &self.password_file) else { return Ok(None) };
-        let text = fs::read_to_string(path)
-            .map_err(|error| format!("cannot read password_file {}: {error}", path.display()))?;
-        match text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']) {
-            "" => Err(format!("password_file {} is empty", path.display())),
-            password => Ok(Some(Credentials { username: username.clone(), password: password.into() })),
-        }
+        let credentials = Credentials { username: username.clone(), password_file: path.clone() };
+        credentials.read_password()?;
+        Ok(Some(credentials))
     }
 
     /// Checks the settings without contacting the store.

@@ -1,21 +1,22 @@
 //! One conformance suite on every backend, and the tests of single backends.
 //!
-//! The tests that need `etcd`, `etcdctl` or `minio` on `PATH` are ignored by default, and start those
+//! The tests that need `etcd`, `etcdctl`, `openssl` or `minio` on `PATH` are ignored by default, and start those
 //! programs on loopback. `.ci/install-stores` installs them.
 
 mod conformance;
 mod defective_stores;
+mod etcd;
+mod s3;
 mod servers;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use twinlog_cas_server::LocalService;
-use twinlog_net::{CertificateAuthority, Network, Role, TlsOptions};
-use twinlog_witness::{MemoryStore, StoreError, Witness, WitnessConfig, WitnessError};
-
-use crate::servers::{EtcdCluster, MinioServer};
+use twinlog_net::{CertificateAuthority, ConnectionLimits, Network, Role, TlsOptions};
+use twinlog_witness::{Backend, MemoryStore, StoreError, Witness, WitnessConfig, WitnessError};
 
 fn connect(config: &WitnessConfig) -> Witness {
     config.connect(&Network::default()).unwrap()
@@ -73,79 +74,27 @@ async fn cas_service_admits_only_nodes_and_operators() {
 }
 
 #[tokio::test]
-#[ignore = "needs etcd"]
-async fn etcd_conforms() {
-    let cluster = EtcdCluster::start(3, None).await;
-    conformance::run_suite_on_backend(cluster.config.clone()).await;
-}
-
-#[tokio::test]
-#[ignore = "needs etcd"]
-async fn etcd_client_fails_over_and_probes_need_a_leader() {
-    let mut cluster = EtcdCluster::start(3, None).await;
-    // One of these clients is connected to the member that stops, unless all 16 drew another one.
-    let witnesses: Vec<_> = (0..16).map(|_| connect(&cluster.config)).collect();
-    for _ in 0..2 {
-        for witness in &witnesses {
-            assert_eq!(witness.get_metadata_summary().await, Ok(None));
-            wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
+async fn closed_port_and_wrong_ca_are_named() {
+    let directory = TempDir::new().unwrap();
+    let authorities = ["a", "b"].map(|name| CertificateAuthority::create(&directory.path().join(name), 1).unwrap());
+    let server = Network::new(&issue_certificate(&authorities[0], "server", Role::Witness)).unwrap();
+    let listener = server.listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
+    let tls = issue_certificate(&authorities[1], "client", Role::Node);
+    let (_socket, closed_address) = servers::reserve_closed_address();
+    let cases =
+        [(closed_address, "Connection refused"), (listener.get_local_address().to_string(), "not signed by a CA")];
+    let check_case = async |backend, (address, expected_text): &(String, &str)| {
+        let mut config = WitnessConfig { backend, endpoints: vec![address.clone()], ..WitnessConfig::default() };
+        if backend == Backend::Etcd {
+            config.tls = tls.clone();
         }
-        cluster.kill_member();
-    }
-    wait_until("a probe fails", async || witnesses[0].probe().await.is_err()).await;
-    let last_member = WitnessConfig { endpoints: vec![cluster.config.endpoints[0].clone()], ..cluster.config.clone() };
-    let has_no_leader =
-        async || connect(&last_member).probe().await.is_err_and(|error| error.to_string().contains("no leader"));
-    wait_until("the last member refuses probes", has_no_leader).await;
-}
-
-#[tokio::test]
-#[ignore = "needs etcd"]
-async fn etcd_takes_a_password_and_renews_its_token() {
-    let cluster = EtcdCluster::start(1, None).await;
-    let config = cluster.enable_authentication("twinlog", "secret");
-    let witness = connect(&config);
-    witness.check_conditional_writes().await.unwrap();
-    // Setting a password revokes the user's tokens.
-    cluster.run_etcdctl(&["--user=root:root", "user", "passwd", "twinlog", "--interactive=false"], "secret\n");
-    witness.check_conditional_writes().await.unwrap();
-    assert_refused(&connect(&cluster.config), "user name is empty").await;
-    assert_refused(&connect(&WitnessConfig { prefix: "other".into(), ..config.clone() }), "permission denied").await;
-    std::fs::write(config.password_file.as_ref().unwrap(), "wrong").unwrap();
-    assert_refused(&connect(&config), "authentication failed").await;
-}
-
-#[tokio::test]
-#[ignore = "needs etcd"]
-async fn etcd_takes_a_client_certificate() {
-    let directory = TempDir::new().unwrap();
-    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
-    let cluster = EtcdCluster::start(1, Some(issue_certificate(&authority, "etcd", Role::Node))).await;
-    connect(&cluster.config).check_conditional_writes().await.unwrap();
-    let tls = TlsOptions { ca: cluster.config.tls.ca.clone(), ..TlsOptions::default() };
-    assert!(connect(&WitnessConfig { tls, ..cluster.config.clone() }).probe().await.is_err());
-}
-
-#[tokio::test]
-#[ignore = "needs minio"]
-async fn minio_conforms() {
-    let server = MinioServer::start(None).await;
-    assert!(!connect(&server.config).get_store().refuses_cas_on_absent_key().await, "this version ignores If-Match");
-    conformance::run_suite_on_backend(server.config.clone()).await;
-}
-
-#[tokio::test]
-#[ignore = "needs minio"]
-async fn minio_over_tls_reports_wrong_settings() {
-    let directory = TempDir::new().unwrap();
-    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
-    let server = MinioServer::start(Some(issue_certificate(&authority, "minio", Role::Node))).await;
-    connect(&server.config).check_conditional_writes().await.unwrap();
-    let absent_bucket = connect(&WitnessConfig { bucket: Some("absent".into()), ..server.config.clone() });
-    let error = absent_bucket.check_conditional_writes().await.unwrap_err();
-    assert!(error.to_string().contains("NoSuchBucket"), "{error}");
-    std::fs::write(server.config.password_file.as_ref().unwrap(), "wrong-secret").unwrap();
-    assert_refused(&connect(&server.config), "SignatureDoesNotMatch").await;
+        let witness = config.connect(&Network::new(&tls).unwrap()).unwrap();
+        let error = witness.get_metadata_summary().await.unwrap_err().to_string();
+        assert!(error.contains(expected_text), "{backend:?}: {error}");
+    };
+    let checks =
+        [Backend::Cas, Backend::Etcd].map(|backend| join_all(cases.iter().map(move |case| check_case(backend, case))));
+    join_all(checks).await;
 }
 
 #[tokio::test]

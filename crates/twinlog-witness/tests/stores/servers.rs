@@ -14,7 +14,7 @@ use twinlog_witness::{Backend, WitnessConfig};
 use crate::{connect, wait_until};
 
 /// Killed when dropped.
-struct ServerProcess(std::process::Child);
+pub struct ServerProcess(std::process::Child);
 
 impl ServerProcess {
     fn spawn(command: &mut Command) -> Self {
@@ -36,17 +36,25 @@ fn find_free_addresses(count: usize) -> Vec<String> {
     listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect()
 }
 
+/// Returns an address that refuses connections for as long as the socket exists.
+pub fn reserve_closed_address() -> (tokio::net::TcpSocket, String) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    (socket, address)
+}
+
 fn get_scheme(tls: Option<&TlsOptions>) -> &'static str {
     if tls.is_some() { "https" } else { "http" }
 }
 
-fn add_credentials(config: WitnessConfig, directory: &TempDir, username: &str, password: &str) -> WitnessConfig {
+pub fn add_credentials(config: WitnessConfig, directory: &TempDir, username: &str, password: &str) -> WitnessConfig {
     let password_file = directory.path().join("password");
     fs::write(&password_file, format!("\u{feff}{password}\r\n")).unwrap();
     WitnessConfig { username: Some(username.into()), password_file: Some(password_file), ..config }
 }
 
-async fn wait_until_serving(config: &WitnessConfig) {
+pub async fn wait_until_serving(config: &WitnessConfig) {
     let witness = connect(config);
     wait_until("the store serves", async || witness.get_metadata_summary().await.is_ok()).await;
 }
@@ -60,6 +68,13 @@ pub struct EtcdCluster {
 impl EtcdCluster {
     /// With `tls`, the members and the client both use that certificate.
     pub async fn start(member_count: usize, tls: Option<TlsOptions>) -> Self {
+        let cluster = Self::spawn(member_count, tls, &[]);
+        wait_until_serving(&cluster.config).await;
+        cluster
+    }
+
+    /// Starts the members with further `arguments`, and does not wait for them.
+    pub fn spawn(member_count: usize, tls: Option<TlsOptions>, arguments: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let mut endpoints = find_free_addresses(2 * member_count);
         let peer_urls: Vec<_> = endpoints.drain(member_count..).map(|address| format!("http://{address}")).collect();
@@ -72,6 +87,7 @@ impl EtcdCluster {
                 .args(["--name", &index.to_string(), "--initial-cluster", &initial_cluster.join(",")])
                 .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
                 .args(["--listen-peer-urls", &peer_urls[index], "--initial-advertise-peer-urls", &peer_urls[index]])
+                .args(arguments)
                 .args(["--bcrypt-cost", "4", "--data-dir"])
                 .arg(directory.path().join(index.to_string()));
             if let Some(TlsOptions { ca: Some(ca), cert: Some(cert), key: Some(key) }) = &tls {
@@ -87,8 +103,21 @@ impl EtcdCluster {
             tls: tls.unwrap_or_default(),
             ..WitnessConfig::default()
         };
-        wait_until_serving(&config).await;
         Self { config, members, directory }
+    }
+
+    /// Starts `etcd grpc-proxy` in front of the members, and returns it with the settings of its clients.
+    pub async fn start_proxy(&self) -> (ServerProcess, WitnessConfig) {
+        let endpoints = find_free_addresses(1);
+        let process = ServerProcess::spawn(
+            Command::new("etcd")
+                .args(["grpc-proxy", "start", "--listen-addr", &endpoints[0]])
+                .args(["--endpoints", &self.config.endpoints.join(","), "--data-dir"])
+                .arg(self.directory.path().join("proxy")),
+        );
+        let config = WitnessConfig { endpoints, ..self.config.clone() };
+        wait_until_serving(&config).await;
+        (process, config)
     }
 
     /// Kills the running member with the highest index.

@@ -16,6 +16,7 @@ use twinlog_net::{Network, ServerIdentity};
 
 use super::messages::{
     AUTHENTICATE_PATH, AuthenticateRequest, AuthenticateResponse, RANGE_PATH, RangeRequest, RangeResponse,
+    Request as Operation, TRANSACTION_PATH, TransactionRequest, TransactionResponse,
 };
 use crate::{
     StoreError,
@@ -23,13 +24,30 @@ use crate::{
     config::Credentials,
 };
 
+/// etcd rejects a request before it applies it if one of these is part of its message. The wording differs among its
+/// versions, and their status codes are also those of other errors.
+const TOKEN_REJECTIONS: [&str; 4] =
+    ["invalid auth token", "revision of auth store is old", "revision in header is old", "user name is empty"];
+const AUTHENTICATION_DISABLED: &str = "authentication is not enabled";
+/// Each change to etcd's users or roles can invalidate a token, and an operator makes several in a row.
+const MAX_TOKEN_RENEWALS: usize = 3;
+
+/// The result of a login.
+#[derive(Clone, Default)]
+struct Login {
+    /// Counts the logins. It is 0 before the first.
+    sequence: u64,
+    /// `None` if etcd does not use authentication.
+    token: Option<AsciiMetadataValue>,
+}
+
 pub(super) struct EtcdClient {
     network: Network,
     /// A key within the prefix, so that the user may read it. It is never written.
     probe_key: String,
     credentials: Option<Credentials>,
     /// Shared by all connections, because etcd spends about 100 ms of CPU time on a password check.
-    token: Mutex<Option<AsciiMetadataValue>>,
+    login: Mutex<Login>,
 }
 
 #[derive(Clone)]
@@ -42,12 +60,13 @@ pub(super) struct EtcdConnection {
 
 impl EtcdClient {
     pub fn new(network: Network, prefix: &str, credentials: Option<Credentials>) -> Self {
-        Self { network, probe_key: format!("{prefix}/probe"), credentials, token: Mutex::new(None) }
+        Self { network, probe_key: format!("{prefix}/probe"), credentials, login: Mutex::default() }
     }
 
-    /// Reads an absent key from one member's memory. The member refuses while it knows no leader.
+    /// A linearizable read of an absent key, which the leader confirms with a majority. A serializable one could
+    /// be answered by the cache of `etcd grpc-proxy`, or by a member that was just cut off.
     pub async fn send_probe(&self, connection: &EtcdConnection) -> Result<(), StoreError> {
-        let request = RangeRequest { key: self.probe_key.clone(), serializable: true };
+        let request = RangeRequest { key: self.probe_key.clone(), serializable: false };
         self.send_request::<_, RangeResponse>(connection, RANGE_PATH, request).await.map(drop)
     }
 
@@ -63,37 +82,32 @@ impl EtcdClient {
         R: Message + Default + 'static,
     {
         let exchange = async {
-            let token = self.get_token(connection, None).await?;
-            match call_method(connection, path, message.clone(), token.clone()).await {
-                Err(status) if token.is_some() && is_token_rejection(&status) => {
-                    call_method(connection, path, message, self.get_token(connection, token).await?).await
+            let mut login = self.get_login_after(connection, 0).await?;
+            for _ in 0..MAX_TOKEN_RENEWALS {
+                match call_method(connection, path, message.clone(), login.token).await {
+                    Err(status) if self.credentials.is_some() && is_token_rejection(&status) => {
+                        login = self.get_login_after(connection, login.sequence).await?;
+                    }
+                    result => return result,
                 }
-                result => result,
             }
+            call_method(connection, path, message, login.token).await
         };
         exchange.await.map_err(|status| convert_status(&connection.address, &status))
     }
 
-    /// Returns the cached token, or a new one if there is none or it equals `rejected_token`.
-    async fn get_token(
-        &self,
-        connection: &EtcdConnection,
-        rejected_token: Option<AsciiMetadataValue>,
-    ) -> Result<Option<AsciiMetadataValue>, Status> {
-        let Some(credentials) = &self.credentials else { return Ok(None) };
+    /// Returns the cached login if it is later than `rejected_sequence`, and otherwise logs in.
+    async fn get_login_after(&self, connection: &EtcdConnection, rejected_sequence: u64) -> Result<Login, Status> {
+        let Some(credentials) = &self.credentials else { return Ok(Login::default()) };
         let _authentication = connection.authentication_lock.lock().await;
-        let cached_token = self.token.lock().await.clone();
-        if cached_token.is_some() && cached_token != rejected_token {
-            return Ok(cached_token);
+        let cached_login = self.login.lock().await.clone();
+        if cached_login.sequence > rejected_sequence {
+            return Ok(cached_login);
         }
-        let request =
-            AuthenticateRequest { name: credentials.username.clone(), password: credentials.password.clone() };
-        let response: AuthenticateResponse = call_method(connection, AUTHENTICATE_PATH, request, None).await?;
-        let mut token =
-            MetadataValue::try_from(response.token).map_err(|_| Status::internal("the token is not ASCII"))?;
-        token.set_sensitive(true);
-        *self.token.lock().await = Some(token.clone());
-        Ok(Some(token))
+        let token = request_token(connection, credentials).await?;
+        let mut login = self.login.lock().await;
+        *login = Login { sequence: login.sequence + 1, token };
+        Ok(login.clone())
     }
 }
 
@@ -109,9 +123,29 @@ impl Connector for Arc<EtcdClient> {
         Ok(EtcdConnection { address: address.into(), channel, authentication_lock: Arc::default() })
     }
 
+    /// Reads from one member's memory, which it refuses while it knows no leader. The read is part of a
+    /// transaction, because `etcd grpc-proxy` never answers one from its cache.
     async fn check_health(&self, connection: &EtcdConnection) -> Result<(), StoreError> {
-        self.send_probe(connection).await
+        let read = Operation::Range(RangeRequest { key: self.probe_key.clone(), serializable: true });
+        let request = TransactionRequest { on_success: vec![read.into()], ..TransactionRequest::default() };
+        self.send_request::<_, TransactionResponse>(connection, TRANSACTION_PATH, request).await.map(drop)
     }
+}
+
+/// Reads the password at each login, so that a new one needs no restart.
+async fn request_token(
+    connection: &EtcdConnection,
+    credentials: &Credentials,
+) -> Result<Option<AsciiMetadataValue>, Status> {
+    let password = credentials.read_password().map_err(Status::failed_precondition)?;
+    let request = AuthenticateRequest { name: credentials.username.clone(), password };
+    let response: AuthenticateResponse = match call_method(connection, AUTHENTICATE_PATH, request, None).await {
+        Err(status) if status.message().contains(AUTHENTICATION_DISABLED) => return Ok(None),
+        result => result?,
+    };
+    let mut token = MetadataValue::try_from(response.token).map_err(|_| Status::internal("the token is not ASCII"))?;
+    token.set_sensitive(true);
+    Ok(Some(token))
 }
 
 async fn call_method<Q, R>(
@@ -136,7 +170,7 @@ where
 }
 
 fn is_token_rejection(status: &Status) -> bool {
-    status.code() == Code::Unauthenticated || status.message().contains("auth store is old")
+    status.code() == Code::Unauthenticated || TOKEN_REJECTIONS.iter().any(|text| status.message().contains(text))
 }
 
 fn convert_status(address: &str, status: &Status) -> StoreError {

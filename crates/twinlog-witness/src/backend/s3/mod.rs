@@ -1,6 +1,9 @@
 //! The S3 backend: one object per key, with `If-Match` and `If-None-Match` as the conditions.
 
-use std::{path::Path as FilePath, time::Duration};
+mod resolver;
+mod transport;
+
+use std::{path::Path as FilePath, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +17,7 @@ use tokio::sync::OnceCell;
 use twinlog_net::FaultInjector;
 use url::Url;
 
+use self::{resolver::Resolver, transport::Transport};
 use super::describe_error;
 use crate::{
     Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, config::Credentials,
@@ -21,6 +25,7 @@ use crate::{
 
 /// The most HTTP requests in flight for one call of `execute`.
 const MAX_CONCURRENT_REQUESTS: usize = 16;
+const DEFAULT_REGION: &str = "us-east-1";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -40,18 +45,24 @@ impl S3Store {
         faults: FaultInjector,
     ) -> Result<Self, String> {
         let mut options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_connect_timeout(CONNECT_TIMEOUT);
-        let mut address = String::new();
-        if let Some(endpoint) = config.endpoints.first() {
-            let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-            let url = url.ok_or_else(|| format!("the s3 endpoint {endpoint:?} is not an http:// or https:// URL"))?;
-            address =
-                format!("{}:{}", url.host_str().unwrap_or_default(), url.port_or_known_default().unwrap_or_default());
-            if url.scheme() == "http" {
-                // Loading the system's certificates takes time, and fails on a host without any.
-                options = options.with_allow_http(true).with_no_system_certificates(true);
-            }
+        let environment = AmazonS3Builder::from_env();
+        let region = config.region.clone().or_else(|| environment.get_config_value(&AmazonS3ConfigKey::Region));
+        let region = region.unwrap_or(DEFAULT_REGION.into());
+        let mut endpoint = config.endpoints.first().cloned();
+        if credentials.is_none() {
+            endpoint = endpoint.or_else(|| environment.get_config_value(&AmazonS3ConfigKey::Endpoint));
         }
-        let mut builder = create_builder(credentials, config.use_instance_credentials)?;
+        let endpoint = endpoint.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
+        let url = Url::parse(&endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = url.ok_or_else(|| format!("the s3 endpoint {endpoint:?} is not an http:// or https:// URL"))?;
+        let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default().unwrap_or_default());
+        let address = format!("{host}:{port}");
+        options = options.with_dns_resolver(Arc::new(Resolver::new(host.into(), port)));
+        if url.scheme() == "http" && !config.endpoints.is_empty() {
+            // Loading the system's certificates takes time, and fails on a host without any.
+            options = options.with_allow_http(true).with_no_system_certificates(true);
+        }
+        let mut builder = create_builder(environment, credentials, config.use_instance_credentials)?;
         if let Some(endpoint) = config.endpoints.first() {
             builder = builder.with_endpoint(endpoint.trim_end_matches('/'));
         }
@@ -62,13 +73,13 @@ impl S3Store {
                 .into_iter()
                 .fold(options.with_no_system_certificates(true), ClientOptions::with_root_certificate);
         }
-        if let Some(region) = &config.region {
-            builder = builder.with_region(region);
-        }
         // The HTTP client takes its TLS implementation from this process-wide setting.
         #[allow(deprecated, reason = "twinlog-net uses ring as well")]
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        let transport = Transport::new(region.clone());
         let client = builder
+            .with_region(region)
+            .with_http_connector(transport.clone())
             .with_bucket_name(config.bucket.clone().unwrap_or_default())
             .with_client_options(options)
             .with_conditional_put(S3ConditionalPut::ETagMatch)
@@ -78,6 +89,7 @@ impl S3Store {
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
             .map_err(|error| describe_error(&error))?;
+        transport.set_credentials(client.credentials());
         Ok(Self { client, prefix: config.prefix.clone(), faults, address, refuses_cas_on_absent_key: OnceCell::new() })
     }
 
@@ -168,9 +180,10 @@ impl Store for S3Store {
             .await)
     }
 
-    /// A signed `HEAD` of an absent key. Each request in flight has its own connection.
+    /// A signed `HEAD` of a key that no request has named before, so no cache has an answer to it.
+    /// Each request in flight has its own connection.
     async fn probe(&self) -> Result<(), StoreError> {
-        match self.send_request(self.client.head(&self.get_path(&Key::Named("probe".into())))).await {
+        match self.send_request(self.client.head(&self.get_path(&Key::new_temporary()))).await {
             Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(convert_error(&error)),
         }
@@ -185,13 +198,15 @@ impl Store for S3Store {
 }
 
 /// Selects the credentials. The instance metadata service is contacted only on request.
-fn create_builder(credentials: Option<Credentials>, use_instance_credentials: bool) -> Result<AmazonS3Builder, String> {
+fn create_builder(
+    environment: AmazonS3Builder,
+    credentials: Option<Credentials>,
+    use_instance_credentials: bool,
+) -> Result<AmazonS3Builder, String> {
     if let Some(credentials) = credentials {
-        return Ok(AmazonS3Builder::new()
-            .with_access_key_id(credentials.username)
-            .with_secret_access_key(credentials.password));
+        let password = credentials.read_password()?;
+        return Ok(AmazonS3Builder::new().with_access_key_id(credentials.username).with_secret_access_key(password));
     }
-    let builder = AmazonS3Builder::from_env();
     let sources: [&[AmazonS3ConfigKey]; 4] = [
         &[AmazonS3ConfigKey::AccessKeyId],
         &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
@@ -199,9 +214,9 @@ fn create_builder(credentials: Option<Credentials>, use_instance_credentials: bo
         &[AmazonS3ConfigKey::ContainerCredentialsFullUri, AmazonS3ConfigKey::ContainerAuthorizationTokenFile],
     ];
     if use_instance_credentials
-        || sources.iter().any(|keys| keys.iter().all(|key| builder.get_config_value(key).is_some()))
+        || sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
     {
-        return Ok(builder);
+        return Ok(environment);
     }
     Err("the s3 backend has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or username and \
          password_file, or use_instance_credentials"

@@ -1,0 +1,76 @@
+//! Puts an address of the S3 endpoint that accepts connections first.
+//!
+//! The HTTP client tries addresses one after the other, so one that drops packets would delay every new
+//! connection by its share of the connect timeout.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::Duration,
+};
+
+use object_store::client::{DnsError, DnsFuture, DnsResolver};
+use rand::seq::SliceRandom;
+use tokio::{
+    net::lookup_host,
+    sync::Mutex,
+    time::{Instant, timeout},
+};
+use twinlog_net::Network;
+
+use super::CONNECT_TIMEOUT;
+
+/// For how long new connections use an address without another test.
+const ADDRESS_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Resolver(AssertUnwindSafe<Arc<Endpoint>>);
+
+#[derive(Debug)]
+struct Endpoint {
+    host: String,
+    port: u16,
+    /// The address that last accepted a connection, and when. Locked during a test, so that callers share it.
+    preferred_address: Mutex<Option<(IpAddr, Instant)>>,
+}
+
+impl Resolver {
+    pub fn new(host: String, port: u16) -> Self {
+        Self(AssertUnwindSafe(Arc::new(Endpoint { host, port, preferred_address: Mutex::new(None) })))
+    }
+}
+
+impl DnsResolver for Resolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let (endpoint, host) = (self.0.clone(), host.to_owned());
+        Box::pin(async move { endpoint.resolve_host(&host).await })
+    }
+}
+
+impl Endpoint {
+    async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, DnsError> {
+        let mut addresses: Vec<_> = lookup_host((host, self.port)).await?.collect();
+        // Spreads the nodes over the store's servers.
+        addresses.shuffle(&mut rand::rng());
+        // Another host is a proxy or a source of credentials, whose port is unknown.
+        if addresses.len() > 1 && host == self.host {
+            let preferred_address = self.select_address(&addresses).await?;
+            addresses.sort_by_key(|address| address.ip() != preferred_address);
+        }
+        Ok(addresses.iter().map(SocketAddr::ip).collect())
+    }
+
+    async fn select_address(&self, addresses: &[SocketAddr]) -> Result<IpAddr, DnsError> {
+        let mut preferred_address = self.preferred_address.lock().await;
+        if let Some((address, test_time)) = *preferred_address
+            && test_time.elapsed() < ADDRESS_LIFETIME
+        {
+            return Ok(address);
+        }
+        let socket = timeout(CONNECT_TIMEOUT, Network::default().connect_to_any(addresses)).await??;
+        let address = socket.peer_addr()?.ip();
+        *preferred_address = Some((address, Instant::now()));
+        Ok(address)
+    }
+}

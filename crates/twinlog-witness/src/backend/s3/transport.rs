@@ -1,0 +1,153 @@
+//! The HTTP layer below the S3 client: it bypasses caches, and signs with the store's time.
+//!
+//! S3 refuses a request whose signature is more than 15 minutes off its own clock. The refusal carries
+//! the store's time and applies nothing, so the request is signed again with that time and resent.
+
+use std::{
+    sync::{Arc, Mutex, OnceLock, PoisonError, Weak},
+    time::{Duration, Instant, SystemTime},
+};
+
+use async_trait::async_trait;
+use aws_sigv4::{
+    http_request::{
+        PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings,
+        UriPathNormalizationMode, sign,
+    },
+    sign::v4::SigningParams,
+};
+use object_store::{
+    ClientOptions, CredentialProvider,
+    aws::{AwsCredential, AwsCredentialProvider},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    },
+};
+use reqwest::{
+    StatusCode,
+    header::{AUTHORIZATION, CACHE_CONTROL, DATE, HeaderValue},
+};
+
+/// Far below S3's limit, and far above the latency of a request.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(120);
+const MAX_RESEND_COUNT: usize = 2;
+/// The headers that a new signature replaces.
+const SIGNATURE_HEADERS: [&str; 4] = ["authorization", "x-amz-date", "x-amz-content-sha256", "x-amz-security-token"];
+
+type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Creates the HTTP clients of one store. Clones share their state.
+#[derive(Clone, Debug)]
+pub(super) struct Transport(Arc<Signer>);
+
+#[derive(Debug)]
+struct Signer {
+    region: String,
+    /// Weak, because a provider can own a client of this transport.
+    credentials: OnceLock<Weak<dyn CredentialProvider<Credential = AwsCredential>>>,
+    /// The store's time at an instant. `None` until the store has refused the local time.
+    store_clock: Mutex<Option<(SystemTime, Instant)>>,
+}
+
+impl Transport {
+    pub fn new(region: String) -> Self {
+        Self(Arc::new(Signer { region, credentials: OnceLock::new(), store_clock: Mutex::new(None) }))
+    }
+
+    /// Call it before the first request.
+    pub fn set_credentials(&self, credentials: &AwsCredentialProvider) {
+        self.0.credentials.get_or_init(|| Arc::downgrade(credentials));
+    }
+}
+
+impl HttpConnector for Transport {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Service { client, signer: self.0.clone() }))
+    }
+}
+
+impl Signer {
+    fn get_store_time(&self) -> Option<SystemTime> {
+        let (time, instant) = (*self.store_clock.lock().unwrap_or_else(PoisonError::into_inner))?;
+        Some(time + instant.elapsed())
+    }
+
+    fn set_store_time(&self, time: SystemTime) {
+        let mut store_clock = self.store_clock.lock().unwrap_or_else(PoisonError::into_inner);
+        if store_clock.replace((time, Instant::now())).is_none() {
+            let store_time = httpdate::fmt_http_date(time);
+            tracing::warn!(store_time, "the clock differs from that of the S3 store, so requests use the store's time");
+        }
+    }
+
+    async fn replace_signature(&self, request: &mut HttpRequest, time: SystemTime) -> Result<(), BoxedError> {
+        let provider = self.credentials.get().and_then(Weak::upgrade).ok_or("the S3 client has no credentials")?;
+        let credential = provider.get_credential().await?;
+        let AwsCredential { key_id, secret_key, token } = &*credential;
+        let identity =
+            aws_credential_types::Credentials::new(key_id, secret_key, token.clone(), None, "twinlog").into();
+        let mut settings = SigningSettings::default();
+        settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
+        settings.percent_encoding_mode = PercentEncodingMode::Single;
+        settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
+        let parameters = SigningParams::builder().identity(&identity).region(&self.region).name("s3");
+        let parameters = parameters.time(time).settings(settings).build()?.into();
+
+        let payload_hash = request.headers().get("x-amz-content-sha256").ok_or("the request has no payload hash")?;
+        let body = SignableBody::Precomputed(payload_hash.to_str()?.into());
+        for name in SIGNATURE_HEADERS {
+            request.headers_mut().remove(name);
+        }
+        let headers = request.headers().iter().filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?)));
+        let signable = SignableRequest::new(request.method().as_str(), request.uri().to_string(), headers, body)?;
+        let (instructions, _signature) = sign(signable, &parameters)?.into_parts();
+        instructions.apply_to_request_http1x(request);
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+struct Service {
+    client: HttpClient,
+    signer: Arc<Signer>,
+}
+
+#[async_trait]
+impl HttpService for Service {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // A request for credentials passes through here too, and has no signature.
+        if !request.headers().get(AUTHORIZATION).is_some_and(|value| value.as_bytes().starts_with(b"AWS4-")) {
+            return self.client.execute(request).await;
+        }
+        let mut resend_count = 0;
+        loop {
+            let mut attempt = request.clone();
+            let store_time = self.signer.get_store_time();
+            if let Some(time) = store_time {
+                let result = self.signer.replace_signature(&mut attempt, time).await;
+                result.map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
+            }
+            // It stays outside the signature, because a proxy may change it.
+            attempt.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
+            let signature_time = store_time.unwrap_or_else(SystemTime::now);
+            let response = self.client.execute(attempt).await?;
+            match find_differing_time(&response, signature_time) {
+                Some(time) if resend_count < MAX_RESEND_COUNT => self.signer.set_store_time(time),
+                _ => return Ok(response),
+            }
+            resend_count += 1;
+        }
+    }
+}
+
+/// Returns the store's time, if it has refused a request whose `signature_time` is far from it.
+fn find_differing_time(response: &HttpResponse, signature_time: SystemTime) -> Option<SystemTime> {
+    // A store that takes the signature for expired answers with status 400.
+    if !matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) {
+        return None;
+    }
+    let store_time = httpdate::parse_http_date(response.headers().get(DATE)?.to_str().ok()?).ok()?;
+    let difference = store_time.duration_since(signature_time).unwrap_or_else(|error| error.duration());
+    (difference > MAX_CLOCK_DIFFERENCE).then_some(store_time)
+}

@@ -1,0 +1,151 @@
+//! The etcd backend on real etcd processes.
+
+use std::{path::Path, process::Command};
+
+use super::*;
+use crate::servers::{EtcdCluster, wait_until_serving};
+
+fn run_openssl(directory: &Path, arguments: &str) {
+    let output = Command::new("openssl").args(arguments.split(' ')).current_dir(directory).output().unwrap();
+    assert!(output.status.success(), "openssl {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_conforms() {
+    let cluster = EtcdCluster::start(3, None).await;
+    conformance::run_suite_on_backend(cluster.config.clone()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_client_fails_over_and_probes_need_a_leader() {
+    let mut cluster = EtcdCluster::start(3, None).await;
+    // One of these clients is connected to the member that stops, unless all 16 drew another one.
+    let witnesses: Vec<_> = (0..16).map(|_| connect(&cluster.config)).collect();
+    for _ in 0..2 {
+        for witness in &witnesses {
+            assert_eq!(witness.get_metadata_summary().await, Ok(None));
+            wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
+        }
+        cluster.kill_member();
+    }
+    wait_until("a probe fails", async || witnesses[0].probe().await.is_err()).await;
+    let last_member = WitnessConfig { endpoints: vec![cluster.config.endpoints[0].clone()], ..cluster.config.clone() };
+    let has_no_leader =
+        async || connect(&last_member).probe().await.is_err_and(|error| error.to_string().contains("no leader"));
+    wait_until("the last member refuses probes", has_no_leader).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_takes_a_password_and_renews_its_token() {
+    let cluster = EtcdCluster::start(1, None).await;
+    let config = cluster.enable_authentication("twinlog", "secret");
+    let witness = connect(&config);
+    witness.check_conditional_writes().await.unwrap();
+    // Setting a password revokes the user's tokens.
+    cluster.run_etcdctl(&["--user=root:root", "user", "passwd", "twinlog", "--interactive=false"], "secret\n");
+    witness.check_conditional_writes().await.unwrap();
+    assert_refused(&connect(&cluster.config), "user name is empty").await;
+    assert_refused(&connect(&WitnessConfig { prefix: "other".into(), ..config.clone() }), "permission denied").await;
+    std::fs::write(config.password_file.as_ref().unwrap(), "wrong").unwrap();
+    assert_refused(&connect(&config), "authentication failed").await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_takes_a_client_certificate() {
+    let directory = TempDir::new().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    let cluster = EtcdCluster::start(1, Some(issue_certificate(&authority, "etcd", Role::Node))).await;
+    connect(&cluster.config).check_conditional_writes().await.unwrap();
+    let tls = TlsOptions { ca: cluster.config.tls.ca.clone(), ..TlsOptions::default() };
+    assert!(connect(&WitnessConfig { tls, ..cluster.config.clone() }).probe().await.is_err());
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn grpc_proxy_conforms_and_answers_no_probe_from_its_cache() {
+    let mut cluster = EtcdCluster::start(1, None).await;
+    let (_proxy, config) = cluster.start_proxy().await;
+    conformance::run_suite_on_backend(config.clone()).await;
+    let witness = connect(&config);
+    witness.probe().await.unwrap();
+    cluster.kill_member();
+    assert!(witness.probe().await.is_err());
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn member_that_loses_its_majority_answers_no_further_probe() {
+    let mut cluster = EtcdCluster::start(3, None).await;
+    let config = WitnessConfig { endpoints: cluster.config.endpoints[..1].to_vec(), ..cluster.config.clone() };
+    let witness = connect(&config);
+    wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
+    cluster.kill_member();
+    cluster.kill_member();
+    assert!(witness.probe().await.is_err());
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn running_client_survives_every_change_to_authentication() {
+    let directory = TempDir::new().unwrap();
+    run_openssl(directory.path(), "genrsa -out jwt.key 2048");
+    run_openssl(directory.path(), "rsa -in jwt.key -pubout -out jwt.pub");
+    let jwt = format!("jwt,pub-key={0}/jwt.pub,priv-key={0}/jwt.key,sign-method=RS256", directory.path().display());
+    for token_type in ["simple", &jwt] {
+        let cluster = EtcdCluster::spawn(1, None, &["--auth-token", token_type]);
+        wait_until_serving(&cluster.config).await;
+        let config = cluster.enable_authentication("twinlog", "secret");
+        let witness = connect(&config);
+        let changes = [
+            "user add other:other",
+            "role add other",
+            "role grant-permission witness read other",
+            "auth disable",
+            "auth enable",
+            "user delete other",
+            "user passwd twinlog --interactive=false",
+        ];
+        for change in changes {
+            witness.probe().await.unwrap();
+            let arguments: Vec<_> = change.split(' ').chain(["--user=root:root"]).collect();
+            let is_password_change = change.contains("passwd");
+            cluster.run_etcdctl(&arguments, if is_password_change { "rotated\n" } else { "" });
+            if is_password_change {
+                std::fs::write(config.password_file.as_ref().unwrap(), "rotated").unwrap();
+            }
+            for client in [&witness, &connect(&config)] {
+                assert_eq!(client.probe().await, Ok(()), "{token_type}: {change}");
+                assert_eq!(client.check_conditional_writes().await, Ok(()), "{token_type}: {change}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn unusable_certificates_are_named() {
+    let directory = TempDir::new().unwrap();
+    let get_path = |name: &str| Some(directory.path().join(name));
+    let request = "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=ca -addext subjectAltName=IP:127.0.0.1";
+    run_openssl(directory.path(), request);
+    run_openssl(directory.path(), "req -new -key key.pem -out v1.csr -subj /CN=127.0.0.1");
+    // From version 3.2 on, OpenSSL creates such a certificate only with an option of `req`.
+    let help = Command::new("openssl").args(["req", "-help"]).output().unwrap();
+    let has_option = String::from_utf8_lossy(&[help.stdout, help.stderr].concat()).contains("-x509v1");
+    let command = if has_option { "req -x509v1 -config /dev/null" } else { "x509 -req" };
+    run_openssl(directory.path(), &format!("{command} -in v1.csr -CA ca.pem -CAkey key.pem -set_serial 2 -out v1.pem"));
+    let tls = TlsOptions { ca: get_path("ca.pem"), cert: get_path("ca.pem"), key: get_path("key.pem") };
+    let version_1_tls = TlsOptions { cert: get_path("v1.pem"), ..tls.clone() };
+    let error = Network::new(&version_1_tls).unwrap_err().to_string();
+    assert!(error.contains("v1.pem: its certificate has X.509 version 1"), "{error}");
+    for (server_tls, expected_text) in [(tls.clone(), "is a CA certificate"), (version_1_tls, "has X.509 version 1")] {
+        let cluster = EtcdCluster::spawn(1, Some(server_tls), &[]);
+        let witness = connect(&WitnessConfig { tls: tls.clone(), ..cluster.config.clone() });
+        let has_expected_error = async || witness.probe().await.unwrap_err().to_string().contains(expected_text);
+        wait_until(expected_text, has_expected_error).await;
+    }
+}
