@@ -1,0 +1,188 @@
+//! Upgrades from the previous release, with the real binaries of both. `.ci/test-upgrade` runs these tests.
+
+mod cluster;
+mod load;
+mod producers;
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cluster::MixedCluster;
+use cluster::Release::{self, Current, Previous};
+use load::Ledger;
+use producers::Producers;
+use rustix::process::Signal;
+use support::CONDITION_TIMEOUT;
+use twinlog_harness::wait::wait_until;
+
+const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
+
+/// Starts a cluster of the previous release, which the command line of `init_release` initializes.
+async fn start_cluster(node_count: usize, init_release: Release, settings: &[&str]) -> (MixedCluster, Arc<Ledger>) {
+    let cluster = MixedCluster::start(node_count, settings).await;
+    cluster.require_success(init_release, "cluster init --groups 7 --node-timeout 2m").await;
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 1);
+    let ledger = Ledger::connect(&cluster.list_endpoints()).await;
+    (cluster, ledger)
+}
+
+/// Waits until every running process has written checkpoints and compacted trimmed records.
+async fn wait_for_new_files(cluster: &MixedCluster, ledger: &Ledger) {
+    ledger.wait_for_trims().await;
+    for counter_name in ["storage_checkpoints", "storage_rewrites"] {
+        cluster.wait_for_increase(0..cluster.nodes.len(), counter_name).await;
+    }
+}
+
+/// Changes the release of one process after the other, under load, and then verifies all data.
+async fn roll_cluster(cluster: &mut MixedCluster, ledger: &Arc<Ledger>, producers: &Producers, release: Release) {
+    let load = ledger.start_load();
+    for node_id in 0..cluster.nodes.len() {
+        cluster.restart_node(node_id, release).await;
+        producers.verify_results(&cluster.list_endpoints()).await;
+    }
+    for index in 0..cluster.witnesses.len() {
+        cluster.restart_witness(index, release).await;
+    }
+    wait_for_new_files(cluster, ledger).await;
+    load.stop().await;
+    ledger.verify_cluster().await;
+    cluster.assert_no_decoding_failure();
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of the previous release"]
+async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record() {
+    let (mut cluster, ledger) = start_cluster(4, Previous, &[]).await;
+    let producers = Producers::create(&ledger.client, "previous").await;
+    let load = ledger.start_load();
+    wait_for_new_files(&cluster, &ledger).await;
+    load.stop().await;
+    roll_cluster(&mut cluster, &ledger, &producers, Current).await;
+
+    // The previous release must also read the producer state that the current one writes.
+    let producers = Producers::create(&ledger.client, "current").await;
+    let load = ledger.start_load();
+    wait_for_new_files(&cluster, &ledger).await;
+    load.stop().await;
+    roll_cluster(&mut cluster, &ledger, &producers, Previous).await;
+    roll_cluster(&mut cluster, &ledger, &producers, Current).await;
+
+    let load = ledger.start_load();
+    cluster.require_success(Current, FINALIZE_COMMAND).await;
+    wait_for_new_files(&cluster, &ledger).await;
+    load.stop().await;
+    for process in cluster.nodes.iter_mut().chain(&mut cluster.witnesses) {
+        process.stop(Signal::KILL).await;
+    }
+    for marker_path in read_files(&cluster.get_marker_directory()).into_keys() {
+        fs::remove_file(marker_path).unwrap();
+    }
+    cluster.start_all_processes(Current).await;
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 2);
+    ledger.verify_cluster().await;
+    producers.verify_results(&cluster.list_endpoints()).await;
+    cluster.assert_no_decoding_failure();
+
+    // Clients of the previous release keep working.
+    cluster.require_success(Previous, "append --group 0 --key old-client value").await;
+    assert!(cluster.require_success(Previous, "get --group 0 old-client").await.contains("value"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of the previous release"]
+async fn each_release_catches_up_from_the_segments_of_the_other() {
+    let (mut cluster, ledger) = start_cluster(2, Previous, &[]).await;
+    let producers = Producers::create(&ledger.client, "previous").await;
+    // In the last step, the previous release also recovers the WAL of a crashed process of the current one.
+    for (node_id, is_wiped, release) in
+        [(0, false, Current), (1, false, Previous), (1, true, Previous), (0, true, Current), (0, false, Previous)]
+    {
+        let load = ledger.start_load();
+        cluster.stop_node(node_id, Signal::KILL).await;
+        if is_wiped {
+            fs::remove_dir_all(&cluster.nodes[node_id].data_directory).unwrap();
+        }
+        ledger.wait_for_trims().await;
+        cluster.wait_for_increase([1 - node_id], "storage_checkpoints").await;
+        cluster.start_node(node_id, release).await;
+        assert!(cluster.get_counter(node_id, "storage_installed_snapshots").await > 0);
+        load.stop().await;
+        ledger.verify_cluster().await;
+        producers.verify_results(&cluster.list_endpoints()).await;
+    }
+    cluster.assert_no_decoding_failure();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of the previous release"]
+async fn finalization_needs_every_node_and_disturbs_no_link() {
+    // With these timeouts, a busy machine causes no fence and no reconnect.
+    let settings = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=30s"));
+    let (mut cluster, ledger) = start_cluster(2, Current, &settings.each_ref().map(String::as_str)).await;
+    let load = ledger.start_load();
+    cluster.restart_node(0, Current).await;
+    let status = cluster.wait_until_paired("").await;
+    assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.1.0"]);
+    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 runs twinlog 0.1.0"));
+    cluster.stop_node(1, Signal::TERM).await;
+    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 does not answer"));
+    cluster.start_node(1, Current).await;
+    cluster.require_success(Current, &format!("{FINALIZE_COMMAND} --dry-run")).await;
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 1);
+
+    let count_disturbances = async || {
+        let link_count = cluster.nodes[0].read_log().matches("the peer link is established").count();
+        (link_count, cluster.get_counter(0, "fences_started").await, cluster.get_counter(1, "fences_started").await)
+    };
+    ledger.wait_for_trims().await;
+    let expected_counts = count_disturbances().await;
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 1 to 2"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 2"));
+    ledger.wait_for_trims().await;
+    assert_eq!(count_disturbances().await, expected_counts);
+    load.stop().await;
+    ledger.verify_cluster().await;
+    cluster.assert_no_decoding_failure();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of the previous release"]
+async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
+    let (mut cluster, ledger) = start_cluster(2, Previous, &[]).await;
+    let load = ledger.start_load();
+    for node_id in 0..2 {
+        cluster.restart_node(node_id, Current).await;
+    }
+    cluster.require_success(Current, FINALIZE_COMMAND).await;
+    cluster.stop_node(0, Signal::KILL).await;
+
+    let node = &mut cluster.nodes[0];
+    let expected_files = read_files(&node.data_directory);
+    node.start(Previous);
+    assert!(!node.wait_for_exit().await);
+    assert!(node.read_log().contains("file node has format version 2, but this program supports version 1"));
+    assert!(read_files(&node.data_directory) == expected_files);
+
+    // On an empty directory it runs, but cannot join.
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    node.start(Previous);
+    let has_refused_metadata = async || node.read_log().contains("format_version is 2, expected 1");
+    wait_until("the refusal of the metadata", CONDITION_TIMEOUT, has_refused_metadata).await.unwrap();
+    let arguments = format!("cluster add-node {}", node.address);
+    assert!(cluster.require_failure(&arguments).await.contains("upgrade the node first"));
+    cluster.nodes[0].stop(Signal::TERM).await;
+    cluster.start_node(0, Current).await;
+    load.stop().await;
+    ledger.verify_cluster().await;
+    cluster.assert_no_decoding_failure();
+}
