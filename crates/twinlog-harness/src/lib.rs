@@ -12,6 +12,7 @@ pub mod floor;
 pub mod history;
 pub mod load;
 pub mod local;
+pub mod payment;
 pub mod random_schedule;
 pub mod records;
 pub mod report;

@@ -70,7 +70,10 @@ impl RandomSchedule {
             subscribers: 2,
             hot_group_share: 0.0,
             scanners: 0,
-            mix: Mix { append: 0.5, transfer: 0.2, get: 0.25, read: 0.05 },
+            repeat_share: 0.0,
+            preload_payments: 0,
+            cold_cache: false,
+            mix: Mix { append: 0.5, transfer: 0.2, get: 0.25, read: 0.05, payment: 0.0 },
             steps: Vec::new(),
         };
         let mut setup = ClusterSetup { tls: rng.random_bool(0.1), ..ClusterSetup::default() };

@@ -12,6 +12,12 @@ pub const MIN_VALUE_BYTES: usize = 8;
 pub const KEY_BYTES: usize = 16;
 /// The key index of a record whose key the load did not generate.
 pub const FOREIGN_KEY: u32 = u32::MAX;
+/// The key index of the second record of a payment, whose key is unique.
+pub const RECEIPT_KEY: u32 = u32::MAX - 1;
+/// Set in the key index of an account, so that no other append overwrites a balance.
+const ACCOUNT_FLAG: u32 = 1 << 31;
+const RECEIPT_KEY_PREFIX: &[u8; 4] = b"pay-";
+const RECEIPT_KEY_BYTES: usize = 20;
 const KEY_PREFIX: &[u8; 6] = b"acct-0";
 const ARENA_BYTES: usize = 64 << 10;
 
@@ -26,6 +32,10 @@ impl RecordId {
     /// `operation_index` must be below 2^31, and `record_index` below 2.
     pub fn new(stream_id: u32, operation_index: usize, record_index: usize) -> Self {
         Self(u64::from(stream_id) << 32 | (operation_index as u64) << 1 | record_index as u64)
+    }
+
+    pub fn get_bits(self) -> u64 {
+        self.0
     }
 
     pub fn get_stream_id(self) -> u32 {
@@ -44,11 +54,50 @@ impl RecordId {
 /// What the checker keeps of a record that a node returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecordSummary {
+    /// For an account, its balance.
     pub id: RecordId,
-    /// The index of the key, or [`FOREIGN_KEY`].
+    /// The index of the key, [`RECEIPT_KEY`] or [`FOREIGN_KEY`].
     pub key: u32,
     /// True if the value has exactly the bytes that the load generates for this ID and key.
     pub is_intact: bool,
+}
+
+impl RecordSummary {
+    /// Returns the summary of a record that sets `account` to `balance`.
+    pub fn from_balance(account: u32, balance: i64) -> Self {
+        Self { id: RecordId(balance as u64), key: account, is_intact: true }
+    }
+
+    /// Returns the balance, if this is an intact record of an account.
+    pub fn get_balance(self) -> Option<i64> {
+        (is_account_key(self.key) && self.is_intact).then_some(self.id.0 as i64)
+    }
+}
+
+/// Returns the key index of the account that has the popularity and the group of `key`.
+pub fn get_account_key(key: u32) -> u32 {
+    key | ACCOUNT_FLAG
+}
+
+/// The inverse of [`get_account_key`].
+pub fn get_key_of_account(account: u32) -> u32 {
+    account & !ACCOUNT_FLAG
+}
+
+pub fn is_account_key(key: u32) -> bool {
+    (ACCOUNT_FLAG..RECEIPT_KEY).contains(&key)
+}
+
+fn format_receipt_key(id: RecordId) -> [u8; RECEIPT_KEY_BYTES] {
+    let mut bytes = [0; RECEIPT_KEY_BYTES];
+    let (prefix, digits) = bytes.split_at_mut(RECEIPT_KEY_PREFIX.len());
+    prefix.copy_from_slice(RECEIPT_KEY_PREFIX);
+    // Like a UUID, the key has no order.
+    let bits = mix_bits(id.0);
+    for (index, digit) in digits.iter_mut().enumerate() {
+        *digit = b"0123456789abcdef"[(bits >> (4 * index)) as usize & 15];
+    }
+    bytes
 }
 
 /// Returns a digest of a sequence of records that depends on their order.
@@ -89,12 +138,18 @@ fn generate_words(seed: u64, id: RecordId, key: u32, value_bytes: usize) -> impl
 }
 
 /// Identifies a record that a node returned, and verifies its bytes.
-pub fn summarize_record(seed: u64, key: &[u8], value: &[u8]) -> RecordSummary {
-    let key = parse_key(key).unwrap_or(FOREIGN_KEY);
+pub fn summarize_record(seed: u64, key_bytes: &[u8], value: &[u8]) -> RecordSummary {
+    let key = parse_key(key_bytes).unwrap_or(FOREIGN_KEY);
+    if is_account_key(key) {
+        let balance = str::from_utf8(value).ok().and_then(|text| text.parse().ok());
+        let damaged = RecordSummary { id: RecordId::FOREIGN, key, is_intact: false };
+        return balance.map_or(damaged, |balance| RecordSummary::from_balance(key, balance));
+    }
     let Some((id_bytes, payload)) = value.split_first_chunk() else {
         return RecordSummary { id: RecordId::FOREIGN, key, is_intact: false };
     };
     let id = RecordId(u64::from_le_bytes(*id_bytes));
+    let key = if key == FOREIGN_KEY && key_bytes == format_receipt_key(id) { RECEIPT_KEY } else { key };
     let mut words = generate_words(seed, id, key, value.len());
     let (chunks, remainder) = payload.as_chunks::<8>();
     let is_intact = chunks.iter().all(|chunk| Some(*chunk) == words.next())
@@ -117,6 +172,17 @@ impl RecordFactory {
     pub fn build_key(&mut self, key: u32) -> Bytes {
         self.reserve_space(KEY_BYTES);
         self.arena.put_slice(&format_key(key));
+        self.arena.split().freeze()
+    }
+
+    pub fn get_seed(&self) -> u64 {
+        self.seed
+    }
+
+    /// Returns the key of the receipt `id`.
+    pub fn build_receipt_key(&mut self, id: RecordId) -> Bytes {
+        self.reserve_space(RECEIPT_KEY_BYTES);
+        self.arena.put_slice(&format_receipt_key(id));
         self.arena.split().freeze()
     }
 

@@ -146,6 +146,17 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
 pub(crate) fn add_process_metrics(status: &mut NodeStatus) {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     status.counters.insert("process_cpu_us".into(), cpu_time.as_micros() as u64);
+    let io_statistics = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    // `syscr` counts the reads of files, also from the page cache. Sockets are read by `recv`, which it omits.
+    for (key, name) in [
+        ("syscr: ", "process_file_reads"),
+        ("read_bytes: ", "process_disk_read_bytes"),
+        ("write_bytes: ", "process_disk_written_bytes"),
+    ] {
+        if let Some(value) = io_statistics.lines().find_map(|line| line.strip_prefix(key)?.parse().ok()) {
+            status.counters.insert(name.into(), value);
+        }
+    }
     if let Some(usage) = crate::read_memory_usage() {
         status.gauges.insert("process_rss_bytes".into(), usage.resident_bytes);
         status.gauges.insert("process_peak_rss_bytes".into(), usage.peak_resident_bytes);

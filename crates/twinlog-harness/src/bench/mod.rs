@@ -1,5 +1,6 @@
 //! One benchmark run: the load and the faults, then the collection of the logs, the check and the report.
 
+mod cold_cache;
 mod collector;
 pub(crate) mod monitor;
 mod progress;
@@ -153,7 +154,8 @@ pub async fn run_script(
 pub fn run_checkers(history: &History, uses_porcupine: bool) -> Verdict {
     let verdict = check_history(history);
     // On a history that is known to be wrong, the search can take exponential time and adds nothing.
-    if uses_porcupine && verdict.violation_count == 0 {
+    // Its model has no payments.
+    if uses_porcupine && verdict.violation_count == 0 && history.workload.load.mix.payment == 0.0 {
         verdict.merge_with(check_with_porcupine(history, PORCUPINE_TIMEOUT))
     } else {
         verdict

@@ -1,6 +1,7 @@
 //! The stages of one run.
 
 use std::{
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,6 +15,7 @@ use twinlog_witness::Backend;
 
 use super::{
     BenchOptions, BenchOutcome, FaultDriver, Target,
+    cold_cache::evict_until_end,
     collector::{CollectionJob, Collector, read_cursors},
     monitor::{Monitor, Samples},
     progress::ProgressDisplay,
@@ -25,10 +27,10 @@ use crate::{
     checker::ViolationKind,
     fleet::Fleet,
     history::{ClusterSettings, FaultRecord, GroupLog, History, Stream, UnpairedGroup},
-    load::{GroupCursor, LoadContext, LoadPlan, run_followers, run_load, run_on_own_thread},
+    load::{GroupCursor, LoadContext, LoadPlan, preload_accounts, run_followers, run_load, run_on_own_thread},
     local::LocalCluster,
     report::{Measurements, Report},
-    workload::Workload,
+    workload::{Endpoint, Workload},
 };
 
 /// Direct calls go on for this long after a fault, when a deposed leader is reachable again.
@@ -45,6 +47,7 @@ pub(super) struct Run<'a> {
     target: &'a Target<'a>,
     options: BenchOptions,
     display: ProgressDisplay,
+    evicted_directories: Vec<PathBuf>,
     driver: FaultDriver<'a>,
     collector: Collector,
     fleet: Fleet,
@@ -72,6 +75,15 @@ impl<'a> Run<'a> {
             Some(cluster) => cluster.resolve_fault(spec, seed),
             None => spec.resolve_targets(metadata.nodes.len() as u32, seed),
         })?;
+        let display = ProgressDisplay::new(options.shows_progress);
+        let evicted_directories = list_evicted_directories(workload, target)?;
+        let mut initial_balances = Vec::new();
+        if workload.load.has_accounts() {
+            display.show_message("funding the accounts, and writing the preload".into());
+            let context =
+                LoadContext::new(LoadPlan::new(workload.clone(), metadata.clone()), target.control_network.clone())?;
+            initial_balances = preload_accounts(&Arc::new(context)).await?;
+        }
         let cursors = read_cursors(&collector.client, 0..metadata.groups.len() as u32).await;
         let cursors: Vec<_> =
             cursors.into_iter().collect::<Result<_, _>>().context("a group is unavailable before the load")?;
@@ -81,6 +93,9 @@ impl<'a> Run<'a> {
             ..GroupLog::default()
         };
         let mut logs: Vec<_> = cursors.iter().map(create_log).collect();
+        for (log, balances) in logs.iter_mut().zip(initial_balances) {
+            log.initial_balances = balances;
+        }
         snapshot.describe_groups(target, &mut logs).await;
         let plan = create_load_plan(workload, target, &options, metadata, cursors, &planned_faults);
         let (context, fleet) = options.placement.start_load(plan, target.client_network.clone()).await?;
@@ -101,7 +116,8 @@ impl<'a> Run<'a> {
         Ok(Self {
             planned_faults,
             target,
-            display: ProgressDisplay::new(options.shows_progress),
+            display,
+            evicted_directories,
             options,
             driver: FaultDriver::new(target.cluster, context.clock),
             collector,
@@ -122,9 +138,11 @@ impl<'a> Run<'a> {
         &mut self,
         inject_faults: impl AsyncFnOnce(&FaultDriver<'_>) -> Result<()>,
     ) -> Result<Vec<Stream>> {
-        let Self { context, target, display, driver, collector, logs, planned_faults, .. } = self;
-        let work =
-            async { tokio::try_join!(run_load(context), tail_logs(collector, context, logs), inject_faults(driver)) };
+        let Self { context, target, display, driver, collector, logs, planned_faults, evicted_directories, .. } = self;
+        let eviction = evict_until_end(context, evicted_directories);
+        let work = async {
+            tokio::try_join!(run_load(context), tail_logs(collector, context, logs), inject_faults(driver), eviction)
+        };
         let observers = async {
             tokio::join!(
                 watch_recovery(target, &context.plan.metadata, driver),
@@ -181,6 +199,16 @@ impl<'a> Run<'a> {
         };
         Ok(BenchOutcome { report: Report::build_report(&history, &measurements, verdict), history })
     }
+}
+
+fn list_evicted_directories(workload: &Workload, target: &Target<'_>) -> Result<Vec<PathBuf>> {
+    if !workload.load.cold_cache {
+        return Ok(Vec::new());
+    }
+    let cluster = target.cluster.context("load.cold_cache needs a local cluster, not --endpoints")?;
+    let processes = &cluster.get_layout().processes;
+    let nodes = processes.iter().filter(|process| matches!(process.endpoint, Endpoint::Node(_)));
+    Ok(nodes.map(|node| node.data_dir.clone()).collect())
 }
 
 fn create_load_plan(

@@ -7,11 +7,12 @@ use foldhash::{HashMap, HashMapExt};
 use super::{
     HistoryIndex, MAX_LISTED_VIOLATIONS_PER_GROUP, OperationRef, Verdict, ViolationKind,
     fault_rules::{FaultRules, accepts_unavailability},
+    payments::Ledger,
     real_time::{Effect, find_order_violations},
 };
 use crate::{
     history::{GroupLog, KeyState, OperationKind, Outcome, RecordRange},
-    records::{RecordId, compute_digest},
+    records::{RecordId, compute_digest, is_account_key},
 };
 
 struct GroupChecker<'a> {
@@ -19,6 +20,7 @@ struct GroupChecker<'a> {
     group: u32,
     log: &'a GroupLog,
     rules: FaultRules<'a>,
+    ledger: Ledger<'a>,
     /// The ascending offsets of each key's records. Built only if an operation needs it.
     key_offsets: OnceCell<HashMap<u32, Vec<u64>>>,
     effects: Vec<Effect<'a>>,
@@ -29,20 +31,30 @@ struct GroupChecker<'a> {
 pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> Verdict {
     let log = &index.history.groups[group as usize];
     let operations: Vec<_> = index.get_group_operations(group).collect();
+    let rules = FaultRules::select_faults(index.history, log, &operations);
     let mut checker = GroupChecker {
         index,
         group,
         log,
-        rules: FaultRules::select_faults(index.history, log, &operations),
+        ledger: Ledger::new(index, log, &operations, is_history_complete(log, &rules)),
+        rules,
         key_offsets: OnceCell::new(),
         effects: Vec::with_capacity(operations.len()),
         verdict: Verdict::default(),
     };
     checker.check_final_state();
     checker.check_log_records();
+    for (kind, message) in checker.ledger.check_payments(&operations) {
+        checker.report_violation(kind, format_args!("{message}"));
+    }
     for reference in operations {
-        match reference.operation.outcome {
+        let operation = reference.operation;
+        if operation.kind == OperationKind::PaymentRepeat && !operation.outcome.is_miss() {
+            checker.verdict.verified_repeats += u64::from(is_history_complete(log, &checker.rules));
+        }
+        match operation.outcome {
             Outcome::Unknown | Outcome::NotApplied => {}
+            Outcome::Conflict if operation.kind.is_payment() => {}
             Outcome::Conflict => checker.check_conflict(reference),
             _ if reference.operation.kind.is_write() => checker.check_acknowledged_write(reference),
             _ => checker.check_read(reference),
@@ -58,6 +70,16 @@ pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> Verdic
         );
     }
     checker.verdict
+}
+
+/// An unreadable copy is a violation of its own, and says nothing about the records in it.
+fn is_log_incomplete(log: &GroupLog) -> bool {
+    log.unpaired.is_some() || log.copies.iter().any(|copy| copy.error.is_some())
+}
+
+/// Returns whether `log` has every record that a refusal can have been based on.
+fn is_history_complete(log: &GroupLog, rules: &FaultRules<'_>) -> bool {
+    log.first_offset == log.initial_offset && !is_log_incomplete(log) && !rules.has_undetectable_rollback()
 }
 
 impl<'a> GroupChecker<'a> {
@@ -95,7 +117,8 @@ impl<'a> GroupChecker<'a> {
         let log = self.log;
         let mut unacknowledged_offsets = HashMap::<RecordId, u64>::new();
         for (offset, record) in (log.first_offset..).zip(&log.records) {
-            if !self.index.is_own_record(record.id) {
+            // The record of a balance has no ID, so the receipt after it stands for the payment.
+            if is_account_key(record.key) || !self.index.is_own_record(record.id) {
                 continue;
             }
             let record_index = record.id.get_record_index();
@@ -109,6 +132,9 @@ impl<'a> GroupChecker<'a> {
             };
             let first_offset = offset.saturating_sub(record_index as u64);
             let other_offset = match writer.operation.outcome {
+                Outcome::NotApplied if self.ledger.may_be_applied_by_repeat(record.id) => {
+                    unacknowledged_offsets.insert(record.id, offset)
+                }
                 Outcome::NotApplied | Outcome::Conflict => {
                     let message = format_args!("{writer} is in the log at offset {offset}");
                     self.report_violation(ViolationKind::RefusedWriteApplied, message);
@@ -125,17 +151,19 @@ impl<'a> GroupChecker<'a> {
             } else if first_offset >= log.first_offset && !self.holds_append(writer, first_offset) {
                 let message = format_args!("only part of {writer} is in the log at offset {offset}");
                 self.report_violation(ViolationKind::DamagedRecord, message);
-            } else if record_index == 0 {
-                self.check_applied_write(writer, offset);
+            } else if record_index == 0 || writer.operation.kind.is_payment() {
+                self.check_applied_write(writer, first_offset);
             }
         }
     }
 
     /// Returns true if every record of the append is in the log, from `first_offset`.
     fn holds_append(&self, writer: OperationRef<'_>, first_offset: u64) -> bool {
-        let end_offset = first_offset.saturating_add(writer.operation.get_written_keys().len() as u64);
-        self.log.get_records(first_offset..end_offset).is_some_and(|records| {
-            records.iter().enumerate().all(|(index, record)| record.id == writer.get_record_id(index))
+        let keys = writer.operation.get_written_keys();
+        self.log.get_records(first_offset..first_offset.saturating_add(keys.len() as u64)).is_some_and(|records| {
+            records.iter().zip(keys).enumerate().all(|(index, (record, key))| {
+                if is_account_key(key) { record.key == key } else { record.id == writer.get_record_id(index) }
+            })
         })
     }
 
@@ -164,10 +192,16 @@ impl<'a> GroupChecker<'a> {
         if operation.outcome == Outcome::SucceededSingleCopy && self.index.history.workload.load.min_copies > 1 {
             self.report_violation(ViolationKind::TooFewCopies, format_args!("{writer} needed two copies"));
         }
-        if let Some((kind, reason)) = self.rules.find_impossible_acknowledgement(writer) {
+        // Another attempt can have made the payment durable before this one started.
+        let is_logged_result = operation.kind.is_payment() && operation.is_deduplicated;
+        if !is_logged_result && let Some((kind, reason)) = self.rules.find_impossible_acknowledgement(writer) {
             self.report_violation(kind, format_args!("{writer}: {reason}"));
         }
-        if self.holds_append(writer, operation.offset) {
+        let is_in_log = self.holds_append(writer, operation.offset);
+        if is_in_log && operation.kind == OperationKind::PaymentRepeat {
+            let offset_after = operation.offset + record_count;
+            self.effects.push(Effect { reference: writer, offset_before: u64::MAX, offset_after, has_ended: true });
+        } else if is_in_log {
             self.verdict.verified_records += record_count;
         } else if self.rules.accepts_loss(writer) {
             self.verdict.accepted_lost_records += record_count;
@@ -185,12 +219,7 @@ impl<'a> GroupChecker<'a> {
 
     /// An unpaired group's replicas may not know that their last records are committed, and do not return them.
     fn is_beyond_readable_log(&self, end_offset: u64) -> bool {
-        self.is_log_incomplete() && end_offset > self.log.get_end_offset()
-    }
-
-    /// An unreadable copy is a violation of its own, and says nothing about the records in it.
-    fn is_log_incomplete(&self) -> bool {
-        self.log.unpaired.is_some() || self.log.copies.iter().any(|copy| copy.error.is_some())
+        is_log_incomplete(self.log) && end_offset > self.log.get_end_offset()
     }
 
     /// A version never becomes current again, so a refusal is right from the first change of any key onward.
@@ -201,11 +230,8 @@ impl<'a> GroupChecker<'a> {
             offsets.get(offsets.partition_point(|offset| Some(*offset) <= version)).copied()
         };
         let first_change = reference.operation.get_key_states().iter().filter_map(find_first_change).min();
-        let is_verifiable = self.log.first_offset == self.log.initial_offset
-            && !self.is_log_incomplete()
-            && !self.rules.has_undetectable_rollback();
         match first_change {
-            _ if !is_verifiable => {}
+            _ if !is_history_complete(self.log, &self.rules) => {}
             Some(offset) => self.effects.push(Effect {
                 reference,
                 offset_before: u64::MAX,
@@ -258,6 +284,9 @@ impl<'a> GroupChecker<'a> {
     }
 
     fn find_key_error(&self, state: &KeyState, end_offset: u64) -> Option<String> {
+        if let Some(error) = self.ledger.find_initial_balance_error(state) {
+            return Some(error);
+        }
         let has_logged_contents = state.latest.is_none_or(|(version, record)| {
             let logged_records = self.log.get_records(version..version.saturating_add(1));
             record.key == state.key && logged_records.is_none_or(|logged| logged[0] == record)

@@ -5,6 +5,9 @@
 
 mod fault_rules;
 mod group;
+#[cfg(test)]
+mod payment_tests;
+mod payments;
 mod porcupine;
 mod real_time;
 #[cfg(test)]
@@ -44,6 +47,10 @@ pub enum ViolationKind {
     WrongRead,
     /// An append was applied although its condition failed, or refused although it held.
     WrongCondition,
+    /// A balance is not the previous one plus the payment's amount, is negative, or differs from the reply.
+    WrongBalance,
+    /// The attempts of one payment have different results.
+    WrongRepeat,
     /// A subscription skipped or repeated records, or did not reach the end of the log.
     BrokenSubscription,
     /// A write was acknowledged with fewer copies than `min_copies`.
@@ -83,6 +90,8 @@ pub struct Verdict {
     pub verified_records: u64,
     /// Gets, reads and deliveries that match the log.
     pub verified_reads: u64,
+    /// Repeats of a payment whose answer was compared with that of its other attempts.
+    pub verified_repeats: u64,
     /// Acknowledged records that retention dropped unread, or that are in an accepted unavailable group.
     pub unverified_records: u64,
     /// Single-copy writes that were lost with a disk that the schedule rolled back.
@@ -176,6 +185,7 @@ impl Verdict {
         self.violation_count += other.violation_count;
         self.verified_records += other.verified_records;
         self.verified_reads += other.verified_reads;
+        self.verified_repeats += other.verified_repeats;
         self.unverified_records += other.unverified_records;
         self.accepted_lost_records += other.accepted_lost_records;
         self.accepted_unavailable_groups += other.accepted_unavailable_groups;
@@ -192,6 +202,7 @@ impl fmt::Display for Verdict {
             "verified {verified_records} records and {verified_reads} reads: {violation_count} violations"
         )?;
         let optional_counts = [
+            (self.verified_repeats, "repeats of a payment were verified"),
             (self.porcupine_groups, "groups also checked by porcupine-rs"),
             (self.unverified_records, "records could not be read again"),
             (self.accepted_lost_records, "single-copy records were lost with a rolled-back disk"),
@@ -247,7 +258,10 @@ impl<'a> HistoryIndex<'a> {
 
 impl OperationRef<'_> {
     fn get_record_id(&self, record_index: usize) -> RecordId {
-        RecordId::new(self.stream.id, self.index, record_index)
+        match self.operation.get_repeated_id() {
+            Some(id) => RecordId::new(id.get_stream_id(), id.get_operation_index(), record_index),
+            None => RecordId::new(self.stream.id, self.index, record_index),
+        }
     }
 
     /// Returns the earliest start and the latest end on the clock of machine 0.

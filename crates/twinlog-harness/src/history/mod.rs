@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    records::RecordSummary,
+    records::{RECEIPT_KEY, RecordId, RecordSummary},
     workload::{Fault, Workload},
 };
 
@@ -44,6 +44,8 @@ pub struct Stream {
     pub machine: u32,
     /// The most by which the stream's clock differs from that of machine 0.
     pub clock_error_us: u64,
+    /// The CPU time of the stream's thread, client library included, from the end of the warm-up.
+    pub cpu_us: u64,
     pub operations: Vec<Operation>,
     /// The number of errors by code.
     pub error_counts: BTreeMap<String, u64>,
@@ -63,14 +65,17 @@ pub enum StreamRole {
     Scanner,
 }
 
-/// One call and its result, in 48 bytes.
+/// One call and its result, in 56 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Operation {
     pub kind: OperationKind,
     pub outcome: Outcome,
     pub group: u32,
-    /// The key of an `Append`.
+    /// The key of an `Append`, or the account of a payment.
     pub key: u32,
+    /// The balance that a payment's reply states.
+    pub balance: i32,
+    pub is_deduplicated: bool,
     /// A time before the first attempt was sent.
     pub start_us: u64,
     /// `start_us` plus this is a time after the result arrived.
@@ -100,6 +105,10 @@ pub enum OperationKind {
     TransferAppend,
     /// Records that a subscription delivered.
     Delivery,
+    /// The first attempt of a [`Payment`](crate::payment::Payment).
+    Payment,
+    /// Another attempt of a payment, usually by another client.
+    PaymentRepeat,
 }
 
 /// What the client learned about a call.
@@ -108,7 +117,7 @@ pub enum Outcome {
     #[default]
     Unknown,
     NotApplied,
-    /// A condition did not hold.
+    /// A condition did not hold, or a payment was declined.
     Conflict,
     /// A read that succeeded, or a write that was acknowledged with two copies.
     Succeeded,
@@ -123,6 +132,8 @@ pub enum Detail {
     Keys(KeyStates),
     /// The records of a read or a delivery.
     Range(RecordRange),
+    /// The ID of the payment that is repeated.
+    Repeat(RecordId),
 }
 
 /// The state of each key of one call.
@@ -166,6 +177,8 @@ pub struct GroupLog {
     pub node_ids: Vec<u32>,
     /// The group's next offset before the load started.
     pub initial_offset: u64,
+    /// The accounts that the preload left with another balance than the opening balance, in ascending order.
+    pub initial_balances: Vec<(u32, i64)>,
     /// The offset of the first element of `records`. Above `initial_offset` if records were trimmed unread.
     pub first_offset: u64,
     pub records: Vec<RecordSummary>,
@@ -201,7 +214,11 @@ pub struct UnpairedGroup {
 
 impl OperationKind {
     pub fn is_write(self) -> bool {
-        matches!(self, Self::Append | Self::TransferAppend)
+        matches!(self, Self::Append | Self::TransferAppend) || self.is_payment()
+    }
+
+    pub fn is_payment(self) -> bool {
+        matches!(self, Self::Payment | Self::PaymentRepeat)
     }
 }
 
@@ -241,11 +258,20 @@ impl Operation {
         }
     }
 
+    /// Returns the ID of the payment that a `PaymentRepeat` repeats.
+    pub fn get_repeated_id(&self) -> Option<RecordId> {
+        match self.detail.as_deref() {
+            Some(Detail::Repeat(id)) => Some(*id),
+            _ => None,
+        }
+    }
+
     /// Returns the key of each record that the operation appends.
     pub fn get_written_keys(&self) -> SmallVec<[u32; 2]> {
         match self.kind {
             OperationKind::Append => SmallVec::from_slice(&[self.key]),
             OperationKind::TransferAppend => self.get_key_states().iter().map(|state| state.key).collect(),
+            OperationKind::Payment | OperationKind::PaymentRepeat => SmallVec::from_buf([self.key, RECEIPT_KEY]),
             _ => SmallVec::new(),
         }
     }

@@ -10,7 +10,7 @@ use twinlog_client::{Client, ClientConfig};
 use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 
-use super::{GroupCursor, KeySpace, Progress, thread_share::MAX_THREADS_PER_CLIENT};
+use super::{GroupCursor, KeySpace, Progress, repeats::RepeatPool, thread_share::MAX_THREADS_PER_CLIENT};
 use crate::{
     clock::RunClock,
     history::{Stream, StreamRole},
@@ -42,6 +42,7 @@ pub struct LoadContext {
     pub key_space: KeySpace,
     pub clock: RunClock,
     pub progress: Progress,
+    pub(super) repeat_pool: RepeatPool,
     /// Ends the load early.
     pub cancellation: CancellationToken,
 }
@@ -84,7 +85,15 @@ impl LoadContext {
         let key_space =
             KeySpace::new(&plan.workload.load, hash_ranges.context("the cluster metadata has no hash ranges")?);
         let (clock, cancellation) = (RunClock::new(Instant::now()), CancellationToken::new());
-        Ok(Self { plan, network, key_space, clock, progress: Progress::default(), cancellation })
+        Ok(Self {
+            plan,
+            network,
+            key_space,
+            clock,
+            progress: Progress::default(),
+            repeat_pool: RepeatPool::default(),
+            cancellation,
+        })
     }
 
     /// Returns true until the end of the load.

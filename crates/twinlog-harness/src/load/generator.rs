@@ -17,8 +17,18 @@ pub enum PlannedOperation {
         keys: [u32; 2],
         value_bytes: u32,
     },
+    /// `is_account` selects the account of `key`.
     Get {
         key: u32,
+        is_account: bool,
+    },
+    /// A payment to the account of `key`. `is_offered` lets other clients repeat it. With `is_repeat` the client
+    /// repeats one of theirs instead, if there is one.
+    Payment {
+        key: u32,
+        value_bytes: u32,
+        is_offered: bool,
+        is_repeat: bool,
     },
     /// `position` is the start of the read as a share of the group's log, from 0 to 1.
     Read {
@@ -49,7 +59,8 @@ impl PlannedOperation {
         match self {
             Self::Append { key, .. }
             | Self::Transfer { keys: [key, _], .. }
-            | Self::Get { key }
+            | Self::Get { key, .. }
+            | Self::Payment { key, .. }
             | Self::Read { key, .. } => key,
         }
     }
@@ -108,14 +119,25 @@ impl<'a> OperationGenerator<'a> {
     pub fn draw_operation(&mut self, time_us: u64) -> PlannedOperation {
         let mix = &self.workload.load.mix;
         let key = self.draw_key(time_us);
-        match self.draw_index([mix.append, mix.transfer, mix.get, mix.read]) {
+        match self.draw_index(mix.list_shares()) {
             0 => PlannedOperation::Append { key, value_bytes: self.draw_value_bytes() },
             1 => {
                 let other_key = self.key_space.draw_key_in_same_group(key, &mut self.rng);
                 PlannedOperation::Transfer { keys: [key, other_key], value_bytes: self.draw_value_bytes() }
             }
-            2 => PlannedOperation::Get { key },
-            _ => PlannedOperation::Read { key, position: self.rng.random() },
+            2 => {
+                let write_share = mix.append + mix.transfer + mix.payment;
+                PlannedOperation::Get {
+                    key,
+                    is_account: mix.payment > 0.0 && self.rng.random_bool(mix.payment / write_share),
+                }
+            }
+            3 => PlannedOperation::Read { key, position: self.rng.random() },
+            _ => {
+                let (repeat_share, draw): (_, f64) = (self.workload.load.repeat_share, self.rng.random());
+                let (is_repeat, is_offered) = (draw < repeat_share, draw < 2.0 * repeat_share);
+                PlannedOperation::Payment { key, value_bytes: self.draw_value_bytes(), is_offered, is_repeat }
+            }
         }
     }
 

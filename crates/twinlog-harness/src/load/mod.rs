@@ -3,7 +3,9 @@
 mod context;
 mod generator;
 mod key_space;
+mod preload;
 mod recorder;
+mod repeats;
 mod side_streams;
 mod thread_share;
 
@@ -17,6 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use twinlog_client::Client;
 use twinlog_proto::v1::{call::Request, call_reply::Result as CallResult};
@@ -25,6 +28,7 @@ pub use self::{
     context::{LoadContext, LoadPlan},
     generator::ArrivalTimes,
     key_space::KeySpace,
+    preload::preload_accounts,
     recorder::GroupCursor,
     side_streams::run_followers,
 };
@@ -37,6 +41,7 @@ use crate::{
     clock::PreciseTimer,
     history::{OperationKind, Stream, StreamRole},
     lock_mutex,
+    records::get_account_key,
     wait::wait_until,
 };
 
@@ -149,18 +154,23 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
     // Holds at most one element for each call in flight.
     let (transfer_sender, mut transfer_receiver) = mpsc::unbounded_channel();
     let timer = PreciseTimer::new()?;
+    let mut first_cpu_time = None;
     let submit_arrivals = async {
         let mut wake_us = 0;
         while let Some(next_us) = arrivals.peek().filter(|_| !context.cancellation.is_cancelled()) {
             timer.sleep_until(context.clock.get_instant(wake_us.max(*next_us))).await?;
             let start_us = context.clock.get_time_us();
             wake_us = start_us + MIN_WAKE_INTERVAL_US;
+            if first_cpu_time.is_none() && start_us >= workload.get_time_us(0.0) {
+                first_cpu_time = Some(read_thread_cpu_time());
+            }
             for _ in 0..MAX_BURST_OPERATIONS {
                 let Some(scheduled_us) = arrivals.next_if(|time_us| *time_us <= start_us) else { break };
                 let operation = generator.draw_operation(scheduled_us);
                 let group = context.key_space.find_group(operation.get_key());
                 if share.includes_group(&context.plan.metadata, group) {
-                    client.submit_planned(group, operation, CallTime { scheduled_us, start_us }, &transfer_sender);
+                    let time = CallTime { scheduled_us, start_us };
+                    client.submit_planned(context, client_index, group, operation, time, &transfer_sender);
                 }
             }
         }
@@ -175,7 +185,12 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
         Ok(())
     };
     tokio::try_join!(submit_arrivals, continue_transfers)?;
-    client.finish_stream().await
+    let cpu_time = first_cpu_time.map_or(Duration::ZERO, |first_time| read_thread_cpu_time() - first_time);
+    Ok(Stream { cpu_us: cpu_time.as_micros() as u64, ..client.finish_stream().await? })
+}
+
+fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 impl<S: Submitter> RecordingClient<S> {
@@ -192,6 +207,8 @@ impl<S: Submitter> RecordingClient<S> {
     /// For a transfer, sends the index of its get and the size of its values to `transfers` once the get succeeds.
     fn submit_planned(
         &self,
+        context: &LoadContext,
+        client_index: u32,
         group: u32,
         operation: PlannedOperation,
         time: CallTime,
@@ -200,7 +217,22 @@ impl<S: Submitter> RecordingClient<S> {
         let mut recorder = self.lock_recorder();
         let call = match operation {
             PlannedOperation::Append { key, value_bytes } => recorder.start_append(time, group, key, value_bytes),
-            PlannedOperation::Get { key } => recorder.start_get(time, OperationKind::Get, group, &[key]),
+            PlannedOperation::Get { key, is_account } => {
+                let key = if is_account { get_account_key(key) } else { key };
+                recorder.start_get(time, OperationKind::Get, group, &[key])
+            }
+            PlannedOperation::Payment { key, value_bytes, is_offered, is_repeat } => {
+                let pool = &context.repeat_pool;
+                if is_repeat && let Some(payment) = pool.draw_payment(time.start_us, client_index, &mut rand::rng()) {
+                    recorder.start_repeat(time, payment)
+                } else {
+                    let (payment, call) = recorder.start_payment(time, group, get_account_key(key), value_bytes);
+                    if is_offered {
+                        pool.add_payment(time.start_us, client_index, payment);
+                    }
+                    call
+                }
+            }
             PlannedOperation::Read { position, .. } => {
                 let GroupCursor { start_offset, end_offset, .. } = recorder.get_cursor(group);
                 let from_offset = start_offset + (end_offset.saturating_sub(start_offset) as f64 * position) as u64;

@@ -9,6 +9,7 @@ use super::{LoadContext, Progress};
 use crate::{
     clock::RunClock,
     history::{Detail, KeyState, KeyStates, Operation, OperationKind, Outcome, RecordRange, Stream, StreamRole},
+    payment::Payment,
     records::{RecordFactory, RecordId, compute_digest, summarize_record},
 };
 
@@ -80,6 +81,31 @@ impl Recorder {
         let index = self.start_operation(time, OperationKind::Append, group, None);
         self.stream.operations[index].key = key;
         (index, self.build_append(index, value_bytes).into())
+    }
+
+    /// Starts a new payment, and also returns its arguments.
+    pub fn start_payment(
+        &mut self,
+        time: CallTime,
+        group: u32,
+        account: u32,
+        value_bytes: u32,
+    ) -> (Payment, (usize, Request)) {
+        let index = self.start_operation(time, OperationKind::Payment, group, None);
+        let payment = Payment { id: RecordId::new(self.stream.id, index, 1), group, account, value_bytes };
+        (payment, self.build_payment(index, payment))
+    }
+
+    /// Starts another attempt of `payment`, which any stream of this machine has started.
+    pub fn start_repeat(&mut self, time: CallTime, payment: Payment) -> (usize, Request) {
+        let detail = Some(Box::new(Detail::Repeat(payment.id)));
+        let index = self.start_operation(time, OperationKind::PaymentRepeat, payment.group, detail);
+        self.build_payment(index, payment)
+    }
+
+    fn build_payment(&mut self, index: usize, payment: Payment) -> (usize, Request) {
+        self.stream.operations[index].key = payment.account;
+        (index, AppendRequest { min_copies: self.min_copies, ..payment.build_request(&mut self.factory) }.into())
     }
 
     /// Starts the append of the transfer whose get has the index `get_index` and succeeded.
@@ -162,6 +188,10 @@ impl Recorder {
         let header = match (result, operation.detail.as_deref_mut()) {
             (CallResult::Append(reply), _) => {
                 operation.offset = reply.first_offset;
+                operation.is_deduplicated = reply.deduplicated;
+                // No account reaches this balance, so the checker reports a reply without a valid one.
+                operation.balance =
+                    reply.balances.first().and_then(|balance| (*balance).try_into().ok()).unwrap_or(i32::MIN);
                 if reply.copies < 2 {
                     operation.outcome = Outcome::SucceededSingleCopy;
                 }
@@ -186,7 +216,10 @@ impl Recorder {
             }
             (CallResult::Error(error), _) => {
                 operation.outcome = classify_error(&error);
-                *self.stream.error_counts.entry(format!("{:?} {:?}", error.code(), error.outcome())).or_default() += 1;
+                if error.code() != ErrorCode::Overdraft {
+                    let name = format!("{:?} {:?}", error.code(), error.outcome());
+                    *self.stream.error_counts.entry(name).or_default() += 1;
+                }
                 error.header
             }
             _ => {
@@ -224,7 +257,7 @@ impl Recorder {
 fn classify_error(error: &Error) -> Outcome {
     match (error.is_not_applied(), error.code()) {
         (false, _) => Outcome::Unknown,
-        (true, ErrorCode::ConditionFailed) => Outcome::Conflict,
+        (true, ErrorCode::ConditionFailed | ErrorCode::Overdraft) => Outcome::Conflict,
         (true, _) => Outcome::NotApplied,
     }
 }

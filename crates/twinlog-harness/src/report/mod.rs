@@ -43,6 +43,9 @@ pub struct Report {
     pub achieved_rate: f64,
     pub single_copy_acks: u64,
     pub cpu_us_per_operation: Option<f64>,
+    pub client_cpu_us_per_operation: Option<f64>,
+    pub disk_reads_per_operation: Option<f64>,
+    pub written_bytes_per_write: Option<f64>,
     pub max_rss_mb: Option<f64>,
     pub elections: u64,
     pub max_term_growth: u64,
@@ -122,8 +125,8 @@ impl Report {
         let totals = Totals::sum_streams(history, &stalls);
         let mix = &workload.load.mix;
         let operations: BTreeMap<_, _> = (KIND_NAMES.into_iter().zip(&totals.kinds))
-            .zip([1.0, mix.transfer, mix.get, mix.read])
-            .filter(|(_, share)| *share > 0.0)
+            .zip(mix.list_shares())
+            .filter(|((name, _), share)| *share > 0.0 || *name == mix.get_main_write_name())
             .map(|((name, recorder), _)| (name, recorder.build_summary()))
             .collect();
         let phases = PHASE_NAMES.into_iter().zip(totals.phases.iter().map(LatencyRecorder::build_summary));
@@ -133,8 +136,14 @@ impl Report {
         // Nodes are sampled at whole seconds.
         let sampled_s = workload.duration_s.floor();
         let node_counters = sum_growth(nodes, workload.get_time_us(0.0)..workload.get_time_us(sampled_s));
-        let cpu_us_per_operation =
-            node_counters.get(CPU_COUNTER).map(|cpu_us| *cpu_us as f64 / sampled_s / achieved_rate);
+        let write_rate =
+            totals.seconds.iter().map(|second| second.acknowledged_writes).sum::<u64>() as f64 / workload.duration_s;
+        let divide_counter = |name: &str, rate: f64| {
+            let quotient = *node_counters.get(name)? as f64 / sampled_s / rate;
+            quotient.is_finite().then_some(quotient)
+        };
+        let client_cpu_us = history.streams.iter().map(|stream| stream.cpu_us).sum::<u64>() as f64;
+        let client_cpu_us_per_operation = client_cpu_us / workload.duration_s / achieved_rate;
         let get_operations = |role| {
             history.streams.iter().filter(move |stream| stream.role == role).flat_map(|stream| &stream.operations)
         };
@@ -162,7 +171,10 @@ impl Report {
             offered_rate: operations.values().map(|summary| summary.offered).sum::<u64>() as f64 / workload.duration_s,
             achieved_rate,
             single_copy_acks: totals.single_copy_acks,
-            cpu_us_per_operation: cpu_us_per_operation.filter(|value| value.is_finite()),
+            cpu_us_per_operation: divide_counter(CPU_COUNTER, achieved_rate),
+            client_cpu_us_per_operation: client_cpu_us_per_operation.is_finite().then_some(client_cpu_us_per_operation),
+            disk_reads_per_operation: divide_counter("process_file_reads", achieved_rate),
+            written_bytes_per_write: divide_counter("process_disk_written_bytes", write_rate),
             max_rss_mb: nodes
                 .iter()
                 .map(|node| node.peak_rss_bytes)

@@ -35,8 +35,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "append, {name:12}{summary}")?;
         }
         if let Some(floor) = &self.floor {
-            let ratio = self.operations["append"].p99_ms / floor.append.p99_ms;
-            writeln!(formatter, "{:20}{}\nappend p99 is {ratio:.2} times the floor", "floor", floor.append)?;
+            let name = if self.operations.contains_key("append") { "append" } else { "payment" };
+            let ratio = self.operations[name].p99_ms / floor.append.p99_ms;
+            writeln!(formatter, "{:20}{}\n{name} p99 is {ratio:.2} times the floor", "floor", floor.append)?;
         }
         writeln!(formatter)?;
         for fault in &self.faults {
@@ -63,6 +64,13 @@ impl fmt::Display for Report {
             self.elections,
             format_figure(self.cpu_us_per_operation, "µs"),
             format_figure(self.max_rss_mb, "MB"),
+        )?;
+        writeln!(
+            formatter,
+            "per operation: client CPU {}, {}; per write: {}",
+            format_figure(self.client_cpu_us_per_operation, "µs"),
+            format_figure(self.disk_reads_per_operation, "file reads"),
+            format_figure(self.written_bytes_per_write, "B written"),
         )?;
         self.verdict.fmt(formatter)
     }

@@ -8,7 +8,7 @@ use super::latency::LatencyRecorder;
 use crate::history::{FaultRecord, History, Operation, OperationKind, Outcome, Stream, StreamRole};
 
 /// The kinds of the mix, in the order of [`Totals::kinds`].
-pub(super) const KIND_NAMES: [&str; 4] = ["append", "transfer", "get", "read"];
+pub(super) const KIND_NAMES: [&str; 5] = ["append", "transfer", "get", "read", "payment"];
 /// The phases, in the order of [`Totals::phases`]. Where faults overlap, the last one applies.
 pub(super) const PHASE_NAMES: [&str; 4] = ["healthy", "catching_up", "solo", "failover"];
 
@@ -18,6 +18,7 @@ pub(super) const GROUP_CLASS_NAMES: [&str; 2] = ["busiest", "others"];
 /// One operation of the mix: a call, or both calls of a transfer.
 struct Sample {
     kind_index: usize,
+    is_write: bool,
     outcome: Outcome,
     scheduled_us: u64,
     end_us: u64,
@@ -39,7 +40,7 @@ pub(super) struct SecondTotals {
 
 #[derive(Clone, Default)]
 pub(super) struct Totals {
-    pub kinds: [LatencyRecorder; 4],
+    pub kinds: [LatencyRecorder; 5],
     /// The latency of appends.
     pub phases: [LatencyRecorder; 4],
     /// The latency of appends to the busiest group, and to all others.
@@ -56,6 +57,10 @@ fn get_load_streams(history: &History) -> impl ParallelIterator<Item = &Stream> 
     history.streams.par_iter().filter(|stream| stream.role == StreamRole::Load)
 }
 
+fn counts_as_append(operation: &Operation) -> bool {
+    operation.kind == OperationKind::Append || operation.kind.is_payment()
+}
+
 fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
     let kind_index = match operation.kind {
         OperationKind::Append => 0,
@@ -63,11 +68,20 @@ fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
         OperationKind::TransferGet if operation.outcome.is_miss() => 1,
         OperationKind::Get => 2,
         OperationKind::Read => 3,
+        OperationKind::Payment | OperationKind::PaymentRepeat => 4,
         OperationKind::TransferGet | OperationKind::Delivery => return None,
     };
     let (outcome, scheduled_us, end_us) = (operation.outcome, operation.get_scheduled_us(), operation.get_end_us());
     let min_latency_us = if outcome.is_miss() { u64::from(history.workload.load.timeout_ms) * 1000 } else { 0 };
-    Some(Sample { kind_index, outcome, scheduled_us, end_us, latency_us: (end_us - scheduled_us).max(min_latency_us) })
+    let is_write = operation.kind.is_write() || operation.kind == OperationKind::TransferGet;
+    Some(Sample {
+        kind_index,
+        is_write,
+        outcome,
+        scheduled_us,
+        end_us,
+        latency_us: (end_us - scheduled_us).max(min_latency_us),
+    })
 }
 
 /// The write that waited longest in a fault.
@@ -83,7 +97,7 @@ pub(super) fn find_longest_stall(history: &History, record: &FaultRecord) -> Sta
     get_load_streams(history)
         .flat_map(|stream| &stream.operations)
         .filter_map(|operation| create_sample(history, operation))
-        .filter(|sample| sample.kind_index <= 1 && sample.end_us >= span_us.start && sample.scheduled_us <= span_us.end)
+        .filter(|sample| sample.is_write && sample.end_us >= span_us.start && sample.scheduled_us <= span_us.end)
         .map(|sample| Stall { latency_us: sample.latency_us, end_us: sample.end_us })
         .max()
         .unwrap_or_default()
@@ -105,7 +119,7 @@ fn find_busiest_group(history: &History) -> Option<u32> {
     let load_streams = history.streams.iter().filter(|stream| stream.role == StreamRole::Load);
     for operation in load_streams.flat_map(|stream| &stream.operations) {
         counts.resize(counts.len().max(operation.group as usize + 1), 0);
-        counts[operation.group as usize] += u64::from(operation.kind == OperationKind::Append);
+        counts[operation.group as usize] += u64::from(counts_as_append(operation));
     }
     counts.into_iter().zip(0..).max().map(|(_, group)| group)
 }
@@ -148,7 +162,7 @@ impl Totals {
             if operation.kind != OperationKind::TransferAppend {
                 totals.send_delay.record_latency(sample.outcome, operation.delay_us.into());
             }
-            if operation.kind == OperationKind::Append {
+            if counts_as_append(operation) {
                 totals.seconds[second].append_latency.record_latency(sample.outcome, sample.latency_us);
                 let phases = phase_intervals.iter().filter(|(_, interval)| interval.contains(&sample.scheduled_us));
                 let phase_index = phases.map(|(index, _)| *index).max().unwrap_or(0);

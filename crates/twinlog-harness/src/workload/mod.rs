@@ -90,6 +90,15 @@ pub struct Load {
     /// The number of tasks that read whole logs from their start, beside the load.
     #[serde(default)]
     pub scanners: u32,
+    /// The share of the payments that repeat an earlier one of another client.
+    #[serde(default)]
+    pub repeat_share: f64,
+    /// The number of payments that are written before the warm-up.
+    #[serde(default)]
+    pub preload_payments: u32,
+    /// Evicts the nodes' data files from the page cache every second.
+    #[serde(default)]
+    pub cold_cache: bool,
     pub mix: Mix,
     #[serde(default, rename = "step")]
     pub steps: Vec<RateStep>,
@@ -103,6 +112,7 @@ pub struct Mix {
     pub transfer: f64,
     pub get: f64,
     pub read: f64,
+    pub payment: f64,
 }
 
 /// A change of the rate.
@@ -222,7 +232,24 @@ impl ClusterShape {
     }
 }
 
+impl Mix {
+    /// Returns the kind of operation whose latency is the main figure. A report has it even if its share is 0.
+    pub fn get_main_write_name(&self) -> &'static str {
+        if self.payment > self.append { "payment" } else { "append" }
+    }
+
+    /// Returns the shares in the order of the fields.
+    pub fn list_shares(&self) -> [f64; 5] {
+        [self.append, self.transfer, self.get, self.read, self.payment]
+    }
+}
+
 impl Load {
+    /// Returns whether the accounts are funded before the load.
+    pub fn has_accounts(&self) -> bool {
+        self.mix.payment > 0.0 || self.preload_payments > 0
+    }
+
     fn validate_values(&self, duration_s: f64) -> Result<()> {
         check_range("load.rate", self.rate, 0.001..=MAX_RATE)?;
         check_range("load.clients", self.clients, 1..=MAX_CLIENT_COUNT)?;
@@ -238,7 +265,9 @@ impl Load {
             check_range("a size in load.record_bytes", size as usize, MIN_VALUE_BYTES..=MAX_VALUE_BYTES)?;
         }
         check_shares("load.record_bytes", &self.record_bytes.iter().map(|&(_, share)| share).collect::<Vec<_>>())?;
-        check_shares("load.mix", &[self.mix.append, self.mix.transfer, self.mix.get, self.mix.read])?;
+        check_shares("load.mix", &self.mix.list_shares())?;
+        check_range("load.repeat_share", self.repeat_share, 0.0..=0.5)?;
+        check_range("load.preload_payments", self.preload_payments, 0..=1_000_000_000)?;
         for step in &self.steps {
             check_range("load.step.at_s", step.at_s, 0.0..=duration_s)?;
             check_range("load.step.rate", step.rate, 0.0..=MAX_RATE)?;
