@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::IndexedRandom};
-use twinlog_proto::v1::RetentionPolicy;
+use twinlog_proto::{format::FormatVersion, v1::RetentionPolicy};
 use twinlog_shard::ShardConfig;
 use twinlog_storage::StorageConfig;
 
@@ -14,6 +14,8 @@ pub struct SimulationConfig {
     /// Even node IDs are in the first rack.
     pub node_count: u32,
     pub group_count: u32,
+    /// The version with which the cluster starts.
+    pub format_version: FormatVersion,
     pub shard: ShardConfig,
     pub storage: StorageConfig,
     pub retention: RetentionPolicy,
@@ -41,6 +43,7 @@ impl SimulationConfig {
             seed,
             node_count,
             group_count,
+            format_version: FormatVersion::NEWEST,
             shard: ShardConfig { bulk_transfer_threshold_bytes: 2 << 10, ..ShardConfig::default() },
             storage: StorageConfig::new_for_simulation(),
             retention: RetentionPolicy::default(),
@@ -82,6 +85,9 @@ impl SimulationConfig {
         config.disk_latency = Duration::from_micros(choose(random, &[100, 1000, 4000]));
         config.returns_conflicting_value = random.random();
         config.library_share = choose(random, &[0.2, 0.5, 0.9]);
+        if seed % 4 == 3 {
+            config.format_version = FormatVersion::OLDEST;
+        }
         config
     }
 }

@@ -21,6 +21,7 @@ mod operator;
 mod schedule;
 mod simulation;
 mod store;
+mod upgrade;
 mod violation;
 mod workload;
 

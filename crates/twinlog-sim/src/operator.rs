@@ -162,7 +162,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn commit_edit(&mut self, metadata: ClusterMetadata) {
+    pub(crate) fn commit_edit(&mut self, metadata: ClusterMetadata) {
         if !self.operator.is_store_lost {
             self.store_metadata(ClusterMetadata { version: metadata.version + 1, ..metadata });
         }

@@ -8,6 +8,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_consensus::BlockedReason;
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{NodeInfo, NodeState};
 
 use crate::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, config::choose, violation::violation};
@@ -90,8 +91,14 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
     let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
     let max_action_count = choose(&mut schedule.random, &[8, 20, 20, 50]);
-    for _ in 0..schedule.random.random_range(3..max_action_count) {
+    let action_count = schedule.random.random_range(3..max_action_count);
+    // A third of the clusters that start at the oldest version stay there.
+    let finalization_index = SmallRng::seed_from_u64(seed).random_range(0..action_count * 3 / 2);
+    for action_index in 0..action_count {
         schedule.wait()?;
+        if action_index == finalization_index && schedule.simulation.config.format_version < FormatVersion::NEWEST {
+            schedule.simulation.finalize_upgrade()?;
+        }
         let action = choose(&mut schedule.random, &actions);
         schedule.perform_action(action)?;
     }
@@ -101,6 +108,7 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
         simulation.set_request_rate(0.0);
     }
     simulation.finish()?;
+    simulation.check_formats()?;
     let (simulated_time, digest) = (simulation.now, simulation.digest.digest());
     Ok(RunSummary { simulated_time, statistics: simulation.take_statistics(), digest })
 }
@@ -296,7 +304,9 @@ impl Schedule {
     }
 
     fn move_replicas(&mut self, node_id: u32) {
-        let info = NodeInfo { node_id, rack: format!("rack-{}", node_id % 2), ..NodeInfo::default() };
+        let newest_format_version = FormatVersion::NEWEST.get_number();
+        let info =
+            NodeInfo { node_id, rack: format!("rack-{}", node_id % 2), newest_format_version, ..NodeInfo::default() };
         let (change, goal) = match self.random.random_range(0..5) {
             4 => {
                 let nodes = &self.simulation.get_metadata().nodes;

@@ -111,6 +111,7 @@ impl Simulation {
         let mut metadata = build_initial_metadata(&infos, self.config.group_count, 1)
             .map_err(|error| violation!(Stability, "{error}"))?;
         metadata.retention = Some(self.config.retention);
+        metadata.format_version = self.config.format_version.get_number();
         for (group, placement) in (0..).zip(&metadata.groups) {
             placement
                 .list_node_ids()

@@ -5,3 +5,4 @@ mod regressions;
 mod scenarios;
 mod seeds;
 mod support;
+mod upgrade;
