@@ -1,14 +1,19 @@
 //! Calls to the `Admin` service of many nodes.
 
-use std::{collections::HashMap, error::Error, sync::Mutex, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    error::Error,
+    sync::Mutex,
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tonic::{Response, Status, transport::Channel};
+use tonic::{Code, Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
-    ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor, NodeInfo,
-    NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
+    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor,
+    NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
 };
 
 use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
@@ -42,6 +47,42 @@ impl AdminClient {
     pub async fn get_cluster_status(&self, endpoints: &[String]) -> Result<ClusterStatus, ClusterError> {
         let (metadata, reports) = self.inspect_cluster(endpoints).await?;
         Ok(summarize_reports(&metadata, &reports))
+    }
+
+    /// Like [`Self::get_cluster_status`], but the peers of `node_id` ask the witness store now. Without that node,
+    /// its groups need the store, and the state that a node has from its last poll can be many seconds old.
+    pub async fn get_status_before_stop(
+        &self,
+        endpoints: &[String],
+        node_id: u32,
+    ) -> Result<ClusterStatus, ClusterError> {
+        let metadata = self.fetch_metadata(endpoints).await?;
+        let mut peer_ids = BTreeSet::new();
+        for placement in metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| id == node_id)) {
+            peer_ids.extend(placement.list_node_ids().filter(|id| *id != node_id));
+        }
+        let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| metadata.find_node(*peer_id)).collect();
+        let results = join_all(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;
+        let (metadata, mut reports) = self.inspect_cluster(endpoints).await?;
+        for (peer, has_store_contact) in peers.iter().zip(results) {
+            if let Some(Ok(status)) = reports.get_mut(&peer.node_id) {
+                status.store_unreachable |= !has_store_contact;
+            }
+        }
+        Ok(summarize_reports(&metadata, &reports))
+    }
+
+    /// Returns false unless the node at `address` can read from the store now. A node of release 0.1.0 cannot be
+    /// asked, so only its last poll counts.
+    async fn check_store(&self, address: &str) -> bool {
+        let call = |channel| async move {
+            match create_stub(channel).check_store(CheckStoreRequest {}).await {
+                Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
+                result => result,
+            }
+        };
+        let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
+        self.call_node(address, call_timeout, call).await.is_ok_and(|reply| reply.error.is_empty())
     }
 
     /// Returns the newest metadata that any node has, and the report of every node in it.

@@ -7,6 +7,7 @@ use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeState, 
 
 use crate::{
     ClusterError, NodeReports,
+    node_health::find_node_faults,
     placement::{balance_leaders, split_into_racks},
     status::{find_leader, index_replicas, is_placed},
 };
@@ -76,9 +77,12 @@ pub fn plan_moves(
     let has_finished_moves = planner.finish_moves(metadata);
     let draining_node_ids: BTreeSet<u32> =
         metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
+    let node_faults = find_node_faults(metadata, reports);
     for rack in &racks {
-        let is_usable =
-            |node_id: &u32| !draining_node_ids.contains(node_id) && matches!(reports.get(node_id), Some(Ok(_)));
+        let is_usable = |node_id: &u32| {
+            let has_failed = goal.dead_node_ids.contains(node_id) || node_faults.contains_key(node_id);
+            !has_failed && !draining_node_ids.contains(node_id) && matches!(reports.get(node_id), Some(Ok(_)))
+        };
         let destinations: Vec<u32> = rack.iter().copied().filter(is_usable).collect();
         for node_id in rack {
             if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {

@@ -12,6 +12,7 @@ use twinlog_proto::v1::{
     Call, ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply,
 };
 use twinlog_shard::{AdminReply, AdminRequest, ClientId};
+use twinlog_witness::Witness;
 
 use crate::{
     budget::{Charge, ClientBudgets},
@@ -27,6 +28,7 @@ pub(crate) struct NodeContext {
     pub info: NodeInfo,
     pub events: EventSender,
     pub metadata: Arc<MetadataCache>,
+    pub witness: Witness,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
     pub intake: Intake,

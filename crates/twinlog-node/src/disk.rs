@@ -14,7 +14,11 @@ use twinlog_storage::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{NodeConfig, NodeError, data_directory::check_directory_owner};
+use crate::{
+    NodeConfig, NodeError,
+    data_directory::check_directory_owner,
+    watched_file_system::{DiskActivity, WatchedFileSystem},
+};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 
@@ -23,6 +27,7 @@ pub(crate) fn open_storage(
     config: &NodeConfig,
     options: OpenOptions,
     disk_faults: Option<Arc<DiskFaults>>,
+    activity: Arc<DiskActivity>,
 ) -> Result<(Storage, Recovery), NodeError> {
     let marker_path = resolve_marker_path(config)?;
     check_directory_owner(&config.data_dir)?;
@@ -36,6 +41,7 @@ pub(crate) fn open_storage(
     if let Some(disk_faults) = disk_faults {
         file_system = Arc::new(FaultyFileSystem::new(file_system, disk_faults));
     }
+    let file_system = Arc::new(WatchedFileSystem::new(file_system, activity));
     let (storage, mut recovery) = Storage::open(file_system, config.storage.create_storage_config(), options)?;
     if config.is_old_disk {
         recovery.disk_status = DiskStatus::Old;
@@ -85,6 +91,7 @@ pub(crate) fn follow_disk_faults(
     let mut failed_flush_count = fault_file.borrow().disk.failed_flush_count;
     let mut apply_faults = move |file: &FaultFile| {
         disk_faults.set_flush_delay(Duration::from_millis(file.disk.flush_delay_ms.into()));
+        disk_faults.set_data_file_delay(Duration::from_millis(file.disk.data_file_delay_ms.into()));
         disk_faults.set_full(file.disk.full);
         if file.disk.failed_flush_count > failed_flush_count {
             disk_faults.fail_next_wal_flush();

@@ -12,6 +12,7 @@ mod context;
 mod controller;
 mod data_directory;
 mod disk;
+mod disk_watch;
 mod error;
 mod event;
 mod event_loop;
@@ -25,6 +26,7 @@ mod monitoring;
 mod node;
 mod peer;
 mod storage_workers;
+mod watched_file_system;
 
 pub use arguments::NodeArguments;
 pub use config::{ClientLimits, NodeConfig, StorageSettings};

@@ -22,6 +22,8 @@ use crate::NodeError;
 
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A store that needs longer for one read could not take a failover either.
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -172,6 +174,14 @@ impl MetadataCache {
             sleep(MIN_POLL_INTERVAL).await;
             let _elapsed = timeout(interval.saturating_sub(MIN_POLL_INTERVAL), self.refresh_request.notified()).await;
         }
+    }
+
+    /// Reads from the store now, and returns why that failed.
+    pub async fn check_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
+        let result = timeout(STORE_CHECK_TIMEOUT, self.refresh_from_store(witness)).await;
+        let result = result.unwrap_or_else(|_| Err(format!("no answer within {STORE_CHECK_TIMEOUT:?}")));
+        self.is_store_unreachable.store(result.is_err(), Relaxed);
+        result
     }
 
     async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {

@@ -18,8 +18,6 @@ use crate::context::NodeContext;
 const OPEN_METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// The time within which a healthy event loop answers.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Selects no replica, because no group has this ID.
-const NO_GROUP: u32 = u32::MAX;
 
 type Failure = (StatusCode, String);
 
@@ -37,21 +35,20 @@ pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listen
 }
 
 async fn serve_metrics(State(context): State<Arc<NodeContext>>) -> Result<Response, Failure> {
-    let status = get_status(&context, Vec::new()).await?;
+    let status = get_status(&context, GetNodeStatusRequest::default()).await?;
     let text = context.metrics.encode_with_status(&status).map_err(create_failure)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text).into_response())
 }
 
 async fn serve_health(State(context): State<Arc<NodeContext>>) -> Result<&'static str, Failure> {
-    get_status(&context, vec![NO_GROUP]).await.map(|_| "healthy\n")
+    get_status(&context, GetNodeStatusRequest::new_without_replicas()).await.map(|_| "healthy\n")
 }
 
 async fn serve_readiness(State(context): State<Arc<NodeContext>>) -> Result<&'static str, Failure> {
     context.check_readiness().map(|()| "ready\n").map_err(|error| create_failure(error.message))
 }
 
-async fn get_status(context: &NodeContext, groups: Vec<u32>) -> Result<NodeStatus, Failure> {
-    let request = GetNodeStatusRequest { groups, ..GetNodeStatusRequest::default() };
+async fn get_status(context: &NodeContext, request: GetNodeStatusRequest) -> Result<NodeStatus, Failure> {
     let status = timeout(STATUS_TIMEOUT, context.get_node_status(request)).await;
     let status = status.map_err(|_| create_failure(format!("the shard did not answer within {STATUS_TIMEOUT:?}")))?;
     status.map_err(|error| create_failure(error.message))

@@ -24,6 +24,7 @@ use crate::{
     controller::start_controller,
     data_directory::watch_data_directory,
     disk::{follow_disk_faults, open_storage},
+    disk_watch::report_disk_stalls,
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
     forwarding::Forwarder,
@@ -32,6 +33,7 @@ use crate::{
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
     peer::{PeerIdentity, PeerTransport},
+    watched_file_system::DiskActivity,
 };
 
 /// How long a stopping node waits for the calls in progress, after it has handed over its groups.
@@ -71,7 +73,10 @@ impl Node {
         let boot_id = BootId(rand::random());
         let options = OpenOptions { node_id, boot_id, random_seed: rand::random() };
         let storage_config = config.clone();
-        let recovery_task = tokio::task::spawn_blocking(move || open_storage(&storage_config, options, disk_faults));
+        let disk_activity = Arc::<DiskActivity>::default();
+        let activity = disk_activity.clone();
+        let recovery_task =
+            tokio::task::spawn_blocking(move || open_storage(&storage_config, options, disk_faults, activity));
         let (storage, recovery) = convert_task_result(recovery_task.await)?;
 
         let directory_task = AbortOnDropHandle::new(tokio::spawn(watch_data_directory(config.data_dir.clone())?));
@@ -97,7 +102,8 @@ impl Node {
         };
         let metadata = Arc::new(MetadataCache::load(recovery.node_file, &info)?);
         let (events, event_receiver) = EventSender::create_channel();
-        let context = Arc::new(create_context(&config, info, events, metadata.clone(), &network));
+        auxiliary_tasks.spawn(report_disk_stalls(disk_activity, events.clone()));
+        let context = Arc::new(create_context(&config, info, events, metadata.clone(), &network, witness.clone()));
         let mut metrics_address = None;
         if let Some(address) = &config.metrics_address {
             let listener = network.listen(address, MONITORING_LIMITS).await?;
@@ -182,12 +188,14 @@ fn create_context(
     events: EventSender,
     metadata: Arc<MetadataCache>,
     network: &Network,
+    witness: Witness,
 ) -> NodeContext {
     NodeContext {
         info,
         events,
         forwarder: Forwarder::new(network.clone(), metadata.clone()),
         metadata,
+        witness,
         budgets: ClientBudgets::new(&config.limits),
         metrics: NodeMetrics::default(),
         intake: Default::default(),

@@ -1,6 +1,7 @@
 //! The inputs and outputs of a [`Shard`](crate::Shard).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, MonotonicTime, NodeId, StorageId};
@@ -64,6 +65,8 @@ pub enum Input {
         frame: Bytes,
     },
     StorageJobCompleted(JobResult),
+    /// The time that the oldest file operation of any job has taken so far. It holds until the next such input.
+    DiskStall(Duration),
     RegisterBatchCompleted(BatchResult),
     ProbeCompleted {
         probe_id: ProbeId,

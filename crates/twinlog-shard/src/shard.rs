@@ -49,6 +49,7 @@ impl Shard {
                 self.host.storage.complete_job(result);
                 self.handle_storage_events();
             }
+            Input::DiskStall(duration) => self.host.peers.record_disk_stall(duration),
             Input::RegisterBatchCompleted(result) => self.host.registers.complete_batch(now.monotonic, result),
             Input::ProbeCompleted { probe_id, is_answered } => {
                 self.host.probes.complete_probe(now.monotonic, probe_id, is_answered);

@@ -48,6 +48,7 @@ impl Shard {
         api::NodeStatus {
             replicas,
             peers: peers.collect(),
+            disk_stall_ms: host.peers.get_disk_stall().as_millis() as u64,
             disk_space: Some(api::DiskSpace {
                 full: host.storage.get_pressure().is_disk_full,
                 spare_bytes: host.storage.get_usable_disk_bytes(),

@@ -33,6 +33,7 @@ pub(super) fn build_fault_file(cluster: &ClusterFile, process: &ProcessEntry) ->
                 let effect = DirectionFaults { cut: kind == FaultKind::Cut, delay_ms, jitter_ms };
                 file.links.extend(build_link_rules(cluster, fault, process.endpoint, effect));
             }
+            FaultKind::SlowDisk if is_target && fault.spec.data_files => file.disk.data_file_delay_ms += delay_ms,
             FaultKind::SlowDisk if is_target => file.disk.flush_delay_ms += delay_ms,
             FaultKind::DiskFull if is_target => file.disk.full = true,
             FaultKind::WitnessDelay if is_witness => {

@@ -77,6 +77,10 @@ pub struct FaultSpec {
     /// A random extra delay of up to this many milliseconds
     #[arg(long)]
     pub jitter_ms: Option<f64>,
+    /// Delay the reads and writes of data files instead of flushes, so that the WAL works
+    #[arg(long)]
+    #[serde(default)]
+    pub data_files: bool,
     /// Also delete the restart marker, as a reboot does
     #[arg(long)]
     #[serde(default)]
@@ -110,7 +114,7 @@ impl FaultKind {
             Self::Kill => (&["target"], &["reboot"]),
             Self::Stop | Self::Pause | Self::Wipe | Self::DiskFull | Self::FlushError => (&["target"], &[]),
             Self::Rollback => (&["target", "age_s"], &["reboot"]),
-            Self::SlowDisk => (&["target", "delay_ms"], &[]),
+            Self::SlowDisk => (&["target", "delay_ms"], &["data_files"]),
             Self::WitnessDelay => (&["delay_ms"], &["jitter_ms", "reply_loss"]),
             Self::WitnessLimit => (&["ops_per_s"], &[]),
         }
@@ -189,6 +193,7 @@ impl FaultSpec {
             ("target", self.target.is_some()),
             ("one_way", self.one_way),
             ("reboot", self.reboot),
+            ("data_files", self.data_files),
         ];
         for (key, value, range) in numbers {
             key_presence.push((key, value.is_some()));

@@ -55,6 +55,8 @@ pub struct DirectionFaults {
 pub struct DiskFaults {
     /// Every flush takes this much longer.
     pub flush_delay_ms: u32,
+    /// Every read and write of a data file takes this much longer. The WAL is not affected.
+    pub data_file_delay_ms: u32,
     /// An increase while the process runs makes the next WAL flush fail with EIO, and a decrease cancels that.
     pub failed_flush_count: u32,
     /// Writes that need new space fail with ENOSPC.

@@ -31,6 +31,11 @@ impl Admin for AdminService {
         Ok(self.context.get_node_status(request.into_inner()).await?.into())
     }
 
+    async fn check_store(&self, _request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
+        let result = self.context.metadata.check_store(&self.context.witness).await;
+        Ok(api::CheckStoreReply { error: result.err().unwrap_or_default() }.into())
+    }
+
     async fn read_replica(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadReply> {
         match self.context.execute_admin_request(AdminRequest::ReadReplica(request.into_inner())).await? {
             AdminReply::Read(reply) => Ok(reply.into()),

@@ -8,6 +8,7 @@ mod monitor;
 mod report;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
 
@@ -49,6 +50,8 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
+    /// The duration of the last `Input::DiskStall`.
+    disk_stall: Duration,
     /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
     full_node_ids: BTreeSet<NodeId>,
     /// Since when this node has withheld the replication window of its peers.
@@ -67,6 +70,14 @@ impl PeerTable {
             blocked_groups: VecDeque::new(),
             catch_up: PeerCatchUp::default(),
         })
+    }
+
+    pub fn get_disk_stall(&self) -> Duration {
+        self.disk_stall
+    }
+
+    pub fn record_disk_stall(&mut self, duration: Duration) {
+        self.disk_stall = duration;
     }
 
     /// Makes sure that the driver connects to `node_id`.

@@ -15,6 +15,9 @@ use crate::{Lane, LinkId, Output, Shard};
 const CHECKPOINT_STALL_FACTOR: u32 = 10;
 /// A live peer answers the probes of a transfer, which are 2 s apart.
 const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
+/// A file operation outside the WAL that takes this long counts like a flush that does not finish. Such a disk serves
+/// no read and frees no memory, so the peers must take over.
+const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, lane: Lane, remote: ProcessId) {
@@ -217,7 +220,8 @@ impl Shard {
         self.host.peers.nodes.values().filter_map(|peer| peer.detector.get_next_deadline(&self.host.config)).min()
     }
 
-    /// Returns for how long the disk has held up replication: by a flush, or by a checkpoint that is long overdue.
+    /// Returns for how long the disk has held up replication: by a flush, by a checkpoint that is long overdue, or by
+    /// another operation that hangs.
     fn get_flush_duration(&self) -> Duration {
         let host = &self.host;
         let checkpoint_deadline = host
@@ -225,7 +229,9 @@ impl Shard {
             .window_withheld_since
             .map(|since| since + host.config.disk_stall_timeout * CHECKPOINT_STALL_FACTOR);
         let start_time = host.storage.get_flush_start_time().into_iter().chain(checkpoint_deadline).min();
-        start_time.map_or(Duration::ZERO, |start_time| host.now.monotonic.duration_since(start_time))
+        let duration = start_time.map_or(Duration::ZERO, |start_time| host.now.monotonic.duration_since(start_time));
+        let stall = self.host.peers.disk_stall;
+        if stall >= BACKGROUND_STALL_TIMEOUT { duration.max(stall) } else { duration }
     }
 
     /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.

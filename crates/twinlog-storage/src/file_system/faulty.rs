@@ -15,6 +15,7 @@ use super::{File, FileSystem, OpenMode, SharedFileSystem};
 #[derive(Debug, Default)]
 pub struct DiskFaults {
     flush_delay_us: AtomicU64,
+    data_file_delay_us: AtomicU64,
     is_full: AtomicBool,
     fails_next_wal_flush: AtomicBool,
 }
@@ -23,6 +24,11 @@ impl DiskFaults {
     /// Makes every flush take `delay` longer. A change also applies to flushes in progress.
     pub fn set_flush_delay(&self, delay: Duration) {
         self.flush_delay_us.store(u64::try_from(delay.as_micros()).unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// Makes every read and write of a data file take `delay` longer, and leaves the WAL alone.
+    pub fn set_data_file_delay(&self, delay: Duration) {
+        self.data_file_delay_us.store(u64::try_from(delay.as_micros()).unwrap_or(u64::MAX), Relaxed);
     }
 
     /// While `is_full` holds, creating or extending a file fails with `ENOSPC`.
@@ -39,16 +45,17 @@ impl DiskFaults {
     pub fn cancel_wal_flush_failure(&self) {
         self.fails_next_wal_flush.store(false, Relaxed);
     }
+}
 
-    fn delay_flush(&self) {
-        const POLL_INTERVAL: Duration = Duration::from_millis(10);
-        let start = Instant::now();
-        while let Some(remaining) = Duration::from_micros(self.flush_delay_us.load(Relaxed))
-            .checked_sub(start.elapsed())
-            .filter(|remaining| !remaining.is_zero())
-        {
-            std::thread::sleep(remaining.min(POLL_INTERVAL));
-        }
+/// Blocks for `delay_us`, and follows its changes meanwhile.
+fn wait_for_delay(delay_us: &AtomicU64) {
+    const POLL_INTERVAL: Duration = Duration::from_millis(10);
+    let start = Instant::now();
+    while let Some(remaining) = Duration::from_micros(delay_us.load(Relaxed))
+        .checked_sub(start.elapsed())
+        .filter(|remaining| !remaining.is_zero())
+    {
+        std::thread::sleep(remaining.min(POLL_INTERVAL));
     }
 }
 
@@ -74,6 +81,7 @@ impl FileSystem for FaultyFileSystem {
             faults: self.faults.clone(),
             // Only the WAL overwrites existing files.
             is_wal: mode == OpenMode::Write,
+            is_data_file: name.ends_with(crate::disk::data_file::FILE_EXTENSION),
             has_discarded_write: AtomicBool::new(false),
         }))
     }
@@ -91,7 +99,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.faults.delay_flush();
+        wait_for_delay(&self.faults.flush_delay_us);
         self.inner.sync_directory()
     }
 
@@ -116,15 +124,26 @@ struct FaultyFile {
     inner: Box<dyn File>,
     faults: Arc<DiskFaults>,
     is_wal: bool,
+    is_data_file: bool,
     has_discarded_write: AtomicBool,
+}
+
+impl FaultyFile {
+    fn delay_data_file_access(&self) {
+        if self.is_data_file {
+            wait_for_delay(&self.faults.data_file_delay_us);
+        }
+    }
 }
 
 impl File for FaultyFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        self.delay_data_file_access();
         self.inner.read_at(buffer, position)
     }
 
     fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()> {
+        self.delay_data_file_access();
         if self.faults.is_full.load(Relaxed) && position + bytes.len() as u64 > self.inner.get_size()? {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -136,7 +155,7 @@ impl File for FaultyFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.faults.delay_flush();
+        wait_for_delay(&self.faults.flush_delay_us);
         if self.has_discarded_write.swap(false, Relaxed) {
             return Err(rustix::io::Errno::IO.into());
         }

@@ -20,7 +20,7 @@ pub struct Arguments {
     /// Print every node and every group that is not paired
     #[arg(long)]
     all: bool,
-    /// Fail unless every group stays available while this node is stopped
+    /// Fail unless every group stays available and complete while this node is stopped; its peers ask the witness store now
     #[arg(long, value_name = "NODE")]
     safe_to_stop: Option<u32>,
     /// Wait until every group is paired and the node of --safe-to-stop is safe, and fail if that takes longer than this
@@ -34,13 +34,15 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let start_time = Instant::now();
-    // A node learns only at its next poll that the store is back, which can be after its groups are paired.
     let is_ready = |status: &ClusterStatus| {
         status.is_fully_paired()
             && status.nodes.iter().all(|node| node.is_safe_to_stop || Some(node.node_id) != arguments.safe_to_stop)
     };
     let status = loop {
-        let result = admin.get_cluster_status(&endpoints).await;
+        let result = match arguments.safe_to_stop {
+            Some(node_id) => admin.get_status_before_stop(&endpoints, node_id).await,
+            None => admin.get_cluster_status(&endpoints).await,
+        };
         if result.as_ref().is_ok_and(is_ready) || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default() {
             break result?;
         }
