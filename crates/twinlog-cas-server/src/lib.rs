@@ -13,6 +13,7 @@ mod format;
 mod frontend;
 mod key_value;
 mod local;
+mod monitoring;
 mod probes;
 mod raft;
 mod server;

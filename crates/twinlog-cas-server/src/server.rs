@@ -12,6 +12,7 @@ use crate::{
     executor::Executor,
     faults::{RateLimiter, ReplySender},
     frontend::Frontend,
+    monitoring::serve_monitoring,
     raft::{LogStore, Member, Peers, StateMachine},
 };
 
@@ -84,6 +85,7 @@ pub struct CasServer {
     log_store: LogStore,
     state_machine: StateMachine,
     directory: DirectoryState,
+    monitoring_listener: Option<Listener>,
 }
 
 impl CasServer {
@@ -93,15 +95,30 @@ impl CasServer {
         let index = config.index as u64;
         let (log_store, state_machine, directory) = LogStore::open(config)
             .map_err(|cause| ServerError::DataDirectory { path: config.data_directory.clone(), cause })?;
-        Ok(Self { index, peers: Peers::new(&network, &config.addresses), network, log_store, state_machine, directory })
+        Ok(Self {
+            index,
+            peers: Peers::new(&network, &config.addresses),
+            network,
+            log_store,
+            state_machine,
+            directory,
+            monitoring_listener: None,
+        })
+    }
+
+    /// Makes [`Self::serve`] answer `/metrics`, `/healthz` and `/readyz` on `listener`.
+    pub fn set_monitoring_listener(&mut self, listener: Listener) {
+        self.monitoring_listener = Some(listener);
     }
 
     /// Serves the connections of `listener` until `shutdown` completes or the disk fails.
-    pub async fn serve(self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+    pub async fn serve(mut self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
         let monitor = PeerMonitor::new(self.index as usize, self.directory, self.log_store.clone(), self.peers.clone());
         let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
+        let monitoring = serve_monitoring(self.monitoring_listener.take(), frontend.clone());
         let result = tokio::select! {
+            Err(error) = monitoring => Err(error),
             () = accept_connections(listener, &frontend) => Err(ServerError::Stopped("the listener has closed".into())),
             Err(error) = self.run_member(&frontend) => Err(error),
             never = frontend.monitor.run() => match never {},

@@ -13,6 +13,7 @@ mod race_check;
 mod scheduler;
 mod store;
 mod witness;
+mod write_check;
 
 pub use backend::{
     MemoryStore,

@@ -16,6 +16,7 @@ use twinlog_consensus::{
 use crate::{
     BatchResult, Key, Operation, Outcome, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
     codec::{decode_value, encode_value},
+    write_check::ObservedStore,
 };
 
 /// Bounds the memory that unanswered batches hold. The scheduler gives up on a batch earlier.
@@ -48,12 +49,19 @@ pub enum WitnessError {
 #[derive(Clone)]
 pub struct Witness {
     store: Arc<dyn Store>,
+    /// The same object as `store`.
+    observed_store: Arc<ObservedStore>,
 }
 
 impl Witness {
     /// Wraps `store`. [`crate::WitnessConfig::connect`] does this for a configured backend.
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store }
+        let observed_store = Arc::new(ObservedStore::new(store));
+        Self { store: observed_store.clone(), observed_store }
+    }
+
+    pub(crate) fn get_observed_store(&self) -> &ObservedStore {
+        &self.observed_store
     }
 
     /// Returns the underlying store.

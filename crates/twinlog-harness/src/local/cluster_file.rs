@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use twinlog_cas_server::{DEFAULT_MARKER_DIRECTORY, ServerConfig};
 use twinlog_net::{CertificateAuthority, Role, TlsOptions};
 use twinlog_witness::{Backend, WitnessConfig};
 
@@ -179,6 +180,14 @@ impl ClusterFile {
             entry.address = address.clone();
             entry.set_flag("--index", index);
             entry.set_flag("--addresses", witness.endpoints.join(","));
+            // The default directory needs no flag, so the command also suits release 0.1.0.
+            let config = ServerConfig {
+                index: index as usize,
+                addresses: witness.endpoints.clone(),
+                data_directory: entry.data_dir.clone(),
+                marker_directory: DEFAULT_MARKER_DIRECTORY.into(),
+            };
+            entry.marker_file = Some(config.get_marker_path());
             processes.push(entry);
         }
         if let Some(entry) = processes.iter().find(|entry| entry.data_dir.exists()) {
@@ -208,7 +217,8 @@ impl ClusterFile {
 
     /// Adds a node with the settings of another one in `rack`, and returns its index in `processes`.
     pub(super) fn add_node(&mut self, directory: &Path, rack: &str, ports: &[u16]) -> Result<usize> {
-        let template = self.processes.iter().find(|entry| entry.rack == rack && entry.marker_file.is_some());
+        let template =
+            self.processes.iter().find(|entry| entry.rack == rack && matches!(entry.endpoint, Endpoint::Node(_)));
         let template = template.with_context(|| format!("rack is {rack:?}, expected one of {RACK_NAMES:?}"))?;
         let ip_address = template.address.rsplit_once(':').map_or("", |(ip_address, _)| ip_address);
         let addresses = [0, 1, 2].map(|index| format!("{ip_address}:{}", ports[index]));

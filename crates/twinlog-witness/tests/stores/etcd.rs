@@ -2,6 +2,8 @@
 
 use std::{path::Path, process::Command};
 
+use twinlog_witness::{Key, Operation, Outcome};
+
 use super::*;
 use crate::servers::{EtcdCluster, wait_until_serving};
 
@@ -148,4 +150,23 @@ async fn unusable_certificates_are_named() {
         let has_expected_error = async || witness.probe().await.unwrap_err().to_string().contains(expected_text);
         wait_until(expected_text, has_expected_error).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn store_above_its_quota_fails_the_write_check() {
+    let cluster = EtcdCluster::spawn(1, None, &["--quota-backend-bytes", "1000000"]);
+    wait_until_serving(&cluster.config).await;
+    let witness = connect(&cluster.config);
+    let max_age = Duration::from_secs(3600);
+    witness.check_writes(0, max_age).await.unwrap();
+    let is_write_refused = async || {
+        let write =
+            (Key::Named(rand::random::<u64>().to_string()), Operation::Create { value: vec![0; 100_000].into() });
+        matches!(witness.get_store().execute(vec![write]).await.unwrap()[..], [Outcome::Unknown(_)])
+    };
+    wait_until("the quota is exceeded", is_write_refused).await;
+    let error = witness.check_writes(0, max_age).await.unwrap_err();
+    assert!(error.to_string().contains("database space exceeded"), "{error}");
+    assert_eq!(connect(&cluster.config).probe().await, Ok(()), "a fenced leader needs no write");
 }

@@ -12,6 +12,7 @@ use twinlog_net::{
 
 /// More threads add wake-ups to each probe, and four serve the largest supported cluster.
 const MAX_WORKER_THREADS: usize = 4;
+const MONITORING_LIMITS: ConnectionLimits = ConnectionLimits { max_connections: 64, max_connections_per_address: 16 };
 
 /// Run one of the three processes of the CAS service, the bundled witness store
 #[derive(clap::Args, Default, Deserialize)]
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// The address to listen on [default: this process's entry in --addresses]
     #[arg(long, value_name = "HOST:PORT")]
     listen_address: Option<String>,
+    /// Serve /metrics, /healthz and /readyz on this address
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
     /// For tests: JSON file of injected faults, read at the start and on SIGUSR1
     #[arg(long, value_name = "FILE")]
     fault_file: Option<PathBuf>,
@@ -71,6 +75,10 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
         let termination = listen_for_termination()?;
         let network = network.with_faults(FaultInjector::from_file(flags.fault_file.or(file.fault_file).as_deref())?);
         let listener = network.listen(&listen_address, ConnectionLimits::default()).await?;
-        Ok(CasServer::open(&config, network)?.serve(listener, termination).await?)
+        let mut server = CasServer::open(&config, network.clone())?;
+        if let Some(address) = flags.metrics_address.or(file.metrics_address) {
+            server.set_monitoring_listener(network.listen(&address, MONITORING_LIMITS).await?);
+        }
+        Ok(server.serve(listener, termination).await?)
     })
 }

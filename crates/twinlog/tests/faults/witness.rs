@@ -1,9 +1,9 @@
 //! A witness that is down, slow or loses replies.
 
-use twinlog_harness::history::Outcome;
+use twinlog_harness::{history::Outcome, wait::wait_until};
 
 use crate::scenario::*;
-use crate::support::{TestCluster, create_options};
+use crate::support::{CONDITION_TIMEOUT, TestCluster, create_options};
 
 /// Scenario 2, and F1.
 #[tokio::test(flavor = "multi_thread")]
@@ -75,4 +75,47 @@ async fn rack_cut_is_survived_without_any_one_witness_process() {
     });
     let history = script.await;
     [0, 2, 4].into_iter().for_each(|index| assert_every_group_committed_alone(&history, index));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_has_lost_a_fence_refuses_until_it_is_rebuilt() {
+    let cluster = TestCluster::start(2, 1).await;
+    let run_command = |arguments: &str| {
+        let output = cluster.run_command(&arguments.split(' ').collect::<Vec<_>>());
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let assert_output = |arguments: &str, expected_text: &str| {
+        let (is_success, text) = run_command(arguments);
+        assert!(is_success && text.contains(expected_text), "{arguments}: {text}");
+    };
+    let debit = "append --group 0 --key alice --add -70 --minimum 0";
+    assert_output("append --group 0 --key alice --add 100 --timeout 120s", "balance 100");
+    let mut faults =
+        vec![cluster.inject("kill --target witness:2").await, cluster.inject("kill --target node:1").await];
+    assert_output(&format!("{debit} --timeout 120s"), "copies 1, balance 30");
+    for arguments in ["wipe --target witness:0", "wipe --target witness:1"] {
+        faults.push(cluster.inject(arguments).await);
+    }
+    let pause = cluster.inject("pause --target node:0").await;
+    for fault in faults {
+        cluster.undo_fault(fault).await.unwrap();
+    }
+    let is_refusal_logged = async || {
+        let mut entries = cluster.get_layout().processes.iter().filter(|entry| entry.name != "node-0");
+        entries.all(|entry| std::fs::read_to_string(&entry.log_file).unwrap().contains("the store is lost"))
+    };
+    wait_until("every running process to log the refusal", CONDITION_TIMEOUT, is_refusal_logged).await.unwrap();
+    for arguments in ["get --group 0 alice", debit] {
+        let (is_success, text) = run_command(arguments);
+        assert!(!is_success && text.contains("not applied"), "{arguments}: {text}");
+    }
+
+    // The procedure of the runbook.
+    cluster.undo_fault(pause).await.unwrap();
+    let wipe = cluster.inject("wipe --target witness").await;
+    cluster.undo_fault(wipe).await.unwrap();
+    assert_output("cluster rebuild-store --timeout 120s", "");
+    assert_output("cluster status --wait-paired 120s --safe-to-stop 0", "");
+    cluster.inject("kill --target node:0").await;
+    assert_output("get --group 0 alice --timeout 120s", "30");
 }

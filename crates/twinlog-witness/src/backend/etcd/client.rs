@@ -16,7 +16,6 @@ use twinlog_net::{Network, ServerIdentity};
 
 use super::messages::{
     AUTHENTICATE_PATH, AuthenticateRequest, AuthenticateResponse, RANGE_PATH, RangeRequest, RangeResponse,
-    Request as Operation, TRANSACTION_PATH, TransactionRequest, TransactionResponse,
 };
 use crate::{
     StoreError,
@@ -123,12 +122,8 @@ impl Connector for Arc<EtcdClient> {
         Ok(EtcdConnection { address: address.into(), channel, authentication_lock: Arc::default() })
     }
 
-    /// Reads from one member's memory, which it refuses while it knows no leader. The read is part of a
-    /// transaction, because `etcd grpc-proxy` never answers one from its cache.
     async fn check_health(&self, connection: &EtcdConnection) -> Result<(), StoreError> {
-        let read = Operation::Range(RangeRequest { key: self.probe_key.clone(), serializable: true });
-        let request = TransactionRequest { on_success: vec![read.into()], ..TransactionRequest::default() };
-        self.send_request::<_, TransactionResponse>(connection, TRANSACTION_PATH, request).await.map(drop)
+        self.send_probe(connection).await
     }
 }
 

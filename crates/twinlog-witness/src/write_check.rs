@@ -1,0 +1,71 @@
+//! Finds a store that answers reads and refuses writes, such as etcd above its quota, before a failover does.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use tokio::time::Instant;
+
+use crate::{Key, Operation, Outcome, Store, StoreError, Witness, codec::encode_value};
+
+/// A store that remembers whether its latest conditional write was applied.
+pub(crate) struct ObservedStore {
+    store: Arc<dyn Store>,
+    /// `None` before the first write, and after one that failed.
+    last_write_time: Mutex<Option<Instant>>,
+}
+
+impl ObservedStore {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self { store, last_write_time: Mutex::new(None) }
+    }
+
+    fn lock_last_write_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_write_time.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[async_trait]
+impl Store for ObservedStore {
+    async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        let has_write = operations
+            .iter()
+            .any(|(_, operation)| matches!(operation, Operation::Create { .. } | Operation::CompareAndSwap { .. }));
+        let result = self.store.execute(operations).await;
+        if has_write {
+            let outcomes = result.as_deref().unwrap_or_default();
+            if result.is_err() || outcomes.iter().any(|outcome| matches!(outcome, Outcome::Unknown(_))) {
+                *self.lock_last_write_time() = None;
+            } else if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Written(_))) {
+                *self.lock_last_write_time() = Some(Instant::now());
+            }
+        }
+        result
+    }
+
+    async fn probe(&self) -> Result<(), StoreError> {
+        self.store.probe().await
+    }
+
+    async fn refuses_cas_on_absent_key(&self) -> bool {
+        self.store.refuses_cas_on_absent_key().await
+    }
+}
+
+impl Witness {
+    /// Succeeds if the store accepts writes. It writes a key of the node `node_id`, unless the latest write of
+    /// this client was applied and is at most `max_age` old.
+    pub async fn check_writes(&self, node_id: u32, max_age: Duration) -> Result<(), StoreError> {
+        let last_write_time = *self.get_observed_store().lock_last_write_time();
+        if last_write_time.is_some_and(|time| time.elapsed() < max_age) {
+            return Ok(());
+        }
+        let key = Key::Named(format!("write-checks/{node_id}"));
+        let version = self.read_value(key.clone()).await?.map(|stored| stored.version);
+        // The write finds another value only if a concurrent check was applied.
+        let write = Operation::new_conditional_write(version, encode_value(&node_id));
+        self.execute_with_retries(vec![(key, write)]).await.map(drop)
+    }
+}
