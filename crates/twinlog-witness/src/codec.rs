@@ -1,6 +1,6 @@
 //! The stored form of registers and of the metadata head.
 //!
-//! A value is a format version (1 byte), a random nonce (16 bytes), the postcard encoding of the
+//! A value is a layout version (1 byte), a random nonce (16 bytes), the postcard encoding of the
 //! contents, and the little-endian XXH3-64 checksum of all that. The nonce keeps the bytes, and
 //! with them an object store's ETag, from ever repeating.
 
@@ -10,13 +10,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Key, WitnessError};
 
-const FORMAT_VERSION: u8 = 1;
+/// Both format versions of a cluster use this layout.
+const LAYOUT_VERSION: u8 = 1;
 const NONCE_BYTES: usize = 16;
 
 /// Encodes `contents` with a fresh nonce.
 pub(crate) fn encode_value<T: Serialize>(contents: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(96);
-    buffer.push(FORMAT_VERSION);
+    buffer.push(LAYOUT_VERSION);
     buffer.extend(rand::random::<[u8; NONCE_BYTES]>());
     let mut buffer = postcard::to_extend(contents, buffer).expect("plain structures are encodable into a vector");
     buffer.extend(xxh3_64(&buffer).to_le_bytes());
@@ -30,8 +31,8 @@ pub(crate) fn decode_value<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Resu
         .split_last_chunk::<8>()
         .filter(|(body, _)| body.len() > NONCE_BYTES)
         .ok_or_else(|| create_error(format!("its {} bytes are fewer than the header", value.len())))?;
-    if body[0] != FORMAT_VERSION {
-        return Err(create_error(format!("format version {} is not the supported version {FORMAT_VERSION}", body[0])));
+    if body[0] != LAYOUT_VERSION {
+        return Err(create_error(format!("layout version {} is not the supported version {LAYOUT_VERSION}", body[0])));
     }
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
         return Err(create_error("its checksum does not match".into()));

@@ -19,7 +19,7 @@ use crate::{
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// The fields that identify one version of the metadata.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MetadataSummary {
     pub cluster_id: u64,
     pub store_id: StoreId,
@@ -34,8 +34,18 @@ pub struct StoredMetadata {
     head: StoredHead,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "MetadataSummary")]
+struct MetadataSummaryV1 {
+    cluster_id: u64,
+    store_id: StoreId,
+    version: u64,
+}
+
+/// The stored head. The order of its fields is the encoding, and is frozen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Head {
+    #[serde(with = "MetadataSummaryV1")]
     summary: MetadataSummary,
     /// Drawn for each update, so that concurrent updates write distinct chunks.
     upload_id: u128,
@@ -168,5 +178,18 @@ impl Witness {
         if let Err(error) = self.execute_with_retries(operations).await {
             tracing::warn!(%error, "unused metadata chunks remain in the store");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn head_that_release_0_1_0_wrote_is_read() {
+        let value = "01eec7bdeaa97f2fee313ec6282a172aa40102ac028080808080808080800805060eaccc80573be847";
+        let summary = MetadataSummary { cluster_id: 1, store_id: StoreId(2), version: 300 };
+        let expected = Head { summary, upload_id: 4 << 64, chunk_count: 5, checksum: 6 };
+        assert_eq!(decode_value::<Head>(&get_head_key(), &hex::decode(value).unwrap()).unwrap(), expected);
     }
 }

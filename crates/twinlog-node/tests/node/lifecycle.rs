@@ -106,6 +106,18 @@ async fn invalid_or_older_metadata_is_not_adopted() {
 }
 
 #[tokio::test]
+async fn newer_metadata_does_not_lower_the_format_version() {
+    let cluster = TestCluster::start(2, false).await;
+    let channel = cluster.nodes[0].create_channel(&Network::default());
+    let metadata = ClusterMetadata { version: 9, format_version: 1, ..cluster.metadata.clone() };
+    let info = AdminClient::new(channel.clone()).update_metadata(metadata).await.unwrap().into_inner();
+    assert_eq!((info.metadata_version, info.format_version), (9, cluster.metadata.format_version));
+    let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);
+    let published = stub.get_metadata(twinlog_proto::v1::GetMetadataRequest {}).await.unwrap().into_inner();
+    assert_eq!(published.format_version, cluster.metadata.format_version);
+}
+
+#[tokio::test]
 async fn empty_node_joins_from_the_store_only_at_its_listed_address() {
     let mut cluster = TestCluster::start(2, false).await;
     let directory = tempfile::tempdir().unwrap();

@@ -163,3 +163,27 @@ impl NodeFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DiskImage, SimulatedFileSystem, golden::assert_golden_bytes};
+
+    const FILE_OF_RELEASE_0_1_0: &[u8] = include_bytes!("../../tests/fixtures/version-1/node");
+
+    #[test]
+    fn file_has_its_golden_bytes() {
+        let disk = SimulatedFileSystem::default();
+        disk.restore_image(DiskImage([(FILE_NAME.to_owned(), FILE_OF_RELEASE_0_1_0.to_vec())].into()));
+        let node_file = NodeFile::read(Arc::new(disk.clone())).unwrap().unwrap();
+        node_file.save_metadata(7, "metadata".into()).unwrap();
+        assert_eq!(disk.save_image().0[FILE_NAME], FILE_OF_RELEASE_0_1_0);
+
+        node_file.raise_format_version(FormatVersion::V2);
+        node_file.persist_format_version().unwrap();
+        let bytes = &disk.save_image().0[FILE_NAME];
+        let first_copy = &bytes[..bytes.len() / 2];
+        let length_without_padding = first_copy.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        assert_golden_bytes(FormatVersion::V2, "node", &first_copy[..length_without_padding]);
+    }
+}

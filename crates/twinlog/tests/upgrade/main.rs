@@ -1,4 +1,4 @@
-//! Upgrades from the previous release, with the real binaries of both. `.ci/test-upgrade` runs these tests.
+//! Upgrades from the previous release, with the real binaries of both. `.ci/test-upgrade` runs the ignored tests.
 
 mod cluster;
 mod load;
@@ -16,8 +16,9 @@ use cluster::Release::{self, Current, Previous};
 use load::Ledger;
 use producers::Producers;
 use rustix::process::Signal;
-use support::CONDITION_TIMEOUT;
+use support::{CONDITION_TIMEOUT, TestCluster};
 use twinlog_harness::wait::wait_until;
+use twinlog_proto::v1::ClusterMetadata;
 
 const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
 
@@ -185,4 +186,28 @@ async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
     load.stop().await;
     ledger.verify_cluster().await;
     cluster.assert_no_decoding_failure();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebuilt_store_keeps_the_format_version_and_a_later_version_is_not_edited() {
+    let cluster = TestCluster::start(2, 2).await;
+    let witness = cluster.get_layout().witness.connect(cluster.get_network()).unwrap();
+    let read_metadata = async || witness.get_metadata().await.unwrap().unwrap();
+    let store_format_version = async |format_version| {
+        let stored = read_metadata().await;
+        let metadata =
+            ClusterMetadata { format_version, version: stored.metadata.version + 1, ..stored.metadata.clone() };
+        witness.replace_metadata(&stored, metadata).await.unwrap().unwrap().metadata
+    };
+    store_format_version(1).await;
+    let output = cluster.run_command(&["cluster", "rebuild-store", "--restored-from-backup", "--timeout", "2m"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(read_metadata().await.metadata.format_version, 2);
+
+    let expected_metadata = store_format_version(3).await;
+    for command in ["finalize-upgrade", "rebalance", "rebuild-store --restored-from-backup"] {
+        let output = cluster.run_command(&["cluster"].into_iter().chain(command.split(' ')).collect::<Vec<_>>());
+        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 3 is not supported"), "{output:?}");
+    }
+    assert_eq!(read_metadata().await.metadata, expected_metadata);
 }
