@@ -11,7 +11,7 @@ use twinlog_proto::v1::{ClusterMetadata, NodeState};
 
 use crate::{
     ClusterEditor, ClusterError, MoveGoal, MoveLimits, NodeReports, dead_nodes::DeadNodeDetector,
-    node_health::find_node_faults, placement::split_into_racks,
+    disk_space::FullNodeDetector, node_health::find_node_faults, placement::split_into_racks,
 };
 
 /// The number of nodes of each rack that run the controller.
@@ -57,12 +57,14 @@ pub async fn run_controller(
     if !config.enabled {
         return;
     }
-    let mut detector = DeadNodeDetector::default();
+    let (mut detector, mut full_node_detector) = (DeadNodeDetector::default(), FullNodeDetector::default());
     loop {
         // The jitter keeps the controllers from editing at the same moment.
         sleep(config.poll_interval.mul_f64(rand::random_range(0.75..1.25))).await;
         let metadata = Arc::clone(&cached_metadata.borrow());
-        if let Err(error) = run_round(&config, node_id, &editor, &metadata, &mut detector).await {
+        if let Err(error) =
+            run_round(&config, node_id, &editor, &metadata, &mut detector, &mut full_node_detector).await
+        {
             tracing::warn!(%error, "a round of the controller failed");
         }
     }
@@ -74,32 +76,45 @@ async fn run_round(
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
     detector: &mut DeadNodeDetector,
+    full_node_detector: &mut FullNodeDetector,
 ) -> Result<(), ClusterError> {
     let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).collect();
     let mut racks = split_into_racks(&metadata.nodes)?;
     racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
     if !racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id)) {
         *detector = DeadNodeDetector::default();
+        *full_node_detector = FullNodeDetector::default();
         return Ok(());
     }
     let used_nodes: Vec<_> = metadata.nodes.iter().filter(|node| used_node_ids.contains(&node.node_id)).collect();
     let reports = editor.admin.collect_health_reports(metadata.cluster_id, &used_nodes).await;
     let failed_node_ids = list_failed_nodes(metadata, &reports, detector);
     let dead_node_ids = detector.record_poll(&racks, &failed_node_ids, Instant::now(), config.dead_node_timeout);
+    let full_node_ids = full_node_detector.record_poll(&reports, Instant::now(), config.dead_node_timeout);
     let has_work = !dead_node_ids.is_empty()
+        || !full_node_ids.is_empty()
         || used_nodes.iter().any(|node| node.state() == NodeState::Draining)
         || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
     if has_work {
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
-        let goal = MoveGoal { dead_node_ids, rebalance: false };
+        let goal = MoveGoal { dead_node_ids, full_node_ids, rebalance: false };
         let plan = editor.advance_moves(&goal, limits).await?;
+        if let Some(first_group) = plan.groups_without_space.first() {
+            let group_count = plan.groups_without_space.len();
+            tracing::warn!(
+                group_count,
+                first_group,
+                "replicas cannot move, because no node of their rack has disk space"
+            );
+        }
         if !plan.started_moves.is_empty() {
             tracing::info!(
-                dead_node_ids = ?goal.dead_node_ids,
-                started_count = plan.started_moves.len(),
-                waiting_count = plan.waiting_count,
-                "the controller started to move replicas"
-            );
+                            dead_node_ids = ?goal.dead_node_ids,
+            full_node_ids = ?goal.full_node_ids,
+                            started_count = plan.started_moves.len(),
+                            waiting_count = plan.waiting_count,
+                            "the controller started to move replicas"
+                        );
         }
     }
     Ok(())

@@ -6,6 +6,7 @@
 mod admin_client;
 mod controller;
 mod dead_nodes;
+mod disk_space;
 mod editor;
 mod error;
 mod init;

@@ -1,5 +1,7 @@
 //! Decides which replicas move next. It performs no I/O and keeps no state outside the metadata.
 
+mod full_nodes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,7 @@ use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeState, 
 
 use crate::{
     ClusterError, NodeReports,
+    disk_space::SpaceLedger,
     node_health::find_node_faults,
     placement::{balance_leaders, split_into_racks},
     status::{find_leader, index_replicas, is_placed},
@@ -38,7 +41,9 @@ impl Default for MoveLimits {
 pub struct MoveGoal {
     /// The nodes whose replicas are rebuilt elsewhere, for groups that are solo without them.
     pub dead_node_ids: BTreeSet<u32>,
-    /// Evens out the replica counts within each rack, and the preferred leaders.
+    /// The nodes that give up groups if they are short of disk space.
+    pub full_node_ids: BTreeSet<u32>,
+    /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
     pub rebalance: bool,
 }
 
@@ -58,8 +63,12 @@ pub struct MovePlan {
     pub started_moves: Vec<Move>,
     /// The moves that are in progress under this placement, `started_moves` included.
     pub running_count: usize,
-    /// The moves that wait for a limit, a healthy group or a reachable destination.
+    /// The running moves that cannot advance, because their destination lacks disk space.
+    pub blocked_count: usize,
+    /// The moves that wait for a limit, a healthy group, or a reachable destination with disk space.
     pub waiting_count: usize,
+    /// The groups that should move, and for which no node has disk space.
+    pub groups_without_space: BTreeSet<u32>,
     /// The groups whose preferred leader changes without a move.
     pub changed_leader_count: usize,
 }
@@ -72,8 +81,10 @@ pub fn plan_moves(
     limits: MoveLimits,
 ) -> Result<MovePlan, ClusterError> {
     let racks = split_into_racks(&metadata.nodes)?;
-    let leaders = index_replicas(metadata, reports).iter().map(find_leader).collect();
-    let mut planner = Planner::new(metadata, leaders, limits);
+    let replicas_by_group = index_replicas(metadata, reports);
+    let leaders = replicas_by_group.iter().map(find_leader).collect();
+    let space = SpaceLedger::new(metadata, reports, &replicas_by_group);
+    let mut planner = Planner::new(metadata, leaders, space, limits);
     let has_finished_moves = planner.finish_moves(metadata);
     let draining_node_ids: BTreeSet<u32> =
         metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
@@ -87,10 +98,16 @@ pub fn plan_moves(
         for node_id in rack {
             if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {
                 planner.evacuate_node(*node_id, draining_node_ids.contains(node_id), rack, &destinations);
+                continue;
+            }
+            planner.redirect_moves(*node_id, rack, &destinations);
+            if planner.space.is_short(*node_id) && (goal.rebalance || goal.full_node_ids.contains(node_id)) {
+                planner.relieve_node(*node_id, rack, &destinations);
             }
         }
         if goal.rebalance {
-            planner.rebalance_rack(rack, &destinations);
+            let node_ids: Vec<u32> = destinations.into_iter().filter(|id| !planner.space.is_short(*id)).collect();
+            planner.rebalance_rack(rack, &node_ids);
         }
     }
     let mut plan = planner.plan;
@@ -103,9 +120,19 @@ pub fn plan_moves(
     Ok(plan)
 }
 
+/// The result of an attempt to start a move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MoveStart {
+    Started,
+    /// A limit, the state of the group or the lack of a reachable destination delays the move.
+    Delayed,
+    NoSpace,
+}
+
 struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
+    space: SpaceLedger<'a>,
     /// The current leader of each group.
     leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
     /// The groups that the placement assigns to each node.
@@ -117,10 +144,16 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(metadata: &ClusterMetadata, leaders: Vec<Option<(u32, &'a ReplicaStatus)>>, limits: MoveLimits) -> Self {
+    fn new(
+        metadata: &ClusterMetadata,
+        leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
+        space: SpaceLedger<'a>,
+        limits: MoveLimits,
+    ) -> Self {
         let mut planner = Self {
             plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
             limits,
+            space,
             leaders,
             groups_by_node: metadata.nodes.iter().map(|node| (node.node_id, BTreeSet::new())).collect(),
             move_counts: BTreeMap::new(),
@@ -154,8 +187,12 @@ impl<'a> Planner<'a> {
 
     fn set_placement(&mut self, group: usize, placement: GroupPlacement) {
         self.update_counts(group, false);
-        self.plan.groups[group] = placement;
+        let previous = std::mem::replace(&mut self.plan.groups[group], placement);
         self.update_counts(group, true);
+        self.space.remove_group(previous.primary_node_id, group);
+        self.space.remove_group(previous.secondary_node_id, group);
+        self.space.add_group(placement.primary_node_id, group);
+        self.space.add_group(placement.secondary_node_id, group);
     }
 
     /// Ends each move whose group is paired on its new nodes. Returns true if there was one.
@@ -179,7 +216,7 @@ impl<'a> Planner<'a> {
                 // The only complete copy stays where it is.
                 _ => !rack.contains(&leader_node_id),
             });
-            if !(can_move && self.start_move(group, node_id, rack, destinations)) {
+            if !can_move || self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
             }
         }
@@ -196,6 +233,7 @@ impl<'a> Planner<'a> {
             })
             .collect();
         for node_id in sorted_node_ids {
+            let mut is_delayed = false;
             for group in self.groups_by_node[&node_id].clone() {
                 if self.get_replica_count(node_id) <= target_counts[&node_id] {
                     break;
@@ -205,10 +243,15 @@ impl<'a> Planner<'a> {
                 if is_settled {
                     let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
                     let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
-                    self.start_move(group, node_id, rack, &destinations);
+                    is_delayed |= self.start_move(group, node_id, rack, &destinations) == MoveStart::Delayed;
+                } else {
+                    is_delayed = true;
                 }
             }
-            self.plan.waiting_count += self.get_replica_count(node_id).saturating_sub(target_counts[&node_id]);
+            // An imbalance that no node has the space to correct stays.
+            if is_delayed {
+                self.plan.waiting_count += self.get_replica_count(node_id).saturating_sub(target_counts[&node_id]);
+            }
         }
     }
 
@@ -220,23 +263,30 @@ impl<'a> Planner<'a> {
         self.move_counts.get(&node_id).copied().unwrap_or(0) < self.limits.max_moves_per_node
     }
 
-    /// Replaces `from_node_id` of `rack` in the group's placement. Returns false if the move must wait.
-    fn start_move(&mut self, group: usize, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> bool {
+    /// Replaces `from_node_id` of `rack` in the group's placement.
+    fn start_move(&mut self, group: usize, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> MoveStart {
         // The leader's pair, not the placement, says where the data is. So a move that replaces an
         // unfinished one still changes only one side of the pair.
-        let Some((_, leader)) = self.leaders[group] else { return false };
+        let Some((_, leader)) = self.leaders[group] else { return MoveStart::Delayed };
         let find_member = |is_in_rack| leader.pair_node_ids.iter().copied().find(|id| rack.contains(id) == is_in_rack);
         let (Some(leaving_node_id), Some(staying_node_id)) = (find_member(true), find_member(false)) else {
-            return false;
+            return MoveStart::Delayed;
         };
         let placement = self.plan.groups[group];
         let is_running = placement.leaving_node_id.is_some();
         let changes_running_move = is_running && placement.secondary_node_id == from_node_id;
         if is_running && !changes_running_move && leader.state() == GroupState::Paired {
-            return false;
+            return MoveStart::Delayed;
+        }
+        let has_destination = !destinations.is_empty();
+        let destinations: Vec<u32> =
+            destinations.iter().copied().filter(|node_id| self.space.can_add_group(*node_id, group)).collect();
+        if has_destination && destinations.is_empty() {
+            self.plan.groups_without_space.insert(leader.group);
+            return MoveStart::NoSpace;
         }
         if !is_running && (self.plan.running_count >= self.limits.max_moves || !self.has_capacity(staying_node_id)) {
-            return false;
+            return MoveStart::Delayed;
         }
         // Only the emptiest nodes qualify, so that a limit delays a move and never unbalances the rack.
         // An existing peer is preferred, because it needs no new connection.
@@ -246,7 +296,7 @@ impl<'a> Planner<'a> {
                 Some(self.get_replica_count(*node_id)) == min_replica_count && self.has_capacity(*node_id)
             })
             .max_by_key(|node_id| self.shared_counts.get(&(staying_node_id, *node_id)).copied().unwrap_or(0));
-        let Some(to_node_id) = destination else { return false };
+        let Some(to_node_id) = destination else { return MoveStart::Delayed };
         self.set_placement(
             group,
             GroupPlacement {
@@ -257,7 +307,7 @@ impl<'a> Planner<'a> {
             },
         );
         self.plan.started_moves.push(Move { group: leader.group, from_node_id, to_node_id });
-        true
+        MoveStart::Started
     }
 }
 
@@ -320,7 +370,7 @@ mod tests {
     #[test]
     fn dead_node_is_replaced_only_in_groups_that_lost_it() {
         let metadata = create_metadata(2, 1);
-        let goal = MoveGoal { dead_node_ids: BTreeSet::from([2]), rebalance: false };
+        let goal = MoveGoal { dead_node_ids: BTreeSet::from([2]), ..MoveGoal::default() };
         let mut reports = create_healthy_reports(&metadata);
         reports.insert(2, Err("timeout".to_owned()));
         assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().started_moves, []);
@@ -339,7 +389,7 @@ mod tests {
         let survivor = &mut get_node(&mut reports, 2).replicas[0];
         survivor.set_role(ReplicaRole::Leader);
         survivor.set_state(GroupState::Solo);
-        let goal = MoveGoal { dead_node_ids: BTreeSet::from([0]), rebalance: false };
+        let goal = MoveGoal { dead_node_ids: BTreeSet::from([0]), ..MoveGoal::default() };
         let expected_placement =
             GroupPlacement { primary_node_id: 2, secondary_node_id: 1, moved: true, leaving_node_id: Some(0) };
         assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);

@@ -8,6 +8,7 @@ use std::{
 use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
 
+use crate::disk_space::{SpaceLedger, is_disk_full, list_space_remarks};
 use crate::node_health::{NodeFault, find_node_faults};
 use crate::upgrade::{can_finalize_upgrade, find_format_version};
 
@@ -66,6 +67,10 @@ pub struct NodeSummary {
     pub fault: Option<NodeFault>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
+    /// True while the node refuses appends for lack of disk space.
+    pub is_disk_full: bool,
+    /// The bytes that the node can store before its disk is full. If negative, the bytes that must be freed.
+    pub spare_disk_bytes: Option<i64>,
     /// The replicas with damaged data that has not been repaired yet.
     pub damaged_replica_count: usize,
     pub replica_count: usize,
@@ -85,7 +90,8 @@ pub struct SingleCopyGroup {
     /// The Unix time at which the group lost its second copy.
     pub since_unix_ms: u64,
     pub exposed_bytes: u64,
-    /// Set if the second copy may need an operator: the register is lost, or a replica has stopped or is damaged.
+    /// Set if the second copy may need an operator: the register is lost, a disk is full, or a replica has stopped or is
+    /// damaged.
     pub remark: String,
 }
 
@@ -176,17 +182,18 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         unavailable_groups: Vec::new(),
         lost_records: Vec::new(),
     };
-    for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
-        let required_node_ids: BTreeSet<u32> = match find_leader(&replicas) {
+    let replicas_by_group = index_replicas(metadata, reports);
+    for (group, replicas) in (0..).zip(&replicas_by_group) {
+        let required_node_ids: BTreeSet<u32> = match find_leader(replicas) {
             Some((leader_node_id, leader)) => {
-                status.count_available_group(metadata, &replicas, leader_node_id);
+                status.count_available_group(metadata, replicas, leader_node_id);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
-                let committing_node_ids = find_committing_nodes(&nodes, &replicas, leader_node_id, leader);
-                committing_node_ids.into_iter().chain(find_repair_sources(&replicas, leader)).collect()
+                let committing_node_ids = find_committing_nodes(&nodes, replicas, leader_node_id, leader);
+                committing_node_ids.into_iter().chain(find_repair_sources(replicas, leader)).collect()
             }
             None => {
                 status.groups.unavailable += 1;
-                status.unavailable_groups.push(explain_unavailable_group(metadata, &nodes, group, &replicas));
+                status.unavailable_groups.push(explain_unavailable_group(metadata, &nodes, group, replicas));
                 replicas.keys().copied().collect()
             }
         };
@@ -195,6 +202,13 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
                 node.is_safe_to_stop = false;
                 node.dependent_groups.push(group);
             });
+        }
+    }
+    let ledger = SpaceLedger::new(metadata, reports, &replicas_by_group);
+    for group in &mut status.single_copy_groups {
+        for remark in list_space_remarks(metadata, reports, &ledger, group.leader_node_id, group.group as usize) {
+            group.remark += if group.remark.is_empty() { "" } else { "; " };
+            group.remark += &remark;
         }
     }
     status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
@@ -253,6 +267,8 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             error: report.and_then(|report| report.as_ref().err().cloned()),
             fault: faults.remove(&node.node_id),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
+            is_disk_full: status.is_some_and(is_disk_full),
+            spare_disk_bytes: status.and_then(|status| status.disk_space).map(|space| space.spare_bytes),
             damaged_replica_count: status
                 .iter()
                 .flat_map(|status| &status.replicas)
@@ -316,7 +332,9 @@ fn explain_unavailable_group(
     };
     let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
     let recovery_advice = "run `twinlog cluster recover --group GROUP --keep-node NODE --dry-run`";
-    let action = if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
+    let action = if replicas.values().any(|replica| replica.commit_stalled) {
+        "check the disks of these nodes; the group continues by itself once they work, and needs no recovery".to_owned()
+    } else if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
         "restore the nodes' access to the witness store; if its data is lost, run `twinlog cluster rebuild-store`"
             .to_owned()
     } else if replicas.values().any(|replica| replica.register_invalid) {

@@ -52,6 +52,7 @@ impl Shard {
             disk_space: Some(api::DiskSpace {
                 full: host.storage.get_pressure().is_disk_full,
                 spare_bytes: host.storage.get_usable_disk_bytes(),
+                refused_replica_count: host.storage.count_replicas_without_space() as u32,
             }),
             counters: collect_metrics(MetricKind::Counter, &mut host.counters.list_values().chain(witness_counters)),
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter()),

@@ -319,7 +319,7 @@ impl Schedule {
             _ => {
                 let is_down = |id: &u32| self.simulation.get_process(*id).is_none();
                 let dead_node_ids = (0..self.simulation.config.node_count).filter(is_down).collect();
-                (None, MoveGoal { dead_node_ids, rebalance: false })
+                (None, MoveGoal { dead_node_ids, ..MoveGoal::default() })
             }
         };
         self.simulation.change_cluster(change, goal);

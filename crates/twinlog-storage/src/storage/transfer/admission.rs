@@ -70,6 +70,11 @@ impl Storage {
         has_shortage && self.transfers.receiver.get_download(group_id).is_none()
     }
 
+    /// Returns the number of groups for which [`Self::lacks_space_for_snapshot`] holds.
+    pub fn count_replicas_without_space(&self) -> usize {
+        self.transfers.admission.shortages.keys().filter(|group_id| self.lacks_space_for_snapshot(**group_id)).count()
+    }
+
     pub(super) fn has_shortage(&self, log: &GroupLog) -> bool {
         self.transfers.admission.get_shortage(log).is_some()
     }

@@ -8,6 +8,7 @@ use serde_json::json;
 use twinlog_cluster::{ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan};
 
 use super::StoreArguments;
+use super::status::format_group_list;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
@@ -158,12 +159,21 @@ fn print_preview(plan: &MovePlan, output: OutputArguments) -> anyhow::Result<()>
     for step in &plan.started_moves {
         print_line(format_args!("group {}: node {} -> node {}", step.group, step.from_node_id, step.to_node_id))?;
     }
+    if let Some(description) = describe_lack_of_space(plan) {
+        print_line(description)?;
+    }
     print_line(format_args!(
         "dry run: {} replicas would move, {} cannot move now, and {} other groups would get another preferred leader",
         plan.started_moves.len(),
         plan.waiting_count,
         plan.changed_leader_count
     ))
+}
+
+fn describe_lack_of_space(plan: &MovePlan) -> Option<String> {
+    let groups: Vec<u32> = plan.groups_without_space.iter().copied().collect();
+    let group_list = format_group_list(&groups);
+    (!groups.is_empty()).then(|| format!("no node of their rack has disk space for the groups {group_list}"))
 }
 
 async fn wait_for_moves(
@@ -179,8 +189,13 @@ async fn wait_for_moves(
     };
     let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
     loop {
-        let MovePlan { running_count, waiting_count, .. } = editor.advance_moves(goal, limits).await?;
+        let plan = editor.advance_moves(goal, limits).await?;
+        let (running_count, waiting_count) =
+            (plan.running_count - plan.blocked_count, plan.waiting_count + plan.blocked_count);
         if running_count + waiting_count == 0 {
+            if let Some(description) = describe_lack_of_space(&plan) {
+                eprintln!("warning: {description}, so they stay where they are");
+            }
             return Ok(());
         }
         if running_count > 0 {
@@ -188,9 +203,10 @@ async fn wait_for_moves(
         }
         ensure!(
             activity_time.elapsed() < options.stall_timeout,
-            "{waiting_count} replicas could not start to move for {:?}, because a group is not paired or no \
-             destination is reachable; see `twinlog cluster status`, then run this command again",
-            options.stall_timeout
+            "{waiting_count} replicas could not start to move for {:?}, because {}; see `twinlog cluster status`, then \
+             run this command again",
+            options.stall_timeout,
+            describe_lack_of_space(&plan).unwrap_or("a group is not paired or no destination is reachable".to_owned())
         );
         if Instant::now() >= next_progress_time {
             next_progress_time = Instant::now() + PROGRESS_INTERVAL;

@@ -96,7 +96,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {
         nodes.sort_by_key(|node| {
-            let is_working = node.is_reachable && node.fault.is_none();
+            let is_working = node.is_reachable && node.fault.is_none() && !node.is_disk_full;
             (is_working, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
         });
     }
@@ -152,6 +152,7 @@ fn format_node(node: &NodeSummary) -> String {
     };
     let remarks = [
         (node.is_draining, ", draining"),
+        (node.is_disk_full, ", disk full"),
         (node.is_store_unreachable, ", no witness contact"),
         (node.damaged_replica_count > 0, ", damaged data"),
     ];
