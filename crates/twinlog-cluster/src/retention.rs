@@ -26,6 +26,7 @@ impl AdminClient {
         let stricter_limits = RetentionPolicy {
             max_age_ms: select_stricter(policy.max_age_ms, current_policy.max_age_ms),
             max_bytes: select_stricter(policy.max_bytes, current_policy.max_bytes),
+            ..RetentionPolicy::default()
         };
         if stricter_limits == RetentionPolicy::default() {
             return RetentionImpact::default();

@@ -24,6 +24,18 @@ pub fn put_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
+/// Appends `value` as the LEB128 of its zigzag encoding.
+pub fn put_signed_varint(output: &mut Vec<u8>, value: i64) {
+    put_varint(output, (value << 1 ^ value >> 63).cast_unsigned());
+}
+
+/// Appends the length of `bytes` as LEB128, and then `bytes`.
+#[inline]
+pub fn put_prefixed_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(output, bytes.len() as u64);
+    output.extend_from_slice(bytes);
+}
+
 /// A bounds-checked cursor. Fixed-width integers are little-endian.
 #[derive(Clone, Copy, Debug)]
 pub struct Decoder<'a> {
@@ -33,6 +45,7 @@ pub struct Decoder<'a> {
 impl<'a> Decoder<'a> {
     const TRUNCATED: DecodeError = DecodeError("a field extends past the end of the data");
 
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { remaining: bytes }
     }
@@ -60,6 +73,7 @@ impl<'a> Decoder<'a> {
         self.read_array().map(u32::from_le_bytes)
     }
 
+    #[inline(always)]
     pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
         self.read_array().map(u64::from_le_bytes)
     }
@@ -75,5 +89,17 @@ impl<'a> Decoder<'a> {
             }
         }
         Err(DecodeError("a varint is longer than 10 bytes"))
+    }
+
+    /// Reads what [`put_signed_varint`] wrote.
+    pub fn read_signed_varint(&mut self) -> Result<i64, DecodeError> {
+        self.read_varint().map(|value| (value >> 1).cast_signed() ^ -(value & 1).cast_signed())
+    }
+
+    /// Reads what [`put_prefixed_bytes`] wrote.
+    #[inline(always)]
+    pub fn read_prefixed_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.read_varint()?;
+        self.read_bytes(length)
     }
 }

@@ -1,10 +1,16 @@
 //! Limits and defaults of the client API.
 
+use std::time::Duration;
+
 /// The largest key.
 pub const MAX_KEY_BYTES: usize = 1024;
 /// The largest value of one record.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
-/// The largest sum of the key and value sizes of one append.
+/// The most headers of one record.
+pub const MAX_HEADERS: usize = 32;
+/// The largest sum of the key and value sizes of one record's headers.
+pub const MAX_HEADER_BYTES: usize = 4096;
+/// The largest sum of the key, value and header sizes of one append.
 pub const MAX_APPEND_BYTES: usize = 2 << 20;
 /// The most records in one append.
 pub const MAX_APPEND_RECORDS: usize = 1024;
@@ -12,8 +18,8 @@ pub const MAX_APPEND_RECORDS: usize = 1024;
 pub const MAX_CONDITIONS: usize = 128;
 /// The most keys in one get.
 pub const MAX_GET_KEYS: usize = 128;
-/// The largest sum of the key and value sizes in the reply to one get or read. Replies stay below
-/// the 4 MiB that generated gRPC clients accept by default.
+/// The largest sum of the value sizes in the reply to one get, and the largest `max_bytes` of a read. Replies stay
+/// below the 4 MiB that generated gRPC clients accept by default.
 pub const MAX_REPLY_BYTES: usize = 3 << 20;
 /// The `max_bytes` of a read that sets none.
 pub const DEFAULT_READ_BYTES: usize = 1 << 20;
@@ -23,6 +29,12 @@ pub const MAX_READ_RECORDS: usize = 16_384;
 pub const DEFAULT_READ_RECORDS: usize = 1000;
 /// The longest `producer_id`.
 pub const MAX_PRODUCER_ID_BYTES: usize = 128;
+/// The longest `idempotency_key`.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
+/// The least time for which a cluster that sets none remembers an idempotency key.
+pub const DEFAULT_IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// The longest `writer`.
+pub const MAX_WRITER_BYTES: usize = 255;
 /// The most results that a group stores for one producer.
 pub const MAX_UNCONFIRMED_RESULTS: usize = 16_384;
 /// The most calls in one `BatchRequest`.

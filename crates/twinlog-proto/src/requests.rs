@@ -1,12 +1,14 @@
 //! Constructors and accessors of requests and replies.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
-use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, MAX_CALL_TIMEOUT_MS};
+use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetNodeStatusRequest, GetReply,
-    GetRequest, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, TrimReply, TrimRequest,
-    call::Request, call_reply, condition::Kind,
+    GetRequest, Header, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, RetentionPolicy, TrimReply,
+    TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 impl NewRecord {
@@ -23,6 +25,22 @@ impl NewRecord {
     /// Creates a record that adds `delta` to the balance of `key`, unless the result is below `minimum`.
     pub fn add_to_balance(key: impl Into<Bytes>, delta: i64, minimum: Option<i64>) -> Self {
         Self { key: key.into(), add: Some(BalanceChange { delta, minimum }), ..Self::default() }
+    }
+
+    /// Makes the key absent once this record is trimmed.
+    pub fn with_expiry(self) -> Self {
+        Self { expires: true, ..self }
+    }
+
+    /// Adds a header.
+    pub fn with_header(mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
+        self.headers.push(Header { key: key.into(), value: value.into() });
+        self
+    }
+
+    /// Returns the size of the keys and values of the headers.
+    pub fn get_header_bytes(&self) -> usize {
+        self.headers.iter().map(|header| header.key.len() + header.value.len()).sum()
     }
 }
 
@@ -72,12 +90,34 @@ impl AppendRequest {
         Self { records: records.into_iter().collect(), ..Self::default() }
     }
 
+    /// Gives the request one outcome in its group, however often and by whichever process it is sent.
+    pub fn with_idempotency_key(self, idempotency_key: impl Into<Bytes>) -> Self {
+        Self { idempotency_key: idempotency_key.into(), ..self }
+    }
+
+    /// Returns whether the request has one outcome however often it is sent.
+    pub fn is_deduplicated(&self) -> bool {
+        !self.idempotency_key.is_empty() || !self.producer_id.is_empty()
+    }
+
     /// Returns the generation that the group must have, or `None` if any is accepted.
     pub fn get_required_generation(&self) -> Option<u64> {
         let names_offset = |condition: &Condition| !matches!(condition.kind, Some(Kind::KeyAbsent(_)));
         match self.generation {
-            0 => self.conditions.iter().any(names_offset).then_some(1),
+            // A forced recovery can lose the result of a producer's first attempt.
+            0 => (!self.producer_id.is_empty() || self.conditions.iter().any(names_offset)).then_some(1),
             generation => Some(generation),
+        }
+    }
+
+    /// Returns the name of a field that is set and needs format version 2, if there is one.
+    pub fn find_version_2_field(&self) -> Option<&'static str> {
+        if !self.idempotency_key.is_empty() {
+            Some("idempotency_key")
+        } else if self.records.iter().any(|record| record.expires) {
+            Some("expires")
+        } else {
+            self.records.iter().any(|record| !record.headers.is_empty()).then_some("headers")
         }
     }
 }
@@ -169,3 +209,13 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+
+impl RetentionPolicy {
+    /// Returns the least time for which an idempotency key is remembered.
+    pub fn get_idempotency_window(&self) -> Duration {
+        match self.idempotency_window_ms {
+            0 => DEFAULT_IDEMPOTENCY_WINDOW,
+            window_ms => Duration::from_millis(window_ms),
+        }
+    }
+}

@@ -60,11 +60,16 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
     check_limit("the record count", append.records.len(), MAX_APPEND_RECORDS)?;
     check_limit("the condition count", append.conditions.len(), MAX_CONDITIONS)?;
     check_limit("min_copies", append.min_copies as usize, 2)?;
-    require!(append.idempotency_key.is_empty(), "idempotency_key is not implemented");
+    check_limit("the size of idempotency_key in bytes", append.idempotency_key.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
+    require!(
+        append.idempotency_key.is_empty() || append.producer_id.is_empty(),
+        "idempotency_key and producer_id are both set: use one of them"
+    );
+    check_limit("the size of writer in bytes", append.writer.len(), MAX_WRITER_BYTES)?;
     let mut total_bytes = 0;
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
-        total_bytes += record.key.len() + record.value.len();
+        total_bytes += record.key.len() + record.value.len() + record.get_header_bytes();
     }
     check_limit("the total size of keys and values in bytes", total_bytes, MAX_APPEND_BYTES)?;
     for (index, condition) in append.conditions.iter().enumerate() {
@@ -77,7 +82,16 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
 }
 
 fn validate_record(index: usize, record: &NewRecord) -> Result<(), Error> {
-    require!(!record.expires && record.headers.is_empty(), "records[{index}]: expires and headers are not implemented");
+    check_limit(format_args!("records[{index}]: the header count"), record.headers.len(), MAX_HEADERS)?;
+    check_limit(
+        format_args!("records[{index}]: the size of the headers in bytes"),
+        record.get_header_bytes(),
+        MAX_HEADER_BYTES,
+    )?;
+    require!(
+        record.headers.iter().all(|header| !header.key.is_empty()),
+        "records[{index}]: the key of a header is empty"
+    );
     let value_bytes = record.value.len();
     if record.tombstone || record.add.is_some() {
         require!(!record.tombstone || record.add.is_none(), "records[{index}]: tombstone and add are both set");

@@ -1,4 +1,4 @@
-//! Periodic work that no call waits for: retention and the expiry of idle producers.
+//! Periodic work that no call waits for: retention, and the expiry of idempotency keys and producers.
 
 use std::time::Duration;
 
@@ -41,7 +41,9 @@ impl Group {
         self.check_invariants(host);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.apply_retention(host);
+            self.expire_idempotency_keys(host);
             self.expire_idle_producers(host);
+            self.expire_excess_producers(host, None);
         }
     }
 
@@ -60,6 +62,18 @@ impl Group {
             let cause = if is_due_to_size { "retention by size" } else { "retention by age" };
             self.record_trim_event(host, cause, before_offset);
             let command = host.calls.encoder.encode_trim(before_offset);
+            self.append_command(host, command);
+        }
+    }
+
+    /// Forgets the idempotency keys whose entries are trimmed and older than the window.
+    fn expire_idempotency_keys(&mut self, host: &mut Host) {
+        let Some(tail) = &self.tail else { return };
+        let window = host.metadata.retention.unwrap_or_default().get_idempotency_window();
+        let Some(expiry_ms) = self.get_expiry_timestamp_ms(host, window) else { return };
+        let log = host.get_log(self.id);
+        if let Some(before_index) = log.find_idempotency_expiry_index(tail.state.get_trim_point(), expiry_ms) {
+            let command = host.calls.encoder.encode_idempotency_key_expiry(before_index);
             self.append_command(host, command);
         }
     }

@@ -210,7 +210,7 @@ impl Shard {
             match event {
                 Event::Durable(sequence) => self.handle_writes_durable(sequence),
                 Event::KeysRead { ticket, result } => self.handle_keys_read(ticket, result),
-                Event::ProducerExpiryRead { ticket, result } => self.handle_producer_expiry_read(ticket, result),
+                Event::IndexRead { ticket, result } => self.handle_index_read(ticket, result),
                 Event::RecordsRead { ticket, result } => self.handle_records_read(ticket, result),
                 Event::EntriesRead { ticket, result } => self.handle_entries_read(ticket, result),
                 Event::SendTransferMessage { peer, message } => {

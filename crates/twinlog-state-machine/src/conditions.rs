@@ -3,107 +3,131 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use twinlog_proto::v1::{self as api, ErrorCode, condition::Kind};
+use twinlog_proto::v1::{self as api, condition::Kind};
 
-use crate::LatestRecord;
+use crate::{LatestRecord, LoggedChange, Refusal};
 
-/// The latest record of each key that an append examines. Absent and deleted keys are missing.
-pub type LatestRecords<'a> = BTreeMap<&'a [u8], LatestRecord>;
-
-/// Returns the keys whose latest record decides the outcome of `request`.
-pub fn list_examined_keys(request: &api::AppendRequest) -> Vec<&Bytes> {
-    let balance_keys = request.records.iter().filter(|record| record.add.is_some()).map(|record| &record.key);
-    request.conditions.iter().filter_map(api::Condition::get_key).chain(balance_keys).collect()
+/// What a request examines of the latest record of a key.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyState {
+    pub offset: u64,
+    pub value: Bytes,
+    pub expires: bool,
 }
 
-/// Returns the resulting balance of each record with `add`, or the refusal of the whole append.
-pub fn evaluate_append(
+impl From<LatestRecord> for KeyState {
+    fn from(record: LatestRecord) -> Self {
+        Self { offset: record.offset, value: record.value, expires: record.attributes.expires }
+    }
+}
+
+/// The state of each key that an append examines. Absent keys are missing.
+pub(crate) type KeyStates<'a> = BTreeMap<&'a [u8], KeyState>;
+
+/// The effect of one `add`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BalanceUpdate {
+    pub balance: i64,
+    pub change: LoggedChange,
+}
+
+/// Returns the effect of each record with `add`, or the refusal of the whole append.
+#[inline]
+pub(crate) fn evaluate_append(
     request: &api::AppendRequest,
     next_offset: u64,
-    latest_records: &LatestRecords<'_>,
-) -> Result<Vec<i64>, api::Error> {
-    for (condition_index, condition) in (0..).zip(&request.conditions) {
-        check_condition(condition, next_offset, latest_records).map_err(|cause| {
-            create_refusal(ErrorCode::ConditionFailed, condition_index, format!("condition {condition_index}: {cause}"))
-        })?;
+    keys: &KeyStates<'_>,
+) -> Result<Vec<BalanceUpdate>, Refusal> {
+    for (index, condition) in (0..).zip(&request.conditions) {
+        check_condition(index, condition, next_offset, keys)?;
     }
     if request.records.iter().all(|record| record.add.is_none()) {
         return Ok(Vec::new());
     }
-    compute_balances(&request.records, latest_records)
+    compute_balances(&request.records, next_offset, keys)
 }
 
 fn check_condition(
+    index: u32,
     condition: &api::Condition,
     next_offset: u64,
-    latest_records: &LatestRecords<'_>,
-) -> Result<(), String> {
-    let version = condition.get_key().and_then(|key| latest_records.get(&key[..])).map(|record| record.offset);
+    keys: &KeyStates<'_>,
+) -> Result<(), Refusal> {
+    let version = condition.get_key().and_then(|key| keys.get(&key[..])).map(|state| state.offset);
     match (&condition.kind, version) {
         (Some(Kind::KeyVersion(expected)), Some(version)) if version != expected.version => {
-            Err(format!("the key has version {version}, expected {}", expected.version))
+            Err(Refusal::VersionDiffers { index, version, expected: expected.version })
         }
-        (Some(Kind::KeyVersion(expected)), None) => {
-            Err(format!("the key is absent, expected version {}", expected.version))
-        }
-        (Some(Kind::KeyAbsent(_)), Some(version)) => {
-            Err(format!("the key has version {version}, expected it to be absent"))
-        }
+        (Some(Kind::KeyVersion(expected)), None) => Err(Refusal::KeyAbsent { index, expected: expected.version }),
+        (Some(Kind::KeyAbsent(_)), Some(version)) => Err(Refusal::KeyPresent { index, version }),
         (&Some(Kind::NextOffset(expected)), _) if expected != next_offset => {
-            Err(format!("the next offset is {next_offset}, expected {expected}"))
+            Err(Refusal::NextOffsetDiffers { index, next_offset, expected })
         }
         _ => Ok(()),
     }
 }
 
 /// Applies the records in order, so that a balance change sees the earlier records of its own append.
-fn compute_balances(records: &[api::NewRecord], latest_records: &LatestRecords<'_>) -> Result<Vec<i64>, api::Error> {
-    let parse_balance = |value: &Bytes| api::Record { value: value.clone(), ..Default::default() }.parse_balance();
-    // `None` is a value that is not a balance.
-    let mut current_balances: BTreeMap<&[u8], Option<i64>> =
-        latest_records.iter().map(|(key, record)| (*key, parse_balance(&record.value))).collect();
-    let mut resulting_balances = Vec::new();
-    for (record_index, record) in (0..).zip(records) {
-        let current_balance = current_balances.entry(&record.key).or_insert(Some(0));
-        let Some(change) = record.add else {
-            *current_balance = if record.tombstone { Some(0) } else { parse_balance(&record.value) };
-            continue;
-        };
-        let refuse =
-            |code, cause: String| create_refusal(code, record_index, format!("record {record_index}: {cause}"));
-        let delta = change.delta;
-        let previous = current_balance
-            .ok_or_else(|| refuse(ErrorCode::NotABalance, "the key's value is not a 64-bit decimal integer".into()))?;
-        let balance = previous.checked_add(delta).ok_or_else(|| {
-            refuse(ErrorCode::BalanceOverflow, format!("balance {previous} plus delta {delta} overflows 64 bits"))
-        })?;
-        if let Some(minimum) = change.minimum.filter(|minimum| balance < *minimum) {
-            let cause = format!("balance {previous} plus delta {delta} is below the minimum {minimum}");
-            return Err(refuse(ErrorCode::Overdraft, cause));
+fn compute_balances(
+    records: &[api::NewRecord],
+    first_offset: u64,
+    keys: &KeyStates<'_>,
+) -> Result<Vec<BalanceUpdate>, Refusal> {
+    // The offset of each key that is not absent, and its balance unless it has another kind of value.
+    let mut current: BTreeMap<&[u8], (u64, Option<i64>)> =
+        keys.iter().map(|(key, state)| (*key, (state.offset, parse_balance(&state.value)))).collect();
+    let mut updates = Vec::new();
+    for (index, record) in (0..).zip(records) {
+        let offset = first_offset + u64::from(index);
+        if let Some(change) = record.add {
+            let update = apply_change(index, change, current.get(&record.key[..]).copied())?;
+            current.insert(&record.key, (offset, Some(update.balance)));
+            updates.push(update);
+        } else if record.tombstone {
+            current.remove(&record.key[..]);
+        } else {
+            current.insert(&record.key, (offset, parse_balance(&record.value)));
         }
-        *current_balance = Some(balance);
-        resulting_balances.push(balance);
     }
-    Ok(resulting_balances)
+    Ok(updates)
 }
 
-fn create_refusal(code: ErrorCode, failed_index: u32, message: String) -> api::Error {
-    api::Error { failed_index, ..api::Error::not_applied(code, message) }
+fn apply_change(
+    index: u32,
+    api::BalanceChange { delta, minimum }: api::BalanceChange,
+    previous: Option<(u64, Option<i64>)>,
+) -> Result<BalanceUpdate, Refusal> {
+    let balance = previous.map_or(Some(0), |(_, balance)| balance).ok_or(Refusal::NotABalance { index })?;
+    let new_balance = balance.checked_add(delta).ok_or(Refusal::BalanceOverflow { index, balance, delta })?;
+    if let Some(minimum) = minimum.filter(|minimum| new_balance < *minimum) {
+        return Err(Refusal::Overdraft { index, balance, delta, minimum });
+    }
+    let previous_offset = previous.map(|(offset, _)| offset);
+    Ok(BalanceUpdate { balance: new_balance, change: LoggedChange { delta, previous_offset } })
+}
+
+fn parse_balance(value: &[u8]) -> Option<i64> {
+    str::from_utf8(value).ok()?.parse().ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use api::{AppendRequest, Condition, NewRecord};
+    use api::{AppendRequest, Condition, ErrorCode, NewRecord};
 
     use super::*;
 
-    fn evaluate_records(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<i64>, (ErrorCode, u32)> {
-        let latest_records = LatestRecords::from([
-            (&b"alice"[..], LatestRecord { offset: 3, value: "100".into() }),
-            (&b"note"[..], LatestRecord { offset: 4, value: "text".into() }),
+    fn evaluate_request(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<BalanceUpdate>, Refusal> {
+        let keys = KeyStates::from([
+            (&b"alice"[..], KeyState { offset: 3, value: "100".into(), expires: false }),
+            (&b"note"[..], KeyState { offset: 4, value: "text".into(), expires: false }),
         ]);
-        evaluate_append(&AppendRequest { conditions, ..AppendRequest::new(records) }, 5, &latest_records)
-            .map_err(|error| (error.code(), error.failed_index))
+        evaluate_append(&AppendRequest { conditions, ..AppendRequest::new(records) }, 5, &keys)
+    }
+
+    fn evaluate_records(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<i64>, (ErrorCode, u32)> {
+        let updates = evaluate_request(conditions, records).map_err(Refusal::to_error);
+        let updates = updates.map_err(|error| (error.code(), error.failed_index))?;
+        Ok(updates.iter().map(|update| update.balance).collect())
     }
 
     #[test]
@@ -136,7 +160,10 @@ mod tests {
             NewRecord::delete("note"),
             NewRecord::add_to_balance("note", -1, None),
         ];
-        assert_eq!(evaluate_records(vec![], records), Ok(vec![0, 7, 8, 42, -1]));
+        assert_eq!(evaluate_records(vec![], records.clone()), Ok(vec![0, 7, 8, 42, -1]));
+        let updates = evaluate_request(vec![], records).unwrap();
+        let previous_offsets: Vec<_> = updates.iter().map(|update| update.change.previous_offset).collect();
+        assert_eq!(previous_offsets, [Some(3), None, Some(6), Some(8), None]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What storage needs to know about a log entry: its offsets, its rows in the key index, and what outlives a trim.
+//! What storage needs to know about a log entry: its offsets, its records, and what outlives a trim.
 
 use std::ops::Range;
 
@@ -6,7 +6,8 @@ use bytes::Bytes;
 use twinlog_codec::DecodeError;
 use twinlog_consensus::{Entry, EntryPayload};
 
-use crate::{Command, CommandEncoder, ProducerId, Record};
+use crate::record::iterate_command_records;
+use crate::{Command, CommandEncoder, CommandHeader, Record, RecordRef, TrimPoint};
 
 /// What a segment records about one of its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,13 +18,8 @@ pub struct EntrySummary {
     pub record_count: u64,
     /// Set if the entry's age decides when it may be dropped.
     pub timestamp_ms: Option<u64>,
-}
-
-/// One row that an entry adds to the key index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IndexRow<'a> {
-    Record { key: &'a [u8], offset: u64, is_tombstone: bool },
-    ExpiredProducer(ProducerId),
+    /// The timestamp of an append or a refusal that has an idempotency key.
+    pub idempotency_timestamp_ms: Option<u64>,
 }
 
 /// Returns the encoded command of an entry, or `None` for the start of an epoch.
@@ -61,54 +57,59 @@ pub fn get_entry_offsets(entry: &Entry) -> Option<Range<u64>> {
 
 /// Returns what a segment records about `entry`.
 pub fn summarize_entry(entry: &Entry) -> EntrySummary {
-    match get_command(entry) {
-        Some(Command::Append { timestamp_ms, records, .. }) => EntrySummary {
-            offsets: Some(records.get_offsets()),
-            record_count: records.count() as u64,
-            timestamp_ms: Some(timestamp_ms),
-        },
-        _ => EntrySummary::default(),
+    let mut summary = EntrySummary::default();
+    let Some(command) = get_command(entry) else { return summary };
+    if let Some(header) = command.get_header().filter(|header| header.get_idempotency_key().is_some()) {
+        summary.idempotency_timestamp_ms = Some(header.timestamp_ms);
     }
+    if let Command::Append { header, records } = command {
+        summary.offsets = Some(records.get_offsets());
+        summary.record_count = records.count() as u64;
+        summary.timestamp_ms = Some(header.timestamp_ms);
+    }
+    summary
 }
 
 /// Iterates over the records of an entry from `from_offset`. They share the entry's payload.
 pub fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<Item = Record> {
-    let append = match (get_command_bytes(entry), get_command(entry)) {
-        (Some(bytes), Some(Command::Append { records, .. })) => Some((bytes, records)),
-        _ => None,
-    };
-    append.into_iter().flat_map(move |(bytes, records)| {
-        records.skip_while(move |(offset, _)| *offset < from_offset).map(|(offset, record)| Record {
-            offset,
-            key: bytes.slice_ref(record.key),
-            value: bytes.slice_ref(record.value),
-            is_tombstone: record.is_tombstone,
-        })
-    })
+    get_command_bytes(entry).into_iter().flat_map(move |bytes| iterate_command_records(bytes, from_offset))
 }
 
-/// Visits the rows that `entry` adds to the key index, in order.
-pub fn visit_index_rows<'a>(entry: &'a Entry, visit: impl FnMut(IndexRow<'a>)) {
-    match get_command(entry) {
-        Some(Command::Append { records, .. }) => records
-            .filter(|(_, record)| !record.key.is_empty())
-            .map(|(offset, record)| IndexRow::Record { key: record.key, offset, is_tombstone: record.is_tombstone })
-            .for_each(visit),
-        Some(Command::ExpireProducers(producer_ids)) => producer_ids.map(IndexRow::ExpiredProducer).for_each(visit),
-        _ => {}
-    }
-}
-
-/// Returns what is left of a trimmed entry, of whose records those at the sorted `latest_offsets` must stay.
-pub fn compact_entry(entry: &Entry, latest_offsets: &[u64], encoder: &mut CommandEncoder) -> Option<Entry> {
-    match get_command(entry)? {
-        Command::Append { timestamp_ms, records, .. } => {
-            let mut retained = records.filter(|(offset, _)| latest_offsets.binary_search(offset).is_ok()).peekable();
-            retained.peek()?;
-            let command = encoder.encode_sparse_append(timestamp_ms, records.get_offsets(), None, retained);
+/// Returns what is left of a trimmed entry: its records whose offsets satisfy `is_retained`, its idempotency key unless
+/// `trim_point` has passed it, or its expiry of producers.
+///
+/// A retained record that expires becomes a tombstone, which hides the older records of its key until they are gone.
+pub fn compact_entry(
+    entry: &Entry,
+    trim_point: TrimPoint,
+    is_retained: impl Fn(u64) -> bool,
+    encoder: &mut CommandEncoder,
+) -> Option<Entry> {
+    let command = get_command(entry)?;
+    let keeps_result = entry.index >= trim_point.idempotency_start_index
+        && command.get_header().and_then(CommandHeader::get_idempotency_key).is_some();
+    match command {
+        Command::Append { mut header, records } => {
+            let offsets = records.get_offsets();
+            let retained = records.filter(|(offset, _)| is_retained(*offset)).map(|(offset, record)| {
+                let tombstone = RecordRef { key: record.key, is_tombstone: true, ..RecordRef::default() };
+                (offset, if record.expires { tombstone } else { record })
+            });
+            let mut retained = retained.peekable();
+            if retained.peek().is_none() {
+                if !keeps_result {
+                    return None;
+                }
+                header.writer = &[];
+            }
+            if !keeps_result {
+                header.result = None;
+            }
+            let command = encoder.encode_sparse_append(header, offsets, retained);
             Some(Entry { index: entry.index, epoch: entry.epoch, payload: EntryPayload::Command(command) })
         }
+        Command::Refusal { .. } => keeps_result.then(|| entry.clone()),
         Command::ExpireProducers(_) => Some(entry.clone()),
-        Command::Refusal { .. } | Command::Trim { .. } => None,
+        Command::Trim { .. } | Command::ExpireIdempotencyKeys { .. } => None,
     }
 }

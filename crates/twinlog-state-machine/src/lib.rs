@@ -3,16 +3,32 @@
 //! Storage keeps the log, the key index and the encoded [`AppliedState`], and learns what it needs about an entry from
 //! the functions of this crate. A leader decides requests against a [`LogTail`].
 
+mod append;
 mod applied_state;
 mod command;
 mod conditions;
 mod entry;
+mod fingerprint;
+mod index;
 mod log_tail;
+mod producer;
+mod producer_limits;
 mod record;
+mod refusal;
+mod request_result;
 
-pub use applied_state::{AppliedState, Producer, ProducerResult};
-pub use command::{Command, CommandEncoder, ProducerId, ProducerIds, ProducerTag, RecordRef, Records};
-pub use conditions::{LatestRecords, evaluate_append, list_examined_keys};
+pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
+pub use applied_state::{AppliedState, TrimPoint};
+pub use command::{
+    Command, CommandEncoder, CommandHeader, LoggedChange, ProducerId, ProducerIds, ProducerTag, RecordRef, Records,
+    RequestId, ResultRef,
+};
 pub use entry::*;
-pub use log_tail::{LogTail, LogView, Overlay};
-pub use record::{LatestRecord, Record};
+pub use fingerprint::Fingerprint;
+pub use index::*;
+pub use log_tail::{LogTail, LogView};
+pub use producer::Producer;
+pub use producer_limits::ProducerLimits;
+pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};
+pub use refusal::Refusal;
+pub use request_result::RequestResult;

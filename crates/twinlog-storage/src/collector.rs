@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use twinlog_consensus::Entry;
 
-use twinlog_state_machine::iterate_records;
+use twinlog_state_machine::{ReplySize, iterate_records};
 
 use crate::codec::get_payload_bytes;
 use crate::{ReadLimits, Record};
@@ -32,32 +32,32 @@ impl<'a> EntryCollector<'a> {
     }
 }
 
-/// Collects consecutive records within [`ReadLimits`].
+/// Collects the records of at least one append, and then of whole appends within [`ReadLimits`] and the size of a reply.
 pub(crate) struct RecordCollector {
     pub records: Vec<Record>,
     pub next_offset: u64,
     pub limits: ReadLimits,
-    byte_count: usize,
+    size: ReplySize,
 }
 
 impl RecordCollector {
     pub fn new(from_offset: u64, limits: ReadLimits) -> Self {
-        Self { records: Vec::new(), next_offset: from_offset, limits, byte_count: 0 }
+        Self { records: Vec::new(), next_offset: from_offset, limits, size: ReplySize::default() }
     }
 
     pub fn push_entry(&mut self, entry: &Entry) -> ControlFlow<()> {
-        for record in iterate_records(entry, self.next_offset) {
-            let byte_count = self.byte_count + record.key.len() + record.value.len();
-            if self.is_complete() || (!self.records.is_empty() && byte_count > self.limits.max_bytes) {
-                return ControlFlow::Break(());
-            }
-            (self.byte_count, self.next_offset) = (byte_count, record.offset + 1);
-            self.records.push(record);
+        let previous_count = self.records.len();
+        self.records.extend(iterate_records(entry, self.next_offset));
+        let mut size = self.size;
+        self.records[previous_count..].iter().for_each(|record| size.add_record(record));
+        let is_within_limits = self.records.len() <= self.limits.max_records && size.is_within(self.limits.max_bytes);
+        if previous_count > 0 && !is_within_limits {
+            self.records.truncate(previous_count);
+            return ControlFlow::Break(());
         }
-        if self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
-
-    fn is_complete(&self) -> bool {
-        self.records.len() >= self.limits.max_records
+        self.size = size;
+        self.next_offset = self.records.last().map_or(self.next_offset, |record| record.offset + 1);
+        let is_full = !is_within_limits || self.records.len() == self.limits.max_records;
+        if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }

@@ -46,7 +46,7 @@ pub enum StorageError {
     OffsetOutOfRange { group_id: GroupId, offset: u64, start_offset: u64, end_offset: u64 },
     #[error("group {group_id}: entry {index} is invalid: {error}")]
     InvalidEntry { group_id: GroupId, index: LogIndex, error: DecodeError },
-    #[error("group {group_id}: the keys and values exceed the limit of {max_bytes} bytes")]
+    #[error("group {group_id}: the values exceed the limit of {max_bytes} bytes")]
     ValuesTooLarge { group_id: GroupId, max_bytes: usize },
     #[error("the limit of {0} pending disk reads is reached")]
     TooManyReads(usize),

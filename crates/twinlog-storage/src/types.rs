@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
+use twinlog_state_machine::IndexValue;
 
 use crate::{LatestRecord, NodeFile, Record, StorageError};
 
@@ -26,17 +27,17 @@ pub enum Lookup<T> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyDetail {
     Version,
-    /// Fails if the found keys and values add up to more than `max_bytes`.
+    /// Fails if the found values add up to more than `max_bytes`.
     Value {
         max_bytes: usize,
     },
 }
 
-/// Bounds a read of records. The first record is returned even if it exceeds `max_bytes`.
+/// Bounds a read of records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadLimits {
     pub max_records: usize,
-    /// Counts keys and values.
+    /// Counts keys, values and headers.
     pub max_bytes: usize,
 }
 
@@ -59,10 +60,10 @@ pub enum Event {
         ticket: Ticket,
         result: Result<Vec<Option<LatestRecord>>, StorageError>,
     },
-    /// Whether the producer has expired, exact in the same way.
-    ProducerExpiryRead {
+    /// The result of [`crate::Storage::read_index`], exact in the same way.
+    IndexRead {
         ticket: Ticket,
-        result: Result<bool, StorageError>,
+        result: Result<Vec<Option<IndexValue>>, StorageError>,
     },
     RecordsRead {
         ticket: Ticket,

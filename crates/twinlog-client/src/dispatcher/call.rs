@@ -114,9 +114,9 @@ impl PendingCall {
 
     /// Returns false if another attempt could apply the request a second time.
     pub fn can_resend(&self) -> bool {
-        let lacks_producer =
-            matches!(&self.message.request, Some(Request::Append(append)) if append.producer_id.is_empty());
-        !(lacks_producer && self.has_unknown_outcome())
+        let can_apply_twice =
+            matches!(&self.message.request, Some(Request::Append(append)) if !append.is_deduplicated());
+        !(can_apply_twice && self.has_unknown_outcome())
     }
 
     pub fn is_current_attempt(&self, attempt_id: AttemptId, node_id: u32) -> bool {
@@ -158,7 +158,9 @@ impl PendingCall {
 
     /// Makes the outcome of `error` describe all attempts of the call.
     pub fn correct_outcome(&self, error: &mut Error) {
-        let is_unknown = self.has_unknown_outcome() && !error.logged;
+        // The ID of a mismatched request belongs to another one, so none of its attempts applies.
+        let is_final = error.logged || error.code() == ErrorCode::IdempotencyMismatch;
+        let is_unknown = self.has_unknown_outcome() && !is_final;
         error.set_outcome(if is_unknown { Outcome::Unknown } else { Outcome::NotApplied });
     }
 }

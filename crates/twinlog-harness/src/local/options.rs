@@ -67,6 +67,7 @@ impl ClusterSetup {
 
     pub(super) fn get_retention_policy(&self) -> RetentionPolicy {
         RetentionPolicy {
+            idempotency_window_ms: 0,
             max_age_ms: self.retention_age.map_or(0, |age| age.as_millis() as u64),
             max_bytes: self.retention_bytes.unwrap_or(0),
         }

@@ -15,8 +15,10 @@ fn estimate_call_bytes(request: &Request) -> usize {
     CALL_OVERHEAD_BYTES
         + match request {
             Request::Append(append) => {
-                let record_bytes =
-                    append.records.iter().map(|record| size_of_val(record) + record.key.len() + record.value.len());
+                let record_bytes = append.records.iter().map(|record| {
+                    let header_bytes = size_of_val(&record.headers[..]) + record.get_header_bytes();
+                    size_of_val(record) + record.key.len() + record.value.len() + header_bytes
+                });
                 let condition_bytes = append
                     .conditions
                     .iter()
@@ -47,6 +49,9 @@ impl Shard {
         let host = &mut self.host;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         let group_id = GroupId(request.validate_and_resolve_group(&host.metadata)?);
+        if let Request::Append(append) = &request {
+            host.check_append_format(append)?;
+        }
         let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
         if host.calls.pending_bytes >= host.config.max_pending_call_bytes {
             host.counters.overloaded_calls += 1;

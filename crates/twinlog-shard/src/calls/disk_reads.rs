@@ -2,7 +2,7 @@
 
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{LatestRecord, Record};
+use twinlog_state_machine::{IndexValue, LatestRecord, Record};
 use twinlog_storage::{StorageError, Ticket};
 
 use super::errors::convert_storage_error;
@@ -16,7 +16,7 @@ pub(crate) type KeyLookupResult = Result<Vec<Option<LatestRecord>>, StorageError
 pub(super) enum DiskRead {
     Append(append::WaitingAppend),
     Get { call: Call<api::GetRequest>, header: api::ReplyHeader },
-    Records { caller: Caller, reply: api::ReadReply },
+    Records { call: Call<api::ReadRequest>, reply: api::ReadReply },
 }
 
 impl DiskRead {
@@ -24,7 +24,7 @@ impl DiskRead {
         match self {
             Self::Append(append) => append.call.caller,
             Self::Get { call, .. } => call.caller,
-            Self::Records { caller, .. } => *caller,
+            Self::Records { call, .. } => call.caller,
         }
     }
 }
@@ -46,39 +46,34 @@ impl Shard {
     }
 
     pub(crate) fn handle_keys_read(&mut self, ticket: Ticket, result: KeyLookupResult) {
-        match self.host.calls.disk_reads.remove(&ticket) {
-            Some((group_id, DiskRead::Append(append))) => {
-                self.resume_append(
-                    group_id,
-                    append,
-                    result.map(append::ReadResult::Keys).map_err(convert_storage_error),
-                );
+        let Some((group_id, DiskRead::Get { call, header })) = self.host.calls.disk_reads.remove(&ticket) else {
+            return;
+        };
+        match self.groups.get(group_id) {
+            // The result is of the current state, whose offsets a forced recovery may have reused.
+            Some(group) if group.replica.get_generation().0 != header.generation => {
+                let error = group.create_leader_error(&self.host, ErrorCode::Unavailable, "has just recovered");
+                self.host.refuse_call(call.caller, error);
             }
-            Some((group_id, DiskRead::Get { call, header })) => match self.groups.get(group_id) {
-                // The result is of the current state, whose offsets a forced recovery may have reused.
-                Some(group) if group.replica.get_generation().0 != header.generation => {
-                    let error = group.create_leader_error(&self.host, ErrorCode::Unavailable, "has just recovered");
-                    self.host.refuse_call(call.caller, error);
-                }
-                _ => self.host.finish_get(group_id, call, header, result),
-            },
-            Some((_, DiskRead::Records { .. })) | None => {}
+            _ => self.host.finish_get(group_id, call, header, result),
         }
     }
 
-    pub(crate) fn handle_producer_expiry_read(&mut self, ticket: Ticket, result: Result<bool, StorageError>) {
-        if let Some((group_id, DiskRead::Append(append))) = self.host.calls.disk_reads.remove(&ticket) {
-            self.resume_append(
-                group_id,
-                append,
-                result.map(append::ReadResult::IsProducerExpired).map_err(convert_storage_error),
-            );
+    pub(crate) fn handle_index_read(&mut self, ticket: Ticket, result: Result<Vec<Option<IndexValue>>, StorageError>) {
+        if let Some((group_id, DiskRead::Append(mut append))) = self.host.calls.disk_reads.remove(&ticket) {
+            let result = result.map(|values| append.reads.index_values = Some(values));
+            self.resume_append(group_id, append, result.map_err(convert_storage_error));
         }
     }
 
     pub(crate) fn handle_records_read(&mut self, ticket: Ticket, result: Result<Vec<Record>, StorageError>) {
-        if let Some((_, DiskRead::Records { caller, reply })) = self.host.calls.disk_reads.remove(&ticket) {
-            self.host.finish_read(caller, reply, result);
+        match self.host.calls.disk_reads.remove(&ticket) {
+            Some((_, DiskRead::Records { call, reply })) => self.host.finish_read(call, reply, result),
+            Some((group_id, DiskRead::Append(mut append))) => {
+                append.reads.logged_records = Some(result.unwrap_or_default());
+                self.resume_append(group_id, append, Ok(()));
+            }
+            _ => {}
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_state_machine::Overlay;
 
 use crate::group::Group;
 use crate::host::Host;
@@ -15,10 +14,5 @@ impl Group {
         self.tail.as_mut()?.apply_command(index, &command);
         self.credit_catch_up(host, command.len());
         Some(index)
-    }
-
-    /// Returns what the leader's unapplied entries change in the key index.
-    pub(super) fn get_overlay(&mut self, host: &Host) -> &Overlay {
-        self.tail.as_mut().expect("only a leader serves calls").get_overlay(host.get_log(self.id))
     }
 }

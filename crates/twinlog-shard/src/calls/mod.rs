@@ -2,15 +2,17 @@
 //!
 //! After [`admission`], a call waits in exactly one queue of its group, or in [`disk_reads`]:
 //! - without a leader that can serve it, it is *parked* in [`dispatch`];
-//! - a write is evaluated and logged in [`append`], and its reply waits in [`release`];
+//! - a write is evaluated in [`decision`] and logged in [`append`], and its reply waits in [`release`];
 //! - a read waits for its proof of leadership in [`read`].
 
 mod admission;
 mod append;
+mod decision;
 mod disk_reads;
 mod dispatch;
 mod errors;
 mod log_tail;
+mod producer_memory;
 mod read;
 mod release;
 

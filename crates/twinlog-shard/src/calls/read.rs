@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinlog_consensus::{GroupId, MonotonicTime, ReadStatus, ReadTicket};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
+use twinlog_state_machine::ReplySize;
 use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError};
 
 use super::disk_reads::KeyLookupResult;
@@ -70,18 +71,21 @@ impl Host {
 
     pub(super) fn finish_read(
         &mut self,
-        caller: Caller,
+        Call { caller, request }: Call<api::ReadRequest>,
         mut reply: api::ReadReply,
         result: Result<Vec<Record>, StorageError>,
     ) {
-        let records = match result {
+        let mut records = match result {
             Ok(records) => records,
             Err(error) => {
                 return self.refuse_call(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
             }
         };
-        let records = records.into_iter().take_while(|record| record.offset < reply.end_offset);
-        reply.records = records.map(api::Record::from).collect();
+        records.truncate(records.partition_point(|record| record.offset < reply.end_offset));
+        records.truncate(count_allowed_records(&request, &records));
+        reply.starts_inside_append = records.first().is_some_and(|record| !record.attributes.is_first_in_append);
+        reply.incomplete = records.last().is_some_and(|record| !record.attributes.is_last_in_append);
+        reply.records = records.into_iter().map(api::Record::from).collect();
         self.send_reply(caller, Reply::Read(reply));
     }
 }
@@ -178,10 +182,12 @@ impl Group {
         };
         match host.storage.read_records(self.id, request.from_offset, limits) {
             Ok(Lookup::Pending(ticket)) => {
-                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Records { caller, reply }));
+                host.calls
+                    .disk_reads
+                    .insert(ticket, (self.id, DiskRead::Records { call: Call { caller, request }, reply }));
             }
-            Ok(Lookup::Ready(records)) => host.finish_read(caller, reply, Ok(records)),
-            Err(error) => host.finish_read(caller, reply, Err(error)),
+            Ok(Lookup::Ready(records)) => host.finish_read(Call { caller, request }, reply, Ok(records)),
+            Err(error) => host.finish_read(Call { caller, request }, reply, Err(error)),
         }
     }
 
@@ -190,4 +196,16 @@ impl Group {
         let log = host.get_log(self.id);
         log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()))
     }
+}
+
+/// Returns how many of `records` the limits that `request` sets itself allow. Storage exceeds them only to complete the
+/// first append, which a default limit never cuts.
+fn count_allowed_records(request: &api::ReadRequest, records: &[Record]) -> usize {
+    let get_limit = |limit: u32| if limit == 0 { usize::MAX } else { limit as usize };
+    let mut size = ReplySize::default();
+    let allowed_records = records.iter().take(get_limit(request.max_records)).take_while(|record| {
+        size.add_record(record);
+        size.is_within(get_limit(request.max_bytes))
+    });
+    allowed_records.count().max(1)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use twinlog_consensus::{Epoch, Generation, LogIndex, LogSummary};
 use twinlog_proto::v1::{AppendRequest, Condition, Record, condition::Kind};
-use twinlog_storage::{Command, ProducerId, ProducerTag};
+use twinlog_state_machine::{Command, ProducerId, ProducerTag};
 
 use crate::{Violation, violation::require};
 
@@ -123,7 +123,8 @@ impl History {
     /// Applies the command of the committed entry at `index`.
     pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<(), Violation> {
         match command {
-            Command::Append { producer, records, .. } => {
+            Command::Append { header, records } => {
+                let end_of_append = records.get_offsets().end;
                 self.append_indexes.insert(self.get_end_offset(), index);
                 for (offset, record) in records {
                     let end_offset = self.get_end_offset();
@@ -137,12 +138,19 @@ impl History {
                         key,
                         value,
                         tombstone: record.is_tombstone,
+                        timestamp: header.timestamp_ms,
+                        last_in_append: offset + 1 == end_of_append,
+                        delta: record.change.map(|change| change.delta),
+                        previous_offset: record.change.and_then(|change| change.previous_offset),
                         ..Default::default()
                     });
                 }
-                producer.map_or(Ok(()), |producer| self.log_outcome(index, producer))?;
+                header.get_producer().map_or(Ok(()), |producer| self.log_outcome(index, producer))?;
             }
-            Command::Refusal { producer, .. } => self.log_outcome(index, producer)?,
+            Command::Refusal { header } => {
+                header.get_producer().map_or(Ok(()), |producer| self.log_outcome(index, producer))?
+            }
+            Command::ExpireIdempotencyKeys { .. } => {}
             Command::Trim { before_offset } => {
                 let end_offset = self.get_end_offset();
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");
@@ -154,7 +162,7 @@ impl History {
     }
 
     fn log_outcome(&mut self, index: LogIndex, tag: ProducerTag) -> Result<(), Violation> {
-        let ProducerTag { producer_id, sequence, confirmed_sequence, .. } = tag;
+        let ProducerTag { producer_id, sequence, confirmed_sequence } = tag;
         require!(
             !self.has_outcome(producer_id, sequence) && !self.is_expired(producer_id),
             RequestOutcome,

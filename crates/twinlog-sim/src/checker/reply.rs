@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::Generation;
 use twinlog_proto::v1::{
-    AppendReply, AppendRequest, Error, ErrorCode, GetReply, GetRequest, ReadReply, ReadRequest, call::Request,
+    AppendReply, AppendRequest, Error, ErrorCode, GetReply, GetRequest, ReadReply, ReadRequest, Record, call::Request,
     call_reply::Result as CallResult,
 };
 use twinlog_storage::ProducerId;
@@ -139,8 +139,13 @@ fn check_append(
 ) -> Result<(), Violation> {
     let expected = history.evaluate_append(request, reply.first_offset).unwrap_or_default();
     let committed = history.records.get(reply.first_offset as usize..).unwrap_or_default();
+    let has_same_contents = |(committed, expected): (&Record, &Record)| {
+        (&committed.key, &committed.value, committed.tombstone) == (&expected.key, &expected.value, expected.tombstone)
+    };
     require!(
-        !expected.is_empty() && committed.starts_with(&expected),
+        !expected.is_empty()
+            && committed.len() >= expected.len()
+            && committed.iter().zip(&expected).all(has_same_contents),
         Durability,
         "the records are not committed there"
     );

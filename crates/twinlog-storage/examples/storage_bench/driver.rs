@@ -14,9 +14,10 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{
     BootId, Entry, EntryPayload, Epoch, EpochStart, GroupId, LogIndex, MonotonicTime, NodeId, Pair, ReplicaId, Term,
 };
+use twinlog_state_machine::{CommandHeader, Fingerprint, RequestId, ResultRef};
 use twinlog_storage::{
-    BACKGROUND_THREAD_COUNT, CommandEncoder, Event, Job, JobResult, Lane, OpenOptions, ProducerId, ProducerTag,
-    RealFileSystem, RecordRef, Storage, StorageConfig, WriteSequence,
+    BACKGROUND_THREAD_COUNT, CommandEncoder, Event, FormatVersion, Job, JobResult, Lane, OpenOptions, ProducerId,
+    ProducerTag, RealFileSystem, RecordRef, Storage, StorageConfig, WriteSequence,
 };
 
 const EPOCH: Epoch = Epoch { term: Term(1), subterm: twinlog_consensus::Subterm(0) };
@@ -94,14 +95,16 @@ impl Driver {
         let (index, offset) = (log.get_last_index().get_next(), log.get_state().get_next_offset());
         let length = if self.random.random_ratio(1, 20) { 1200 } else { 256 };
         let value = &self.values[self.random.random_range(0..self.values.len() - length)..][..length];
-        let record = RecordRef { key: &format_key(key_number), value, is_tombstone: false };
+        let record = RecordRef { key: &format_key(key_number), value, ..RecordRef::default() };
         let tag = ProducerTag {
             producer_id: ProducerId((offset % 8).into()),
             sequence: index.0,
             confirmed_sequence: index.0 - 1,
-            outcome: &[],
         };
-        let command = self.encoder.encode_append(1_800_000_000_000, offset, Some(tag), [record].into_iter());
+        let fingerprint = Some(Fingerprint::from_bits(offset));
+        let result = Some(ResultRef { request_id: RequestId::Producer(tag), fingerprint, outcome: &[] });
+        let header = CommandHeader { result, ..CommandHeader::new(FormatVersion::NEWEST, 1_800_000_000_000) };
+        let command = self.encoder.encode_append(header, offset, [record].into_iter());
         self.commit_command(group_id, index, command)
     }
 

@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use twinlog_consensus::Entry;
+use twinlog_state_machine::TrimPoint;
 
 use super::key_run::{KeyRow, Tombstones, Version, find_versions};
 use super::layout::{Layout, LayoutWriter};
@@ -33,7 +34,7 @@ pub(crate) enum KeptDamage {
 pub(super) fn drop_damage(
     layout: &Layout,
     positions: &[usize],
-    trim_offset: u64,
+    trim_point: TrimPoint,
     writer: &mut LayoutWriter<'_>,
     pacer: &mut Pacer,
 ) -> Result<TaskOutput, JobError> {
@@ -49,10 +50,10 @@ pub(super) fn drop_damage(
         return Ok(TaskOutput::DamageKept(KeptDamage::NotReproduced));
     };
     let offsets = log.ranges.iter().map(|range| range.offsets.clone()).collect();
-    if last_offsets.end > trim_offset {
+    if last_offsets.end > trim_point.start_offset {
         return Ok(TaskOutput::DamageKept(KeptDamage::NotTrimmed { offsets }));
     }
-    let lost_rows = log.find_lost_rows(pacer)?;
+    let lost_rows = log.find_lost_rows(trim_point, pacer)?;
     if !lost_rows.is_empty() {
         let producer_count = lost_rows.iter().filter(|(_, version)| !log.is_damaged(*version)).count();
         let key_count = lost_rows.len() - producer_count;
@@ -66,12 +67,17 @@ pub(super) fn drop_damage(
     for position in 0..end_position {
         let mut entries = Vec::new();
         log.visit_entries(pacer, position, |entry| entries.push(entry))?;
-        let (outputs, range) = compact_entries(layout, &entries, trim_offset, Tombstones::Drop, writer)?;
+        let (outputs, range) = compact_entries(layout, &entries, trim_point, Tombstones::Drop, writer)?;
         segments.extend(outputs);
         compacted.last_index = compacted.last_index.max(range.last_index);
         compacted.dropped_tombstone_index = compacted.dropped_tombstone_index.max(range.dropped_tombstone_index);
     }
     Ok(TaskOutput::Segments { positions: 0..end_position, segments, compaction: Some(compacted) })
+}
+
+/// Returns true for the row of an expired producer or of an idempotency key.
+fn lacks_offset(version: Version) -> bool {
+    version == Version::PRODUCER_EXPIRY || version.get_target().get_offset().is_none()
 }
 
 /// A log whose unreadable parts are known.
@@ -109,12 +115,14 @@ impl DamagedLog<'_> {
     }
 
     /// Returns the rows of the latest records and of the expiries that no intact block holds.
-    fn find_lost_rows(&self, pacer: &mut Pacer) -> Result<BTreeSet<KeyRow>, ReadError> {
+    fn find_lost_rows(&self, trim_point: TrimPoint, pacer: &mut Pacer) -> Result<BTreeSet<KeyRow>, ReadError> {
         let (disk, layout) = (self.disk, self.layout);
         let mut rows = Vec::new();
         for run in &layout.runs {
             run.scan_paced(disk, pacer, |row @ (_, version)| {
-                rows.extend((version == Version::PRODUCER_EXPIRY || self.is_damaged(version)).then_some(row))
+                if version.get_target().is_live(trim_point) && (lacks_offset(version) || self.is_damaged(version)) {
+                    rows.push(row);
+                }
             })?;
         }
         rows.sort_unstable();
@@ -124,7 +132,7 @@ impl DamagedLog<'_> {
             latest_rows.filter(|((_, version), latest)| *latest == Some(*version)).map(|(row, _)| row).collect();
         // The row of an expiry does not say where its entry is, so the intact blocks are searched for it.
         for position in 0..layout.segments.len() {
-            if !rows.iter().any(|(_, version)| *version == Version::PRODUCER_EXPIRY) {
+            if !rows.iter().any(|(_, version)| lacks_offset(*version)) {
                 break;
             }
             self.visit_entries(pacer, position, |entry| {

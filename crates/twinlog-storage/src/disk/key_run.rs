@@ -6,8 +6,8 @@ use std::{cmp::Reverse, collections::BinaryHeap, io};
 
 use bytes::{BufMut, Bytes};
 use siphasher::sip128::SipHasher13;
-use twinlog_consensus::Entry;
-use twinlog_state_machine::{IndexRow, ProducerId, visit_index_rows};
+use twinlog_consensus::{Entry, LogIndex};
+use twinlog_state_machine::{IndexKey, RowTarget, TrimPoint, visit_index_rows};
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
 use super::pacer::Pacer;
@@ -21,47 +21,80 @@ const RUN_PAGE_BYTES: u64 = ROWS_PER_PAGE * ROW_BYTES as u64 + CHECKSUM_BYTES as
 /// The number of pages in one read of a merge.
 const MERGE_READ_PAGE_COUNT: u64 = 32;
 
-/// The keyed 128-bit hash that stands for a key, or for the expiry of a producer.
+/// The keyed 128-bit hash that stands for an [`IndexKey`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct KeyHash(u64, u64);
 
-/// The offset of a key's latest record, and whether that is a tombstone.
+/// An encoded [`RowTarget`]. Of two versions of one key, the later is the greater.
+///
+/// The stored word is `kind << 62 | position << 1 | is a tombstone`, where version 1 has only kind 0. In memory it is
+/// rotated, so that the position decides comparisons.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Version(u64);
 
 impl Version {
+    const KIND_BITS: u32 = 2;
+    const FLAG_BITS: u32 = Self::KIND_BITS + 1;
+    const EXPIRING_RECORD: u64 = 1;
+    const RESULT: u64 = 2;
+    const TOMBSTONE: u64 = 4;
+
     /// The version in the row of an expired producer. It equals that of a record at offset 0.
-    pub const PRODUCER_EXPIRY: Self = Self(0);
+    pub const PRODUCER_EXPIRY: Self = Self::new(RowTarget::PRODUCER_EXPIRY);
 
-    pub fn new(offset: u64, is_tombstone: bool) -> Self {
-        Self(offset << 1 | u64::from(is_tombstone))
+    pub const fn new(target: RowTarget) -> Self {
+        let (position, flags) = match target {
+            RowTarget::Record { offset } => (offset, 0),
+            RowTarget::ExpiringRecord { offset } => (offset, Self::EXPIRING_RECORD),
+            RowTarget::Tombstone { offset } => (offset, Self::TOMBSTONE),
+            RowTarget::Result { index } => (index.0, Self::RESULT),
+        };
+        Self(position << Self::FLAG_BITS | flags)
     }
 
+    pub fn get_target(self) -> RowTarget {
+        let position = self.0 >> Self::FLAG_BITS;
+        match self.0 % (1 << Self::FLAG_BITS) {
+            0 => RowTarget::Record { offset: position },
+            Self::EXPIRING_RECORD => RowTarget::ExpiringRecord { offset: position },
+            Self::RESULT => RowTarget::Result { index: LogIndex(position) },
+            _ => RowTarget::Tombstone { offset: position },
+        }
+    }
+
+    /// Returns the offset of a record or a tombstone, or the index of a result.
     pub fn get_offset(self) -> u64 {
-        self.0 >> 1
+        self.0 >> Self::FLAG_BITS
     }
 
-    /// Returns the offset, unless the record is a tombstone.
+    /// Returns the offset of a record that is not a tombstone. It may have expired.
     pub fn get_live_offset(self) -> Option<u64> {
-        (self.0 & 1 == 0).then_some(self.get_offset())
+        (self.0 & (Self::TOMBSTONE | Self::RESULT) == 0).then_some(self.get_offset())
+    }
+
+    fn from_stored_word(word: u64) -> Self {
+        Self(word.rotate_left(Self::KIND_BITS))
+    }
+
+    fn to_stored_word(self) -> u64 {
+        self.0.rotate_right(Self::KIND_BITS)
     }
 }
 
 pub(crate) type KeyRow = (KeyHash, Version);
 
-/// Hashes keys and producers into separate key spaces.
+/// Hashes each kind of [`IndexKey`] into a key space of its own.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHasher {
     keys: SipHasher13,
     producers: SipHasher13,
+    idempotency_keys: SipHasher13,
 }
 
 impl KeyHasher {
     pub fn new(secret: [u8; 16]) -> Self {
-        Self {
-            keys: SipHasher13::new_with_key(&secret),
-            producers: SipHasher13::new_with_key(&secret.map(|byte| !byte)),
-        }
+        let create_hasher = |mask: u8| SipHasher13::new_with_key(&secret.map(|byte| byte ^ mask));
+        Self { keys: create_hasher(0), producers: create_hasher(0xff), idempotency_keys: create_hasher(0x55) }
     }
 
     pub fn hash_key(&self, key: &[u8]) -> KeyHash {
@@ -69,21 +102,18 @@ impl KeyHasher {
         KeyHash(hash.h1, hash.h2)
     }
 
-    pub fn hash_producer(&self, producer_id: ProducerId) -> KeyHash {
-        let hash = self.producers.hash(&producer_id.0.to_le_bytes());
+    pub fn hash_index_key(&self, key: IndexKey<'_>) -> KeyHash {
+        let hash = match key {
+            IndexKey::Record(key) => return self.hash_key(key),
+            IndexKey::ExpiredProducer(producer_id) => self.producers.hash(&producer_id.0.to_le_bytes()),
+            IndexKey::Idempotency(key) => self.idempotency_keys.hash(key),
+        };
         KeyHash(hash.h1, hash.h2)
     }
 
     /// Visits the rows that `entry` adds to the key index, in order.
     pub fn visit_rows(&self, entry: &Entry, mut visit: impl FnMut(KeyRow)) {
-        visit_index_rows(entry, |row| match row {
-            IndexRow::Record { key, offset, is_tombstone } => {
-                visit((self.hash_key(key), Version::new(offset, is_tombstone)))
-            }
-            IndexRow::ExpiredProducer(producer_id) => {
-                visit((self.hash_producer(producer_id), Version::PRODUCER_EXPIRY))
-            }
-        });
+        visit_index_rows(entry, |key, target| visit((self.hash_index_key(key), Version::new(target))));
     }
 }
 
@@ -114,7 +144,7 @@ impl KeyRun {
             let (row_words, _) = body.as_chunks::<8>().0.as_chunks::<3>();
             rows.extend(row_words.iter().map(|words| {
                 let [high, low, version] = words.map(u64::from_le_bytes);
-                (KeyHash(high, low), Version(version))
+                (KeyHash(high, low), Version::from_stored_word(version))
             }));
         }
         Ok(rows)
@@ -145,7 +175,7 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
     }
 
     fn push_row(&mut self, (hash, version): KeyRow) -> io::Result<()> {
-        for word in [hash.0, hash.1, version.0] {
+        for word in [hash.0, hash.1, version.to_stored_word()] {
             self.page.put_u64_le(word);
         }
         self.row_count += 1;
@@ -176,7 +206,7 @@ pub(crate) fn write_run(writer: &mut DataWriter<'_>, mut rows: Vec<KeyRow>) -> i
     builder.finish()
 }
 
-/// What a merge or a compaction does with tombstones.
+/// What a merge or a compaction does with tombstones, and with the expired records that act as such.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Tombstones {
     Keep,
@@ -189,6 +219,7 @@ pub(crate) fn merge_runs(
     writer: &mut DataWriter<'_>,
     runs: &[KeyRun],
     tombstones: Tombstones,
+    trim_point: TrimPoint,
 ) -> Result<Option<KeyRun>, JobError> {
     let disk = writer.disk;
     let mut cursors: Vec<_> = runs.iter().map(|run| (run, 0, Vec::new().into_iter())).collect();
@@ -209,7 +240,10 @@ pub(crate) fn merge_runs(
     let mut previous_hash = None;
     while let Some((Reverse(hash), version, input)) = heap.pop() {
         let is_latest = previous_hash.replace(hash) != Some(hash);
-        if is_latest && (tombstones == Tombstones::Keep || version.get_live_offset().is_some()) {
+        let target = version.get_target();
+        // A deleted or expired key must hide its rows in older runs. Those of a forgotten idempotency key are dead too.
+        let hides_older_rows = tombstones == Tombstones::Keep && target.get_offset().is_some();
+        if is_latest && (hides_older_rows || target.is_live(trim_point)) {
             builder.push_row((hash, version))?;
         }
         heap.extend(read_next_row(input)?);

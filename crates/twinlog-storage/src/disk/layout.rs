@@ -4,7 +4,7 @@ use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::iterate_records;
+use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyRun, write_run};
@@ -12,7 +12,7 @@ use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::{DecodeError, OpenMode, Record};
+use crate::{DecodeError, OpenMode};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub(crate) struct Layout {
     pub last_index: LogIndex,
     /// The last index that `runs` cover. It is below `last_index` while the key index is rebuilt.
     pub indexed_index: LogIndex,
-    /// Up to this index, only the latest records of keys and the expiries of producers are left.
+    /// Up to this index, only the latest records of keys, idempotency keys and the expiries of producers are left.
     pub compacted_index: LogIndex,
     /// Compaction dropped records because of entries up to this index, so only a log that reaches it is complete.
     pub reference_index: LogIndex,
@@ -63,6 +63,12 @@ impl Layout {
     pub fn count_retained_records(&self, offset: u64) -> u64 {
         let segments = self.segments[..self.find_segment_after(self.compacted_index)].iter();
         segments.filter(|segment| segment.end_offset > offset).map(|segment| segment.record_count).sum()
+    }
+
+    /// Like [`Self::count_retained_records`], but includes the idempotency keys.
+    pub fn count_retained_items(&self, offset: u64) -> u64 {
+        let segments = self.segments[..self.find_segment_after(self.compacted_index)].iter();
+        segments.filter(|segment| segment.end_offset > offset).map(Segment::count_items).sum()
     }
 
     pub fn is_indexed(&self) -> bool {
@@ -111,19 +117,28 @@ impl Layout {
         scan.visit_entries(disk, &self.segments, |entry| Ok(collector.push_entry(&entry)))
     }
 
-    /// Returns a copy of the value at `offset`, which the key index names as the latest record of a key.
-    pub fn read_value(&self, disk: &Disk, offset: u64) -> Result<Bytes, ReadError> {
-        let mut found: Option<Record> = None;
-        let scan = Scan { start: ScanStart::Offset(offset), expected_bytes: 0, expected_end_offset: offset + 1 };
+    /// Returns the part of an entry that a live row of the key index stands for, as a command of its own.
+    pub fn read_row_command(&self, disk: &Disk, target: RowTarget) -> Result<Bytes, ReadError> {
+        let start = match target {
+            RowTarget::Result { index } => ScanStart::Index(index),
+            RowTarget::Record { offset } | RowTarget::ExpiringRecord { offset } | RowTarget::Tombstone { offset } => {
+                ScanStart::Offset(offset)
+            }
+        };
+        let mut command = None;
+        let scan = Scan { start, expected_bytes: 0, expected_end_offset: 0 };
         scan.visit_entries::<ReadError>(disk, &self.segments, |entry| {
-            found = iterate_records(&entry, offset).next();
-            Ok(if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            let end_offset = get_entry_offsets(&entry).map_or(0, |offsets| offsets.end);
+            if target.get_offset().is_some_and(|offset| end_offset <= offset) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            command = target.extract_command(&entry);
+            Ok(ControlFlow::Break(()))
         })?;
-        let record = found.filter(|record| record.offset == offset).ok_or_else(|| {
+        command.ok_or_else(|| {
             let extent = self.runs.first().map_or(Extent { file_id: 0, position: 0, length: 0 }, |run| run.extent);
             extent.describe_damage(DecodeError("the key index names a record that does not exist"))
-        })?;
-        Ok(Bytes::copy_from_slice(&record.value))
+        })
     }
 }
 

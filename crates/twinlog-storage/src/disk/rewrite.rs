@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{CommandEncoder, compact_entry, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
 use super::damage::{KeptDamage, drop_damage};
 use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
@@ -18,7 +18,7 @@ use crate::codec::get_payload_bytes;
 pub(crate) enum Task {
     /// Also moves a single run out of a sparse file.
     MergeRuns(Range<usize>),
-    /// Also moves a single segment out of a sparse file.
+    /// Also moves a single segment out of a sparse file, and drops the forgotten idempotency keys of compacted entries.
     MergeSegments(Range<usize>),
     /// Drops the records below `trim_offset` that are not the latest of their key.
     Compact { positions: Range<usize>, trim_offset: u64, tombstones: Tombstones },
@@ -69,9 +69,11 @@ impl Task {
         }
     }
 
+    /// `trim_point` is that of the checkpoint at which `layout` ends.
     pub fn run(
         self,
         layout: &Layout,
+        trim_point: TrimPoint,
         writer: &mut LayoutWriter<'_>,
         read_pacer: &mut Pacer,
     ) -> Result<TaskOutput, JobError> {
@@ -83,7 +85,7 @@ impl Task {
                 if has_own_file {
                     writer.runs.close_file()?;
                 }
-                let run = merge_runs(&mut writer.runs, &layout.runs[positions.clone()], tombstones)?;
+                let run = merge_runs(&mut writer.runs, &layout.runs[positions.clone()], tombstones, trim_point)?;
                 if has_own_file {
                     writer.runs.close_file()?;
                 }
@@ -91,8 +93,15 @@ impl Task {
             }
             Self::MergeSegments(positions) => {
                 let mut builder = SegmentBuilder::new(&mut writer.segments, input_bytes);
+                let mut encoder = CommandEncoder::default();
                 scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
-                    Ok(builder.push_entry(&entry)?)
+                    let kept_entry =
+                        if entry.index <= layout.compacted_index && entry.index < trim_point.idempotency_start_index {
+                            compact_entry(&entry, trim_point, |_| true, &mut encoder)
+                        } else {
+                            Some(entry)
+                        };
+                    Ok(kept_entry.iter().try_for_each(|entry| builder.push_entry(entry))?)
                 })?;
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
@@ -102,7 +111,8 @@ impl Task {
                     entries.push(entry);
                     Ok(())
                 })?;
-                let (segments, range) = compact_entries(layout, &entries, trim_offset, tombstones, writer)?;
+                let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
+                let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer)?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
@@ -119,9 +129,13 @@ impl Task {
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
                 Ok(TaskOutput::Index { indexed_index, run: write_run(&mut writer.runs, rows)? })
             }
-            Self::DropDamage { positions, trim_offset } => {
-                drop_damage(layout, &positions, trim_offset, writer, read_pacer)
-            }
+            Self::DropDamage { positions, trim_offset } => drop_damage(
+                layout,
+                &positions,
+                TrimPoint { start_offset: trim_offset, ..trim_point },
+                writer,
+                read_pacer,
+            ),
         }
     }
 }
@@ -137,6 +151,11 @@ impl TaskOutput {
             Self::Segments { positions, segments, compaction }
                 if current.segments.starts_with(&planned.segments[..positions.end]) =>
             {
+                let count_keys =
+                    |segments: &[Segment]| segments.iter().map(|segment| segment.idempotency_keys.count).sum::<u64>();
+                if count_keys(&segments) < count_keys(&planned.segments[positions.clone()]) {
+                    current.reference_index = current.reference_index.max(planned.last_index);
+                }
                 current.replace_segments(positions, segments);
                 if let Some(range) = compaction {
                     current.compacted_index = current.compacted_index.max(range.last_index);
@@ -162,21 +181,22 @@ impl TaskOutput {
 pub(super) fn compact_entries(
     layout: &Layout,
     entries: &[Entry],
-    trim_offset: u64,
+    trim_point: TrimPoint,
     tombstones: Tombstones,
     writer: &mut LayoutWriter<'_>,
 ) -> Result<(Vec<Segment>, CompactedRange), JobError> {
     let disk = writer.segments.disk;
     let is_kept_whole = |entry: &Entry| {
         entry.index > layout.compacted_index
-            && get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_offset)
+            && get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_point.start_offset)
     };
     let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
     let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones)?;
 
     let mut encoder = CommandEncoder::default();
+    let is_latest = |offset| latest_offsets.binary_search(&offset).is_ok();
     let retained: Vec<_> =
-        trimmed.iter().filter_map(|entry| compact_entry(entry, &latest_offsets, &mut encoder)).collect();
+        trimmed.iter().filter_map(|entry| compact_entry(entry, trim_point, is_latest, &mut encoder)).collect();
     let mut segments = Vec::new();
     for part in [&retained, kept] {
         let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
@@ -184,7 +204,7 @@ pub(super) fn compact_entries(
         part.iter().try_for_each(|entry| builder.push_entry(entry))?;
         segments.extend(builder.finish()?);
     }
-    let has_tombstone = |entry: &&Entry| iterate_records(entry, 0).any(|record| record.is_tombstone);
+    let has_tombstone = |entry: &&Entry| iterate_records(entry, 0).any(|record| record.deletes_key(u64::MAX));
     // A tombstone that a later record replaces needs no mention: that record takes its role.
     let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
     let [last_index, dropped_tombstone_index] =
@@ -203,12 +223,14 @@ fn find_latest_records(
     for entry in entries.iter().filter(|entry| get_entry_offsets(entry).is_some()) {
         disk.key_hasher.visit_rows(entry, |row| rows.push(row));
     }
+    rows.retain(|(_, version)| version.get_target().get_offset().is_some());
     rows.sort_unstable();
     let hashes: Vec<_> = rows.iter().map(|(hash, _)| *hash).collect();
-    let is_retained = |version: Version, latest: Option<Version>| match version.get_live_offset() {
-        Some(_) => latest == Some(version),
-        // The index forgets deleted keys before the segments do.
-        None => tombstones == Tombstones::Keep && latest.is_none_or(|latest| latest == version),
+    let is_retained = |version: Version, latest: Option<Version>| match version.get_target() {
+        RowTarget::Record { .. } => latest == Some(version),
+        // The index forgets deleted and expired keys before the segments do. It also keeps the row of an expiring
+        // record that has become a tombstone.
+        _ => tombstones == Tombstones::Keep && latest.is_none_or(|latest| latest.get_offset() == version.get_offset()),
     };
     let retained = rows
         .iter()

@@ -4,7 +4,7 @@ use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::summarize_entry;
+use twinlog_state_machine::{TrimPoint, summarize_entry};
 
 use super::data_file::{DataWriter, Extent, ExtentReader, WRITE_BYTES};
 use super::pacer::Pacer;
@@ -26,8 +26,28 @@ pub(crate) struct Segment {
     pub record_count: u64,
     /// The lowest and the highest timestamp of the appends.
     pub timestamps_ms: Option<(u64, u64)>,
+    pub idempotency_keys: IdempotencyKeys,
     pub(super) block_count: u64,
     pub(super) index_checksum: u32,
+}
+
+/// The idempotency keys of a segment's entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct IdempotencyKeys {
+    pub count: u64,
+    pub max_timestamp_ms: u64,
+}
+
+impl Segment {
+    /// Returns the number of records and idempotency keys, which bounds the segment's live rows in the key index.
+    pub fn count_items(&self) -> u64 {
+        self.record_count + self.idempotency_keys.count
+    }
+
+    /// Returns whether the segment has idempotency keys, and all of them are forgotten at `trim_point`.
+    pub fn has_only_forgotten_keys(&self, trim_point: TrimPoint) -> bool {
+        self.idempotency_keys.count > 0 && self.last_index < trim_point.idempotency_start_index
+    }
 }
 
 /// One row of the sparse index.
@@ -82,6 +102,7 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             end_offset: 0,
             record_count: 0,
             timestamps_ms: None,
+            idempotency_keys: IdempotencyKeys::default(),
             block_count: 0,
             index_checksum: 0,
         });
@@ -90,6 +111,11 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
         if let Some(timestamp_ms) = summary.timestamp_ms {
             let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
             segment.timestamps_ms = Some((first.min(timestamp_ms), last.max(timestamp_ms)));
+        }
+        if let Some(timestamp_ms) = summary.idempotency_timestamp_ms {
+            let keys = &mut segment.idempotency_keys;
+            keys.count += 1;
+            keys.max_timestamp_ms = keys.max_timestamp_ms.max(timestamp_ms);
         }
         segment.record_count += summary.record_count;
         if let Some(offsets) = summary.offsets {

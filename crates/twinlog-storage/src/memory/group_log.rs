@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, prefetch_value};
-use twinlog_state_machine::{AppliedState, LogView, iterate_records, verify_entry};
+use twinlog_state_machine::{AppliedState, LogView, RowTarget, TrimPoint, get_command_bytes, verify_entry};
 
 use super::Arena;
 use super::key_table::KeyTable;
@@ -182,6 +182,29 @@ impl GroupLog {
         expired.last().map(|segment| segment.end_offset)
     }
 
+    /// Returns the index below which every idempotency key is trimmed and has a timestamp below `min_timestamp_ms`, if
+    /// that includes whole segments with keys that are not forgotten at `trim_point`.
+    pub fn find_idempotency_expiry_index(&self, trim_point: TrimPoint, min_timestamp_ms: u64) -> Option<LogIndex> {
+        // A refusal has no offset. It counts as trimmed once a trim has dropped all records before it.
+        if trim_point.start_offset == 0 {
+            return None;
+        }
+        let layout = &self.stored.layout;
+        let segments = layout.segments
+            [layout.segments.partition_point(|segment| segment.last_index < trim_point.idempotency_start_index)..]
+            .iter();
+        let expired = segments
+            .take_while(|segment| segment.end_offset <= trim_point.start_offset)
+            .filter(|segment| segment.idempotency_keys.count > 0)
+            .take_while(|segment| segment.idempotency_keys.max_timestamp_ms < min_timestamp_ms);
+        expired.last().map(|segment| segment.last_index.get_next())
+    }
+
+    /// Returns the trim point at the end of the segments.
+    pub(crate) fn get_checkpoint_trim_point(&self) -> TrimPoint {
+        TrimPoint::from_encoded_state(&self.stored.checkpoint.state).expect("the state was decoded or encoded here")
+    }
+
     pub(crate) fn get_group_id(&self) -> GroupId {
         self.stored.group_id
     }
@@ -285,11 +308,13 @@ impl GroupLog {
         is_in_memory
     }
 
-    /// Returns the value of the record at `offset`, which the key table names.
-    pub(crate) fn get_memtable_value(&self, offset: u64) -> Bytes {
-        let record =
-            self.get_entries_from_offset(offset).next().and_then(|entry| iterate_records(entry, offset).next());
-        record.expect("the key table names only applied records of the memtable").value
+    /// Returns the command that a row of the key table points to.
+    pub(crate) fn get_memtable_command(&self, target: RowTarget) -> &Bytes {
+        let entry = match target {
+            RowTarget::Result { index } => self.memtable.get_entries_after(index.get_previous()).next(),
+            _ => target.get_offset().and_then(|offset| self.get_entries_from_offset(offset).next()),
+        };
+        entry.and_then(get_command_bytes).expect("the key table names only applied commands of the memtable")
     }
 
     /// Freezes the applied entries, and returns them with the state after the write `sequence`.

@@ -7,11 +7,12 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use twinlog_consensus::LogIndex;
+use twinlog_state_machine::RowTarget;
 
 use super::memtable::Memtable;
 use crate::disk::key_run::{KeyHash, KeyHasher, Version};
 
-/// The memory of one cached key besides its value.
+/// The memory of one cached key besides its command.
 const CACHED_KEY_OVERHEAD_BYTES: u64 = 160;
 
 /// The hashes are keyed with a secret, so clients cannot choose the buckets.
@@ -20,15 +21,15 @@ type KeyMap<T> = HashMap<KeyHash, T, FixedState>;
 /// What the segments hold for a key.
 #[derive(Clone, Debug)]
 pub(crate) struct StoredKey {
-    /// `None` for an absent or deleted key.
-    pub offset: Option<u64>,
-    /// `None` if it has not been read.
-    pub value: Option<Bytes>,
+    /// `None` if the key has no row.
+    pub target: Option<RowTarget>,
+    /// The part of the target's entry that answers a lookup, if it has been read.
+    pub command: Option<Bytes>,
 }
 
 impl StoredKey {
     fn get_memory_bytes(&self) -> u64 {
-        CACHED_KEY_OVERHEAD_BYTES + self.value.as_ref().map_or(0, Bytes::len) as u64
+        CACHED_KEY_OVERHEAD_BYTES + self.command.as_ref().map_or(0, Bytes::len) as u64
     }
 }
 

@@ -8,10 +8,11 @@ use std::{
 };
 
 use twinlog_consensus::GroupId;
+use twinlog_state_machine::TrimPoint;
 
 use super::rewrite_plans::{
-    CompactionPass, is_worth_compacting, plan_compaction_step, plan_move, plan_pass, plan_run_merge,
-    plan_segment_merge, select_step,
+    CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
+    plan_pass, plan_refusal_pass, plan_run_merge, plan_segment_merge, select_step,
 };
 use super::{RETRY_DELAY, Storage, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
@@ -30,6 +31,7 @@ struct PlannedTask {
     group_id: GroupId,
     incarnation: WriteSequence,
     layout: Arc<Layout>,
+    trim_point: TrimPoint,
     task: Task,
 }
 
@@ -40,6 +42,8 @@ pub(super) struct CompactionState {
     /// Candidates are examined in a cycle, so that a busy group does not starve the others.
     next_group_id: GroupId,
     passes: BTreeMap<GroupId, CompactionPass>,
+    /// The trim point at which each group last dropped its dead rows. Until it moves, a repeat would find no more.
+    dead_row_trim_points: BTreeMap<GroupId, TrimPoint>,
     pub sparse_files: SparseFiles,
     batch: Vec<PlannedTask>,
     batch_bytes: u64,
@@ -64,7 +68,14 @@ impl CompactionState {
     fn add_task(&mut self, log: &GroupLog, task: Task) {
         let layout = log.stored.layout.clone();
         self.batch_bytes += task.get_input_bytes(&layout);
-        self.batch.push(PlannedTask { group_id: log.get_group_id(), incarnation: log.incarnation, layout, task });
+        let trim_point = log.get_checkpoint_trim_point();
+        self.batch.push(PlannedTask {
+            group_id: log.get_group_id(),
+            incarnation: log.incarnation,
+            layout,
+            trim_point,
+            task,
+        });
     }
 
     fn take_candidate(&mut self) -> Option<GroupId> {
@@ -153,6 +164,7 @@ impl Storage {
         let fits_on_disk = |task: &Task| {
             !self.space.is_full() && self.space.has_spare_bytes(batch_bytes + task.get_input_bytes(layout))
         };
+        let trim_point = log.get_checkpoint_trim_point();
         let mut task = plan_run_merge(&layout.runs).filter(fits_on_disk);
         if task.is_none() && !self.scrub.damaged_extents.contains_key(&group_id) {
             if !layout.is_indexed() {
@@ -167,8 +179,17 @@ impl Storage {
                     |pass: &CompactionPass| pass.incarnation == incarnation && pass.trim_offset <= max_trim_offset;
                 let pass = state.passes.remove(&group_id).filter(is_current);
                 let pass = pass.or_else(|| plan_pass(layout, trim_offset, incarnation));
+                let pass = pass.or_else(|| {
+                    plan_refusal_pass(layout, TrimPoint { start_offset: trim_offset, ..trim_point }, incarnation)
+                });
                 task = pass.map(|pass| plan_compaction_step(layout, pass, config));
                 state.passes.extend(pass.map(|pass| (group_id, pass)));
+            }
+            if task.is_none() && !is_held {
+                task = plan_forgotten_key_drop(layout, trim_point, config);
+            }
+            if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
+                task = plan_dead_row_drop(layout);
             }
             task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
         }
@@ -217,6 +238,9 @@ impl Storage {
         let is_held = self.is_compaction_held(group_id);
         let max_trim_offset = self.get_log(group_id).map_or(0, |log| self.get_known_trim_offset(log));
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
+        if matches!(&planned.task, Task::MergeRuns(positions) if positions.len() == planned.layout.runs.len()) {
+            self.compaction.dead_row_trim_points.insert(group_id, planned.trim_point);
+        }
         if let Task::DropDamage { positions, trim_offset } = &planned.task {
             return self.finish_damage_drop(group_id, &planned.layout, (positions.len(), *trim_offset), output);
         }
@@ -258,8 +282,12 @@ fn run_batch(disk: &Disk, batch: &mut [PlannedTask]) -> io::Result<Vec<Result<Ta
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
     let mut writer = LayoutWriter::new(disk, Pace::Compaction, OpenMode::CreateCached);
     let mut read_pacer = Pacer::new(Pace::Compaction);
-    let run_task = |planned: &PlannedTask| match planned.task.clone().run(&planned.layout, &mut writer, &mut read_pacer)
-    {
+    let run_task = |planned: &PlannedTask| match planned.task.clone().run(
+        &planned.layout,
+        planned.trim_point,
+        &mut writer,
+        &mut read_pacer,
+    ) {
         Ok(output) => Ok(Ok(output)),
         Err(JobError::Read(error)) => Ok(Err(error)),
         Err(JobError::Write(error)) => Err(error),

@@ -1,30 +1,36 @@
-//! Lookups of keys and of expired producers: in the memtable, in the cache and in the key runs.
+//! Lookups in the key index: in the memtable, in the cache and in the key runs.
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RowTarget, TrimPoint};
 
 use super::{Storage, reads::Request};
 use crate::disk::key_run::{KeyHash, Version, find_versions};
 use crate::disk::{Disk, ReadError, layout::Layout};
 use crate::memory::key_table::StoredKey;
-use crate::{KeyDetail, LatestRecord, Lookup, ProducerId, StorageError, WriteSequence};
+use crate::{Event, KeyDetail, LatestRecord, Lookup, StorageError, Ticket, WriteSequence};
 
 /// Bounds the time that growing one group's cache table can take.
 const MAX_RECENT_KEY_COUNT: usize = 28_000;
 
-type KeyResults = Vec<Option<LatestRecord>>;
+type IndexValues = Vec<Option<IndexValue>>;
 
 pub(super) struct KeyRead {
     keys: Vec<RequestedKey>,
-    detail: KeyDetail,
-    pub is_producer: bool,
+    max_value_bytes: usize,
+    /// True if the result is an [`Event::KeysRead`].
+    returns_records: bool,
     /// The incarnation and the checkpoint index for which the keys' `stored` fields are valid.
     stored_version: (WriteSequence, LogIndex),
+    /// The trim point when the read was last evaluated.
+    trim_point: TrimPoint,
 }
 
 struct RequestedKey {
     hash: KeyHash,
-    length: usize,
+    needs_entry: bool,
+    /// False for an idempotency key, which is nearly always written next.
+    is_cacheable: bool,
     /// What the segments hold, once it is known.
     stored: Option<StoredKey>,
     /// True if neither the memtable nor `stored` answers the request.
@@ -32,32 +38,54 @@ struct RequestedKey {
 }
 
 impl Storage {
-    /// Returns the latest applied record of each key, or `None` for an absent or deleted key.
+    /// Returns the latest applied record of each key, or `None` for an absent, deleted or expired key.
     pub fn read_keys(
         &mut self,
         group_id: GroupId,
         keys: &[impl AsRef<[u8]>],
         detail: KeyDetail,
-    ) -> Result<Lookup<KeyResults>, StorageError> {
-        let keys = keys.iter().map(|key| (self.disk.key_hasher.hash_key(key.as_ref()), key.as_ref().len()));
-        self.start_key_read(group_id, KeyRead::new(keys, detail))
-    }
-
-    /// Returns whether an applied entry has expired the producer.
-    pub fn read_producer_expiry(
-        &mut self,
-        group_id: GroupId,
-        producer_id: ProducerId,
-    ) -> Result<Lookup<bool>, StorageError> {
-        let keys = [(self.disk.key_hasher.hash_producer(producer_id), 0)];
-        let read = KeyRead { is_producer: true, ..KeyRead::new(keys.into_iter(), KeyDetail::Version) };
+    ) -> Result<Lookup<Vec<Option<LatestRecord>>>, StorageError> {
+        let (needs_entry, max_value_bytes) = match detail {
+            KeyDetail::Version => (false, 0),
+            KeyDetail::Value { max_bytes } => (true, max_bytes),
+        };
+        let queries = keys.iter().map(|key| IndexQuery { key: IndexKey::Record(key.as_ref()), needs_entry });
+        let read = KeyRead { returns_records: true, ..self.create_key_read(queries, max_value_bytes) };
         Ok(match self.start_key_read(group_id, read)? {
-            Lookup::Ready(results) => Lookup::Ready(results[0].is_some()),
+            Lookup::Ready(values) => Lookup::Ready(convert_to_records(values)),
             Lookup::Pending(ticket) => Lookup::Pending(ticket),
         })
     }
 
-    fn start_key_read(&mut self, group_id: GroupId, mut read: KeyRead) -> Result<Lookup<KeyResults>, StorageError> {
+    /// Answers `queries` together, as of the applied index. Fails if the values of records exceed `max_value_bytes`.
+    pub fn read_index(
+        &mut self,
+        group_id: GroupId,
+        queries: &[IndexQuery<'_>],
+        max_value_bytes: usize,
+    ) -> Result<Lookup<IndexValues>, StorageError> {
+        let read = self.create_key_read(queries.iter().copied(), max_value_bytes);
+        self.start_key_read(group_id, read)
+    }
+
+    fn create_key_read<'a>(&self, queries: impl Iterator<Item = IndexQuery<'a>>, max_value_bytes: usize) -> KeyRead {
+        let keys = queries.map(|query| RequestedKey {
+            hash: self.disk.key_hasher.hash_index_key(query.key),
+            needs_entry: query.needs_entry,
+            is_cacheable: !matches!(query.key, IndexKey::Idempotency(_)),
+            stored: None,
+            needs_disk: false,
+        });
+        KeyRead {
+            keys: keys.collect(),
+            max_value_bytes,
+            returns_records: false,
+            stored_version: Default::default(),
+            trim_point: TrimPoint::default(),
+        }
+    }
+
+    fn start_key_read(&mut self, group_id: GroupId, mut read: KeyRead) -> Result<Lookup<IndexValues>, StorageError> {
         let Some(results) = self.read_memory_keys(group_id, &mut read)? else {
             return self.defer_read(group_id, Request::Keys(read));
         };
@@ -70,37 +98,36 @@ impl Storage {
         &mut self,
         group_id: GroupId,
         read: &mut KeyRead,
-    ) -> Result<Option<KeyResults>, StorageError> {
+    ) -> Result<Option<IndexValues>, StorageError> {
         let log = self.replicas.get_log_mut(group_id)?;
         let version = (log.incarnation, log.get_checkpoint_index());
         let is_stored_current = std::mem::replace(&mut read.stored_version, version) == version;
         let is_disk_empty = log.stored.layout.runs.is_empty() && log.stored.layout.is_indexed();
         let previous_cache_bytes = log.get_cache_bytes();
-        let needs_value = read.detail != KeyDetail::Version;
+        read.trim_point = log.get_state().get_trim_point();
+        // A full disk may have compacted up to a trim that is not applied yet.
+        read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
         let mut results = Vec::with_capacity(read.keys.len());
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);
             let was_read = std::mem::take(&mut key.needs_disk);
-            key.stored.take_if(|_| !is_stored_current);
-            if let Some(version) = keys.get_memtable_version(key.hash) {
-                let read_value = |offset| if needs_value { log.get_memtable_value(offset) } else { Bytes::new() };
-                results
-                    .push(version.get_live_offset().map(|offset| LatestRecord { offset, value: read_value(offset) }));
+            if !is_stored_current {
+                key.stored = None;
+            }
+            if let Some(target) = keys.get_memtable_version(key.hash).map(Version::get_target) {
+                let is_live = target.is_live(read.trim_point);
+                let command = (is_live && key.needs_entry).then(|| log.get_memtable_command(target));
+                results.push(if is_live { target.read_value(command) } else { None });
                 continue;
             }
             match &key.stored {
-                Some(stored) if was_read => keys.cache_key(key.hash, stored.clone()),
+                Some(stored) if was_read && key.is_cacheable => keys.cache_key(key.hash, stored.clone()),
                 Some(_) => {}
-                None if is_disk_empty => key.stored = Some(StoredKey { offset: None, value: None }),
+                None if is_disk_empty => key.stored = Some(StoredKey { target: None, command: None }),
                 None => key.stored = keys.get_cached_key(key.hash),
             }
-            let stored = key
-                .stored
-                .as_ref()
-                .filter(|stored| !(needs_value && stored.offset.is_some() && stored.value.is_none()));
-            key.needs_disk = stored.is_none();
-            let value = stored.and_then(|stored| stored.value.clone()).filter(|_| needs_value).unwrap_or_default();
-            results.push(stored.and_then(|stored| stored.offset).map(|offset| LatestRecord { offset, value }));
+            key.needs_disk = key.stored.is_none() || key.get_unread_target(read.trim_point).is_some();
+            results.push(key.get_stored_value(read.trim_point));
         }
         let cache_bytes = log.get_cache_bytes();
         let is_cache_large = log.keys.as_ref().is_some_and(|keys| keys.get_recent_key_count() >= MAX_RECENT_KEY_COUNT);
@@ -112,15 +139,8 @@ impl Storage {
             self.replicas.rotate_cache(group_id);
         }
 
-        if let KeyDetail::Value { max_bytes } = read.detail {
-            let sizes = read
-                .keys
-                .iter()
-                .zip(&results)
-                .filter_map(|(key, result)| Some(key.length + result.as_ref()?.value.len()));
-            if sizes.sum::<usize>() > max_bytes {
-                return Err(StorageError::ValuesTooLarge { group_id, max_bytes });
-            }
+        if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
+            return Err(StorageError::ValuesTooLarge { group_id, max_bytes: read.max_value_bytes });
         }
         Ok(read.keys.iter().all(|key| !key.needs_disk).then_some(results))
     }
@@ -140,27 +160,59 @@ impl Storage {
     }
 }
 
-impl KeyRead {
-    fn new(keys: impl Iterator<Item = (KeyHash, usize)>, detail: KeyDetail) -> Self {
-        let keys = keys.map(|(hash, length)| RequestedKey { hash, length, stored: None, needs_disk: false }).collect();
-        Self { keys, detail, is_producer: false, stored_version: Default::default() }
+fn convert_to_records(values: IndexValues) -> Vec<Option<LatestRecord>> {
+    values.into_iter().map(|value| value?.into_record()).collect()
+}
+
+impl RequestedKey {
+    /// Returns the row that the segments have for the key, and what has been read of its entry, unless it is dead.
+    fn get_live_row(&self, trim_point: TrimPoint) -> Option<(RowTarget, Option<&Bytes>)> {
+        let stored = self.stored.as_ref()?;
+        let target = stored.target.filter(|target| target.is_live(trim_point))?;
+        Some((target, stored.command.as_ref()))
     }
 
+    /// Returns the target of a live row whose entry is needed and has not been read.
+    fn get_unread_target(&self, trim_point: TrimPoint) -> Option<RowTarget> {
+        let (target, command) = self.get_live_row(trim_point)?;
+        (self.needs_entry && command.is_none()).then_some(target)
+    }
+
+    fn get_stored_value(&self, trim_point: TrimPoint) -> Option<IndexValue> {
+        let (target, command) = self.get_live_row(trim_point)?;
+        target.read_value(if self.needs_entry { command } else { None })
+    }
+}
+
+impl KeyRead {
     pub fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
         let is_unknown = |key: &RequestedKey| key.needs_disk && key.stored.is_none();
         let hashes: Vec<_> = self.keys.iter().filter(|key| is_unknown(key)).map(|key| key.hash).collect();
         let versions = find_versions(disk, &layout.runs, &hashes)?;
         for (key, version) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(versions) {
-            key.stored = Some(StoredKey { offset: version.and_then(Version::get_live_offset), value: None });
+            key.stored = Some(StoredKey { target: version.map(Version::get_target), command: None });
         }
-        let KeyDetail::Value { max_bytes } = self.detail else { return Ok(()) };
-        let mut byte_count = 0;
-        for stored in self.keys.iter_mut().filter(|key| key.needs_disk).filter_map(|key| key.stored.as_mut()) {
-            // Beyond the limit the lookup fails, so the remaining values are not needed.
-            if let Some(offset) = stored.offset.filter(|_| byte_count <= max_bytes) {
-                byte_count += stored.value.insert(layout.read_value(disk, offset)?).len();
+        let mut value_bytes = 0;
+        for key in self.keys.iter_mut().filter(|key| key.needs_disk) {
+            if value_bytes > self.max_value_bytes {
+                // The lookup fails, so the remaining values are not needed.
+                break;
+            }
+            if let Some(target) = key.get_unread_target(self.trim_point) {
+                key.stored =
+                    Some(StoredKey { target: Some(target), command: Some(layout.read_row_command(disk, target)?) });
+                value_bytes += key.get_stored_value(self.trim_point).map_or(0, |value| value.get_value_bytes());
             }
         }
         Ok(())
+    }
+
+    /// Returns the event that delivers `result`.
+    pub fn create_event(&self, ticket: Ticket, result: Result<IndexValues, StorageError>) -> Event {
+        if self.returns_records {
+            Event::KeysRead { ticket, result: result.map(convert_to_records) }
+        } else {
+            Event::IndexRead { ticket, result }
+        }
     }
 }

@@ -74,7 +74,8 @@ impl Storage {
         self.defer_read(group_id, Request::Entries { first_index, max_bytes, result: None })
     }
 
-    /// Returns applied records from `from_offset`, which must be between the start offset and the next offset.
+    /// Returns applied records from `from_offset`, which must be between the start offset and the next offset. They end
+    /// at the end of an append, and those of the first append are returned even if they exceed `limits`.
     pub fn read_records(
         &mut self,
         group_id: GroupId,
@@ -223,11 +224,7 @@ impl Storage {
         match &mut read.request {
             Request::Keys(keys) => {
                 let result = status.and_then(|()| self.read_memory_keys(group_id, keys)).transpose()?;
-                Some(if keys.is_producer {
-                    Event::ProducerExpiryRead { ticket, result: result.map(|results| results[0].is_some()) }
-                } else {
-                    Event::KeysRead { ticket, result }
-                })
+                Some(keys.create_event(ticket, result))
             }
             Request::Records { from_offset, limits, result } => {
                 let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {

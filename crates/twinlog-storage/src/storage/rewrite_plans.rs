@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_state_machine::TrimPoint;
 
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::Layout;
@@ -12,6 +13,8 @@ use crate::{StorageConfig, WriteSequence};
 
 const MIN_MERGED_RUN_COUNT: usize = 4;
 const MAX_MERGED_RUN_COUNT: usize = 64;
+/// A record and an idempotency key.
+const MAX_ITEMS_PER_OFFSET: u64 = 2;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
 /// Retention drops whole segments, so a merge must not mix records of very different ages.
 const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
@@ -35,6 +38,38 @@ pub(super) fn plan_run_merge(runs: &[KeyRun]) -> Option<Task> {
         run.row_count <= later_row_count
     })?;
     Some(Task::MergeRuns(start.max(runs.len().saturating_sub(MAX_MERGED_RUN_COUNT))..runs.len()))
+}
+
+/// Merges all runs if most of their rows are dead, as after the expiry of records or idempotency keys.
+pub(super) fn plan_dead_row_drop(layout: &Layout) -> Option<Task> {
+    let row_count: u64 = layout.runs.iter().map(|run| run.row_count).sum();
+    let max_live_count: u64 = layout.segments.iter().map(Segment::count_items).sum();
+    (layout.is_indexed() && row_count > 2 * max_live_count).then_some(Task::MergeRuns(0..layout.runs.len()))
+}
+
+/// Rewrites the first compacted segments whose idempotency keys are all forgotten.
+pub(super) fn plan_forgotten_key_drop(layout: &Layout, trim_point: TrimPoint, config: &StorageConfig) -> Option<Task> {
+    let end = layout.find_segment_after(layout.compacted_index.min(trim_point.idempotency_start_index));
+    let is_forgotten =
+        |position: usize| position < end && layout.segments[position].has_only_forgotten_keys(trim_point);
+    let start = (0..end).find(|position| is_forgotten(*position))?;
+    Some(Task::MergeSegments(select_step(layout, start, config, is_forgotten)))
+}
+
+/// Compacts the segments that have forgotten idempotency keys but no record whose trim would start a pass.
+pub(super) fn plan_refusal_pass(
+    layout: &Layout,
+    trim_point: TrimPoint,
+    incarnation: WriteSequence,
+) -> Option<CompactionPass> {
+    let uncompacted = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
+    let mut trimmed = uncompacted.take_while(|segment| segment.end_offset <= trim_point.start_offset);
+    trimmed.any(|segment| segment.has_only_forgotten_keys(trim_point)).then_some(CompactionPass {
+        incarnation,
+        done_index: layout.compacted_index,
+        trim_offset: trim_point.start_offset,
+        tombstones: Tombstones::Keep,
+    })
 }
 
 /// Returns the segments from `start` that `accepts`, up to about one segment size.
@@ -66,7 +101,7 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
     let has_trimmed_records = trim_offset > layout.compaction_offset
         && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
     let create_pass = |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones };
-    if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_records(0) > 0) {
+    if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_items(0) > 0) {
         return Some(create_pass(LogIndex(0), Tombstones::Drop));
     }
     has_trimmed_records.then(|| create_pass(layout.compacted_index, Tombstones::Keep))
@@ -78,9 +113,10 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
 /// it happens rarely enough to cost a fraction of the trimmed records (`journal/retention-cost.md`).
 fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     let trimmed_count = trim_offset.saturating_sub(layout.full_compaction_offset);
-    let retained_count = layout.count_retained_records(0);
+    let retained_count = layout.count_retained_items(0);
     // A merged segment counts as added as a whole, so this can be too high.
-    let added_count = layout.count_retained_records(layout.full_compaction_offset).min(trimmed_count);
+    let added_count =
+        layout.count_retained_items(layout.full_compaction_offset).min(MAX_ITEMS_PER_OFFSET * trimmed_count);
     trimmed_count > 0
         && (3 * added_count >= retained_count || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
 }

@@ -67,8 +67,12 @@ mod tests {
             store_id: Default::default(),
             two_copy_index: LogIndex(0),
         };
-        let record = RecordRef { key: b"key", value: b"value", is_tombstone: false };
-        let command = CommandEncoder::default().encode_append(1, 0, None, [record].into_iter());
+        let record = RecordRef { key: b"key", value: b"value", ..RecordRef::default() };
+        let command = CommandEncoder::default().encode_append(
+            twinlog_state_machine::CommandHeader::new(FormatVersion::V1, 1),
+            0,
+            [record].into_iter(),
+        );
         let entries = [
             Entry { index: LogIndex(1), epoch, payload: EntryPayload::EpochStart(Box::new(start)) },
             Entry { index: LogIndex(2), epoch, payload: EntryPayload::Command(command) },

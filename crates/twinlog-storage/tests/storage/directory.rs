@@ -9,7 +9,7 @@ use twinlog_storage::{
     SimulatedFileSystem, StorageConfig, compute_checksum,
 };
 
-use crate::model::ModelLog;
+use crate::model::{ModelLog, create_header, create_result};
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 
 const ARCHIVED_GROUP: GroupId = GroupId(2);
@@ -29,7 +29,7 @@ fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
     let [mut log, mut other_log, mut archived_log] =
         [GROUP, OTHER_GROUP, ARCHIVED_GROUP].map(|group_id| node.create_group(group_id));
     let (mut encoder, producer_id) = (CommandEncoder::default(), ProducerId::from_name("producer"));
-    let tag = ProducerTag { producer_id, sequence: 1, confirmed_sequence: 0, outcome: b"outcome" };
+    let tag = create_result(ProducerTag { producer_id, sequence: 1, confirmed_sequence: 0 }, b"outcome");
     node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
     node.put_keys(GROUP, &mut log, (0..40).map(|number| number % 7));
     node.commit_entry(GROUP, log.push_records(&[(format_key(1), None), (format_key(9), Some(vec![9]))], Some(tag)));
@@ -38,7 +38,7 @@ fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
     node.trim_group(GROUP, &mut log, 45);
     node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
     node.storage.archive_replica(ARCHIVED_GROUP).unwrap();
-    node.commit_entry(OTHER_GROUP, other_log.push_command(encoder.encode_refusal(5, tag)));
+    node.commit_entry(OTHER_GROUP, other_log.push_command(encoder.encode_refusal(create_header(5, Some(tag)))));
     node.put_keys(OTHER_GROUP, &mut other_log, 0..3);
     [log, other_log, archived_log]
 }

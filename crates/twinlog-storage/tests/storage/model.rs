@@ -8,8 +8,10 @@ use twinlog_consensus::{
     Term,
 };
 use twinlog_state_machine::{
-    AppliedState, Command, CommandEncoder, LatestRecord, ProducerId, ProducerTag, Record, RecordRef,
+    AppliedState, Command, CommandEncoder, CommandHeader, LatestRecord, ProducerId, ProducerTag, Record, RecordRef,
+    RequestId, RequestResult, ResultRef, iterate_records,
 };
+use twinlog_storage::FormatVersion;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ModelLog {
@@ -23,6 +25,20 @@ pub struct ModelState {
     pub records: Vec<Record>,
     pub latest_records: BTreeMap<Bytes, LatestRecord>,
     pub expired_producers: Vec<ProducerId>,
+    /// The result of every idempotency key that was ever used, or `None` if it is forgotten.
+    pub results: BTreeMap<Vec<u8>, Option<RequestResult>>,
+}
+
+/// Returns the result of a producer's request in format version 1.
+pub fn create_result(tag: ProducerTag, outcome: &[u8]) -> ResultRef<'_> {
+    ResultRef { request_id: RequestId::Producer(tag), fingerprint: None, outcome }
+}
+
+/// Returns a header in the format version of `result`.
+pub fn create_header(timestamp_ms: u64, result: Option<ResultRef<'_>>) -> CommandHeader<'_> {
+    let has_fingerprint = result.is_some_and(|result| result.fingerprint.is_some());
+    let format_version = if has_fingerprint { FormatVersion::V2 } else { FormatVersion::V1 };
+    CommandHeader { result, ..CommandHeader::new(format_version, timestamp_ms) }
 }
 
 impl ModelLog {
@@ -55,14 +71,25 @@ impl ModelLog {
     }
 
     /// Appends (key, value) records. A missing value is a tombstone. The timestamp is the first offset.
-    pub fn push_records(&mut self, records: &[(Vec<u8>, Option<Vec<u8>>)], producer: Option<ProducerTag<'_>>) -> Entry {
+    pub fn push_records(&mut self, records: &[(Vec<u8>, Option<Vec<u8>>)], result: Option<ResultRef<'_>>) -> Entry {
         let records = records.iter().map(|(key, value)| RecordRef {
             key,
             value: value.as_deref().unwrap_or_default(),
             is_tombstone: value.is_none(),
+            ..RecordRef::default()
         });
+        self.push_append(result, records)
+    }
+
+    /// Appends `records` in the format version of `result`. The timestamp is the first offset.
+    pub fn push_append<'a>(
+        &mut self,
+        result: Option<ResultRef<'_>>,
+        records: impl ExactSizeIterator<Item = RecordRef<'a>>,
+    ) -> Entry {
         let first_offset = self.get_next_offset();
-        let command = CommandEncoder::default().encode_append(first_offset, first_offset, producer, records);
+        let command =
+            CommandEncoder::default().encode_append(create_header(first_offset, result), first_offset, records);
         // The copy frees the encoder's chunk.
         self.push_command(Bytes::copy_from_slice(&command))
     }
@@ -75,25 +102,27 @@ impl ModelLog {
     pub fn compute_state(&self, applied_index: LogIndex) -> ModelState {
         let mut model = ModelState::default();
         for entry in &self.entries[..applied_index.0 as usize] {
-            let (Some(command), EntryPayload::Command(bytes)) = (parse_command(entry), &entry.payload) else {
-                continue;
-            };
+            let Some(command) = parse_command(entry) else { continue };
             model.state.apply(entry.index, &command);
-            match command {
-                Command::Append { records, .. } => {
-                    for (offset, record) in records {
-                        let (key, value) = (bytes.slice_ref(record.key), bytes.slice_ref(record.value));
-                        if record.is_tombstone {
-                            model.latest_records.remove(&key);
-                        } else if !key.is_empty() {
-                            model.latest_records.insert(key.clone(), LatestRecord { offset, value: value.clone() });
-                        }
-                        model.records.push(Record { offset, key, value, is_tombstone: record.is_tombstone });
-                    }
-                }
-                Command::ExpireProducers(producer_ids) => model.expired_producers.extend(producer_ids),
-                Command::Refusal { .. } | Command::Trim { .. } => {}
+            if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
+                model.results.insert(key.to_vec(), RequestResult::from_command(entry.index, &command));
             }
+            if let Command::ExpireProducers(producer_ids) = command {
+                model.expired_producers.extend(producer_ids);
+            }
+            for record in iterate_records(entry, 0) {
+                if record.is_tombstone {
+                    model.latest_records.remove(&record.key);
+                } else if !record.key.is_empty() {
+                    model.latest_records.insert(record.key.clone(), record.clone().into());
+                }
+                model.records.push(record);
+            }
+        }
+        let trim_point = model.state.get_trim_point();
+        model.latest_records.retain(|_, record| !record.attributes.expires || record.offset >= trim_point.start_offset);
+        for result in model.results.values_mut() {
+            result.take_if(|result| result.index < trim_point.idempotency_start_index);
         }
         model
     }

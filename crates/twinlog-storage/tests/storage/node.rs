@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
+use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
     Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery,
     SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
@@ -190,19 +191,38 @@ impl TestNode {
         keys.sort();
         keys.dedup();
         let expected_results: Vec<_> = keys.iter().map(|key| expected.latest_records.get(&key[..]).cloned()).collect();
-        assert_eq!(self.read_keys(group_id, &keys, ALL_VALUES).unwrap(), expected_results);
+        let results = self.read_keys(group_id, &keys, ALL_VALUES).unwrap();
+        for (result, expected) in results.iter().zip(&expected_results) {
+            assert_latest_record(result.as_ref(), expected.as_ref(), trim_offset);
+        }
 
         for producer_id in expected.expired_producers {
-            let lookup = self.storage.read_producer_expiry(group_id, producer_id).unwrap();
-            let extract = |event: &Event| {
-                if let Event::ProducerExpiryRead { result, .. } = event { Some(result.clone()) } else { None }
-            };
-            assert_eq!(self.wait_for_read(lookup, extract), Ok(true));
+            assert!(self.read_index(group_id, IndexKey::ExpiredProducer(producer_id)).unwrap().is_some());
         }
+        for (key, result) in expected.results {
+            assert_eq!(self.read_index(group_id, IndexKey::Idempotency(&key)), Ok(result.map(IndexValue::Result)));
+        }
+    }
+
+    pub fn read_index(&mut self, group_id: GroupId, key: IndexKey<'_>) -> Result<Option<IndexValue>, StorageError> {
+        let query = IndexQuery { key, needs_entry: matches!(key, IndexKey::Idempotency(_)) };
+        let lookup = self.storage.read_index(group_id, &[query], 0)?;
+        let extract =
+            |event: &Event| if let Event::IndexRead { result, .. } = event { Some(result.clone()) } else { None };
+        self.wait_for_read(lookup, extract).map(|mut values| values.remove(0))
     }
 
     pub fn get_last_index(&self, group_id: GroupId) -> LogIndex {
         self.storage.get_log(group_id).unwrap().get_last_index()
+    }
+}
+
+/// Compares the result of a lookup on a replica that may have acted on a trim to `early_trim_offset` before applying it.
+pub fn assert_latest_record(result: Option<&LatestRecord>, expected: Option<&LatestRecord>, early_trim_offset: u64) {
+    let may_have_expired =
+        expected.is_some_and(|record| record.attributes.expires && record.offset < early_trim_offset);
+    if result.is_some() || !may_have_expired {
+        assert_eq!(result, expected);
     }
 }
 

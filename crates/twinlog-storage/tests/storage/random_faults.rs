@@ -7,13 +7,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
+use twinlog_state_machine::{Fingerprint, RecordAttributes, RecordRef, RequestId};
 use twinlog_storage::{
     CommandEncoder, DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ProducerId, ProducerTag, ReadLimits,
     SimulatedFileSystem, StorageConfig, StorageError, Ticket, WriteSequence,
 };
 
-use crate::model::ModelLog;
-use crate::node::{ALL_VALUES, TestNode, format_key};
+use crate::model::{ModelLog, create_header, create_result};
+use crate::node::{ALL_VALUES, TestNode, assert_latest_record, format_key};
 
 const GROUP_COUNT: usize = 3;
 const KEY_COUNT: u64 = 40;
@@ -150,7 +151,12 @@ impl Simulation {
         let (number, random, leader) = (self.draw_number(), &mut self.random, &mut self.members[LEADER]);
         let log = &mut leader.get_model(group).log;
         let (producer_id, confirmed_sequence) = (ProducerId((number / 300).into()), number.saturating_sub(40));
-        let tag = ProducerTag { producer_id, sequence: number, confirmed_sequence, outcome: &number.to_le_bytes() };
+        let (outcome, idempotency_key) = (number.to_le_bytes(), format_key(random.random_range(0..10 * KEY_COUNT)));
+        let mut result = create_result(ProducerTag { producer_id, sequence: number, confirmed_sequence }, &outcome);
+        if random.random() {
+            result.request_id = RequestId::IdempotencyKey(&idempotency_key);
+            result.fingerprint = Some(Fingerprint::from_bits(number));
+        }
         let mut encoder = CommandEncoder::default();
         let entry = match random.random_range(0..100) {
             choice if choice == 0 || log.entries.is_empty() => log.push_epoch_start(number),
@@ -158,7 +164,11 @@ impl Simulation {
                 log.push_command(encoder.encode_trim(log.get_next_offset().saturating_sub(random.random_range(0..60))))
             }
             3 => log.push_command(encoder.encode_producer_expiry(&[producer_id])),
-            4 => log.push_command(encoder.encode_refusal(number, tag)),
+            4 | 5 => log.push_command(encoder.encode_refusal(create_header(number, Some(result)))),
+            6 => {
+                let before_index = LogIndex(log.get_last_index().0.saturating_sub(random.random_range(0..200)));
+                log.push_command(encoder.encode_idempotency_key_expiry(before_index))
+            }
             _ => {
                 let record_count = random.random_range(1..=3);
                 let mut create_record = || {
@@ -173,7 +183,15 @@ impl Simulation {
                     (key, random.random_bool(0.8).then_some(value))
                 };
                 let records: Vec<_> = (0..record_count).map(|_| create_record()).collect();
-                log.push_records(&records, random.random_bool(0.5).then_some(tag))
+                let result = random.random_bool(0.7).then_some(result);
+                let records = records.iter().map(|(key, value)| RecordRef {
+                    key,
+                    value: value.as_deref().unwrap_or_default(),
+                    is_tombstone: value.is_none(),
+                    expires: random.random(),
+                    ..RecordRef::default()
+                });
+                log.push_append(result, records)
             }
         };
         let result = leader.node.storage.append_entries(get_group_id(group), &[entry]);
@@ -270,11 +288,15 @@ impl Simulation {
             (Read::Keys(keys, detail), Event::KeysRead { result: Ok(results), .. }) => {
                 for (key, result) in keys.iter().zip(results) {
                     let mut expected = expected.latest_records.get(&key[..]).cloned();
-                    expected
-                        .iter_mut()
-                        .filter(|_| detail == KeyDetail::Version)
-                        .for_each(|record| record.value.clear());
-                    assert_eq!(result, expected);
+                    if let Some(record) = &mut expected
+                        && detail == KeyDetail::Version
+                    {
+                        record.value.clear();
+                        record.attributes =
+                            RecordAttributes { expires: record.attributes.expires, ..Default::default() };
+                    }
+                    let trim_offset = member.get_early_trim_offset(group, &self.committed[group]);
+                    assert_latest_record(result.as_ref(), expected.as_ref(), trim_offset);
                 }
             }
             (Read::Records(offset), Event::RecordsRead { result: Ok(records), .. }) => {
@@ -398,7 +420,7 @@ impl Simulation {
                 member.node.storage.start_repair(group_id, NodeId(1 - member_index as u32));
             }
             Event::Failed { .. } => self.crash_member(member_index),
-            Event::ProducerExpiryRead { .. } => unreachable!("only verify_group reads expiries"),
+            Event::IndexRead { .. } => unreachable!("only verify_group reads expiries and results"),
         }
     }
 

@@ -7,7 +7,7 @@ use twinlog_storage::{
     StorageError,
 };
 
-use crate::model::ModelLog;
+use crate::model::{ModelLog, create_result};
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key, format_value};
 
 /// Returns a node with keys 0 to 99 on disk and keys 100 to 104 in memory.
@@ -130,8 +130,9 @@ fn producer_results_are_kept_in_any_order_until_confirmed() {
     let (mut node, mut log) = create_node();
     let producer_id = ProducerId::from_name("payments");
     for (sequence, confirmed_sequence) in [(3, 0), (1, 0), (2, 0), (5, 1)] {
-        let tag = ProducerTag { producer_id, sequence, confirmed_sequence, outcome: &[sequence as u8] };
-        node.commit_entry(GROUP, log.push_records(&[(Vec::new(), Some(vec![1]))], Some(tag)));
+        let tag = ProducerTag { producer_id, sequence, confirmed_sequence };
+        let outcome = [sequence as u8];
+        node.commit_entry(GROUP, log.push_records(&[(Vec::new(), Some(vec![1]))], Some(create_result(tag, &outcome))));
     }
     let producer = node.storage.get_log(GROUP).unwrap().get_state().get_producer(producer_id).unwrap();
     let results = [1, 2, 3, 4, 5]

@@ -75,6 +75,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::Refusal { .. }) => ("refusal", None),
         Some(Command::Trim { .. }) => ("trim", None),
         Some(Command::ExpireProducers(_)) => ("expire_producers", None),
+        Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
     };
     let (index, term, subterm, checksum) =
         (entry.index.0, entry.epoch.term.0, entry.epoch.subterm.0, format!("{checksum:08x}"));

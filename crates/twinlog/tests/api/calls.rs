@@ -21,7 +21,15 @@ async fn generated_client_works_through_every_node() {
 
         let get = stub.get(GetRequest { group: Some(0), ..GetRequest::new(["absent", "key"]) }).await.unwrap();
         let records: Vec<_> = get.get_ref().results.iter().map(|result| result.record.clone()).collect();
-        let record = Record { offset, key: "key".into(), value: node_id.to_string().into(), ..Default::default() };
+        let timestamp = records[1].as_ref().map_or(0, |record| record.timestamp);
+        let record = Record {
+            offset,
+            key: "key".into(),
+            value: node_id.to_string().into(),
+            timestamp,
+            last_in_append: true,
+            ..Default::default()
+        };
         assert_eq!((records, get.get_ref().end_offset), (vec![None, Some(record.clone())], offset + 1));
         assert_eq!(stub.read(create_read(offset)).await.unwrap().into_inner().records, [record]);
         assert_eq!(

@@ -3,7 +3,12 @@
 use prost::Message;
 use twinlog_consensus::LogIndex;
 
-use crate::disk::{data_file::Extent, key_run::KeyRun, layout::Layout, segment::Segment};
+use crate::disk::{
+    data_file::Extent,
+    key_run::KeyRun,
+    layout::Layout,
+    segment::{IdempotencyKeys, Segment},
+};
 
 #[derive(Message)]
 pub(super) struct LayoutV2 {
@@ -79,6 +84,10 @@ struct SegmentV2 {
     block_count: u64,
     #[prost(fixed32, tag = "9")]
     index_checksum: u32,
+    #[prost(uint64, tag = "10")]
+    idempotency_key_count: u64,
+    #[prost(uint64, tag = "11")]
+    max_idempotency_timestamp_ms: u64,
 }
 
 impl From<&Segment> for SegmentV2 {
@@ -94,6 +103,8 @@ impl From<&Segment> for SegmentV2 {
             max_timestamp_ms,
             block_count: segment.block_count,
             index_checksum: segment.index_checksum,
+            idempotency_key_count: segment.idempotency_keys.count,
+            max_idempotency_timestamp_ms: segment.idempotency_keys.max_timestamp_ms,
         }
     }
 }
@@ -107,6 +118,10 @@ impl From<SegmentV2> for Segment {
             end_offset: stored.end_offset,
             record_count: stored.record_count,
             timestamps_ms: stored.min_timestamp_ms.zip(stored.max_timestamp_ms),
+            idempotency_keys: IdempotencyKeys {
+                count: stored.idempotency_key_count,
+                max_timestamp_ms: stored.max_idempotency_timestamp_ms,
+            },
             block_count: stored.block_count,
             index_checksum: stored.index_checksum,
         }

@@ -5,7 +5,10 @@ use twinlog_consensus::{
 };
 
 use super::*;
-use crate::disk::{key_run::KeyRun, segment::Segment};
+use crate::disk::{
+    key_run::KeyRun,
+    segment::{IdempotencyKeys, Segment},
+};
 use crate::golden::assert_golden_bytes;
 
 const EPOCH: Epoch = Epoch { term: Term(2), subterm: Subterm(3) };
@@ -33,6 +36,7 @@ fn create_sample_layout() -> Layout {
         end_offset: 15,
         record_count: 16,
         timestamps_ms: Some((17, 18)),
+        idempotency_keys: IdempotencyKeys::default(),
         block_count: 19,
         index_checksum: 20 << 24,
     };
@@ -94,4 +98,14 @@ fn manifest_has_its_golden_bytes() {
         assert_golden_bytes(version, "manifest", &bytes);
         assert_eq!(Manifest::decode(version, &bytes), Ok(create_sample_manifest()));
     }
+}
+
+#[test]
+fn version_2_stores_the_idempotency_keys_of_a_segment() {
+    let mut manifest = create_sample_manifest();
+    let segment = &mut Arc::make_mut(&mut manifest.replicas[1].layout).segments[0];
+    segment.idempotency_keys = IdempotencyKeys { count: 41, max_timestamp_ms: 42 };
+    let bytes = manifest.encode(FormatVersion::V2);
+    assert!(bytes.windows(4).any(|window| window == [10 << 3, 41, 11 << 3, 42]));
+    assert_eq!(Manifest::decode(FormatVersion::V2, &bytes), Ok(manifest));
 }

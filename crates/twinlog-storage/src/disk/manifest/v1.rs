@@ -8,7 +8,12 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, Epoch, GroupId, LogIndex, LogSummary};
 
 use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, WalStart};
-use crate::disk::{data_file::Extent, key_run::KeyRun, layout::Layout, segment::Segment};
+use crate::disk::{
+    data_file::Extent,
+    key_run::KeyRun,
+    layout::Layout,
+    segment::{IdempotencyKeys, Segment},
+};
 use crate::{DiskStatus, WriteSequence};
 
 twinlog_format::implement_serde!(
@@ -110,6 +115,8 @@ struct SegmentV1 {
     end_offset: u64,
     record_count: u64,
     timestamps_ms: Option<(u64, u64)>,
+    #[serde(skip)]
+    idempotency_keys: IdempotencyKeys,
     block_count: u64,
     index_checksum: u32,
 }

@@ -78,6 +78,7 @@ impl RetentionArguments {
         RetentionPolicy {
             max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_age),
             max_bytes: self.retention_size.map_or(policy.max_bytes, |size| size.as_u64()),
+            ..policy
         }
     }
 }

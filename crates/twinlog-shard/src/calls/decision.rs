@@ -1,0 +1,212 @@
+//! Takes an append through the state machine, with the storage reads that this needs (R16).
+
+use bytes::Bytes;
+use twinlog_consensus::{CommitMode, LogIndex};
+use twinlog_proto::format::FormatVersion;
+use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
+use twinlog_state_machine::{
+    Append, AppendInputs, AppliedState, CommandHeader, IndexValue, Record, Refusal, RequestResult, SequenceConflict,
+    iterate_records,
+};
+use twinlog_storage::{Lookup, ReadLimits, Ticket};
+
+use super::errors::convert_storage_error;
+use crate::group::Group;
+use crate::host::Host;
+
+/// The most value bytes that are loaded to evaluate the balance changes of one append.
+const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
+
+/// What the latest disk read of an append has asked for, and its result. That is exact only when it is delivered.
+#[derive(Default)]
+pub(super) struct AppendReads {
+    includes_producer: bool,
+    pub index_values: Option<Vec<Option<IndexValue>>>,
+    /// The records of the result that the append may repeat. Empty if they cannot be read.
+    pub logged_records: Option<Vec<Record>>,
+}
+
+impl AppendReads {
+    /// Drops the results before a further wait, after which they would be out of date.
+    pub fn discard_results(&mut self) {
+        self.index_values = None;
+        self.logged_records = None;
+    }
+}
+
+/// Why an append is not logged now.
+pub(super) enum EarlyExit {
+    ReadDisk(Ticket),
+    AwaitPredecessor,
+    /// This attempt is refused for a reason that does not depend on the log.
+    Refuse(api::Error),
+    /// The log already determines the reply. The index is that of the entry whose copies the reply counts.
+    Answer(Reply, LogIndex),
+}
+
+impl Group {
+    /// Returns the command that logs the outcome of `request`, and the reply that is due once it has committed.
+    pub(super) fn decide_append(
+        &mut self,
+        host: &mut Host,
+        request: &api::AppendRequest,
+        reads: &mut AppendReads,
+    ) -> Result<(Bytes, Reply), EarlyExit> {
+        self.check_generation(host, request.get_required_generation()).map_err(EarlyExit::Refuse)?;
+        let append = Append::new(request);
+        let needs_expiry_lookup = append.needs_expiry_lookup(self.get_tail_state());
+        if !needs_expiry_lookup {
+            self.check_sequence(host, request, &append, reads)?;
+        }
+        let inputs = self.look_up_inputs(host, &append, needs_expiry_lookup, reads)?;
+        if inputs.is_producer_expired {
+            let message = format!("group {} has expired the producer and its results; use a new producer_id", self.id);
+            return Err(self.answer_with_error(host, api::Error::outcome_unknown(ErrorCode::ProducerExpired, message)));
+        }
+        if needs_expiry_lookup {
+            self.check_sequence(host, request, &append, reads)?;
+        }
+        if let Some(result) = &inputs.logged_result {
+            return Err(self.answer_repeat(host, request, result, &[]));
+        }
+        self.check_capacity(host, request.min_copies).map_err(EarlyExit::Refuse)?;
+
+        let first_offset = self.get_tail_state().get_next_offset();
+        let evaluation = if request.min_copies == 2 && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+            Refusal::InsufficientCopies.into()
+        } else {
+            append.evaluate(first_offset, &inputs)
+        };
+        if let Some(error) = append.get_unlogged_refusal(&evaluation) {
+            return Err(self.answer_with_error(host, error));
+        }
+        if let Some(producer_id) = append.get_producer_id() {
+            self.expire_excess_producers(host, Some(producer_id));
+        }
+        let command_header = self.prepare_command_header(host);
+        let (command, reply) = append.encode_command(&mut host.calls.encoder, command_header, first_offset, evaluation);
+        Ok((command, self.add_reply_header(host, reply)))
+    }
+
+    fn get_tail_state(&self) -> &AppliedState {
+        &self.tail.as_ref().expect("only a leader serves calls").state
+    }
+
+    fn prepare_command_header(&mut self, host: &mut Host) -> CommandHeader<'static> {
+        let timestamp_ms = self.prepare_timestamp_ms(host);
+        CommandHeader::new(host.get_format_version(), timestamp_ms.max(self.get_tail_state().get_last_timestamp_ms()))
+    }
+
+    fn add_reply_header(&self, host: &Host, reply: Result<api::AppendReply, api::Error>) -> Reply {
+        let header = self.create_header(host);
+        match reply {
+            Ok(reply) => Reply::Append(api::AppendReply { header: Some(header), ..reply }),
+            Err(error) => Reply::Error(error.with_header(header)),
+        }
+    }
+
+    fn answer_with_error(&self, host: &Host, error: api::Error) -> EarlyExit {
+        EarlyExit::Answer(self.add_reply_header(host, Err(error)), LogIndex(0))
+    }
+
+    /// Answers a request whose ID belongs to `result`.
+    fn answer_repeat(
+        &self,
+        host: &Host,
+        request: &api::AppendRequest,
+        result: &RequestResult,
+        logged_records: &[Record],
+    ) -> EarlyExit {
+        if !result.matches_request(request, logged_records) {
+            return self.answer_with_error(host, Append::new(request).create_mismatch_error(result));
+        }
+        EarlyExit::Answer(self.add_reply_header(host, result.restore_reply()), result.index)
+    }
+
+    /// Returns an [`EarlyExit`] unless the request has no sequence, or one that is new and may be logged now.
+    fn check_sequence(
+        &self,
+        host: &mut Host,
+        request: &api::AppendRequest,
+        append: &Append<'_>,
+        reads: &mut AppendReads,
+    ) -> Result<(), EarlyExit> {
+        let Err(conflict) = append.check_sequence(self.get_tail_state(), &self.get_producer_limits(host)) else {
+            return Ok(());
+        };
+        Err(match conflict {
+            SequenceConflict::Logged(result) => {
+                let logged_records = self.read_logged_records(host, result, reads)?;
+                self.answer_repeat(host, request, result, &logged_records)
+            }
+            SequenceConflict::Discarded(error) => self.answer_with_error(host, error),
+            SequenceConflict::Gap(_) if self.calls.append_disk_read_count > 0 => EarlyExit::AwaitPredecessor,
+            SequenceConflict::Gap(error) | SequenceConflict::Limit(error) => {
+                EarlyExit::Refuse(error.with_header(self.create_header(host)))
+            }
+        })
+    }
+
+    /// Returns the records of a result without a fingerprint, or none if they are trimmed or not needed.
+    fn read_logged_records(
+        &self,
+        host: &mut Host,
+        result: &RequestResult,
+        reads: &mut AppendReads,
+    ) -> Result<Vec<Record>, EarlyExit> {
+        let (None, Some(first_offset)) = (result.fingerprint, result.first_offset) else { return Ok(Vec::new()) };
+        if let Some(records) = reads.logged_records.take() {
+            return Ok(records);
+        }
+        if let Some(entry) = host.get_log(self.id).get_unapplied_entries().find(|entry| entry.index == result.index) {
+            return Ok(iterate_records(entry, first_offset).collect());
+        }
+        // The lowest limits select exactly one append.
+        match host.storage.read_records(self.id, first_offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
+            Ok(Lookup::Ready(records)) => Ok(records),
+            Ok(Lookup::Pending(ticket)) => Err(EarlyExit::ReadDisk(ticket)),
+            Err(_) => Ok(Vec::new()),
+        }
+    }
+
+    /// Looks up the idempotency key or the producer, the conditions and the balances together, at the end of the log.
+    fn look_up_inputs<'a>(
+        &mut self,
+        host: &mut Host,
+        append: &Append<'a>,
+        includes_producer: bool,
+        reads: &mut AppendReads,
+    ) -> Result<AppendInputs<'a>, EarlyExit> {
+        let queries = append.list_queries(includes_producer);
+        if queries.is_empty() {
+            return Ok(AppendInputs::default());
+        }
+        let values = match reads.index_values.take() {
+            Some(values) if reads.includes_producer == includes_producer => values,
+            _ => match host.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES) {
+                Ok(Lookup::Ready(values)) => values,
+                Ok(Lookup::Pending(ticket)) => {
+                    reads.includes_producer = includes_producer;
+                    return Err(EarlyExit::ReadDisk(ticket));
+                }
+                Err(error) => return Err(EarlyExit::Refuse(convert_storage_error(error))),
+            },
+        };
+        let tail = self.tail.as_mut().expect("only a leader serves calls");
+        Ok(AppendInputs::new(tail, host.get_log(self.id), &queries, values))
+    }
+}
+
+impl Host {
+    /// Refuses an append that the cluster's format version cannot store. It is not forwarded either, since a leader of
+    /// an older release would ignore the field.
+    pub(super) fn check_append_format(&self, request: &api::AppendRequest) -> Result<(), api::Error> {
+        if self.get_format_version() >= FormatVersion::V2 {
+            return Ok(());
+        }
+        match request.find_version_2_field() {
+            Some(field) => Err(api::Error::upgrade_not_finalized(field, FormatVersion::V2)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Decides an append against the end of a leader's log (R16).
+
+use bytes::Bytes;
+use twinlog_format::FormatVersion;
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use crate::command::put_headers;
+use crate::conditions::{BalanceUpdate, KeyState, KeyStates, evaluate_append};
+use crate::request_result::{encode_balances, encode_refusal};
+use crate::{
+    AppliedState, CommandEncoder, CommandHeader, Fingerprint, IndexKey, IndexQuery, IndexValue, LogTail, LogView,
+    ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal, RequestId, RequestResult, ResultRef,
+};
+
+/// A validated append.
+#[derive(Clone, Copy)]
+pub struct Append<'a> {
+    request: &'a api::AppendRequest,
+    request_id: Option<RequestId<'a>>,
+}
+
+/// What the key index and the unapplied entries hold for one append.
+#[derive(Default)]
+pub struct AppendInputs<'a> {
+    pub is_producer_expired: bool,
+    /// The result that the idempotency key is bound to.
+    pub logged_result: Option<RequestResult>,
+    keys: KeyStates<'a>,
+}
+
+/// Why the sequence of a producer's request cannot be logged now.
+#[derive(Debug)]
+pub enum SequenceConflict<'a> {
+    /// The sequence is used.
+    Logged(&'a RequestResult),
+    /// The sequence is confirmed.
+    Discarded(api::Error),
+    /// `after_sequence` has no outcome.
+    Gap(api::Error),
+    /// The producer is at its limit.
+    Limit(api::Error),
+}
+
+/// The balances of an append that applies, or the reason why it does not.
+pub struct Evaluation(Result<Vec<BalanceUpdate>, Refusal>);
+
+impl From<Refusal> for Evaluation {
+    fn from(refusal: Refusal) -> Self {
+        Self(Err(refusal))
+    }
+}
+
+impl<'a> Append<'a> {
+    /// Prepares the decision of `request`, which must be valid.
+    #[inline]
+    pub fn new(request: &'a api::AppendRequest) -> Self {
+        let request_id = if !request.idempotency_key.is_empty() {
+            Some(RequestId::IdempotencyKey(&request.idempotency_key))
+        } else if !request.producer_id.is_empty() {
+            Some(RequestId::Producer(ProducerTag {
+                producer_id: ProducerId::from_name(&request.producer_id),
+                sequence: request.sequence,
+                confirmed_sequence: request.confirmed_sequence,
+            }))
+        } else {
+            None
+        };
+        Self { request, request_id }
+    }
+
+    /// Returns the producer of the request.
+    pub fn get_producer_id(&self) -> Option<ProducerId> {
+        match self.request_id? {
+            RequestId::Producer(tag) => Some(tag.producer_id),
+            RequestId::IdempotencyKey(_) => None,
+        }
+    }
+
+    /// Returns true if only the key index can tell whether the request's producer is new or has expired.
+    #[inline]
+    pub fn needs_expiry_lookup(&self, state: &AppliedState) -> bool {
+        state.get_expired_producer_count() > 0
+            && self.get_producer_id().is_some_and(|producer_id| state.get_producer(producer_id).is_none())
+    }
+
+    /// Checks that the sequence of a producer's request is new and may be logged now. The producer has not expired.
+    #[inline]
+    pub fn check_sequence<'s>(
+        &self,
+        state: &'s AppliedState,
+        limits: &ProducerLimits,
+    ) -> Result<(), SequenceConflict<'s>> {
+        let Some(producer_id) = self.get_producer_id() else { return Ok(()) };
+        let api::AppendRequest { sequence, after_sequence, confirmed_sequence, .. } = *self.request;
+        let producer = state.get_producer(producer_id);
+        let find_result = |sequence| producer.and_then(|producer| producer.get_result(sequence));
+        if let Some(result) = find_result(sequence) {
+            return Err(SequenceConflict::Logged(result));
+        }
+        let confirmed_sequence =
+            producer.map_or(0, |producer| producer.get_confirmed_sequence()).max(confirmed_sequence);
+        if sequence <= confirmed_sequence {
+            let message =
+                format!("sequence {sequence} has no stored result: the producer confirmed {confirmed_sequence}");
+            return Err(SequenceConflict::Discarded(api::Error::outcome_unknown(ErrorCode::ResultDiscarded, message)));
+        }
+        if after_sequence > confirmed_sequence && find_result(after_sequence).is_none() {
+            let message = format!("after_sequence {after_sequence} has no outcome yet");
+            return Err(SequenceConflict::Gap(api::Error::not_applied(ErrorCode::SequenceGap, message)));
+        }
+        let Some(producer) = producer else { return Ok(()) };
+        limits.check_capacity(state, producer, confirmed_sequence).map_err(SequenceConflict::Limit)
+    }
+
+    /// Returns everything that the request must look up in the key index. A blind append needs nothing.
+    #[inline]
+    pub fn list_queries(&self, includes_producer: bool) -> Vec<IndexQuery<'a>> {
+        let mut queries = Vec::new();
+        match self.request_id {
+            Some(RequestId::IdempotencyKey(key)) => {
+                queries.push(IndexQuery { key: IndexKey::Idempotency(key), needs_entry: true });
+            }
+            Some(RequestId::Producer(tag)) if includes_producer => {
+                queries.push(IndexQuery { key: IndexKey::ExpiredProducer(tag.producer_id), needs_entry: false });
+            }
+            _ => {}
+        }
+        for key in self.request.conditions.iter().filter_map(api::Condition::get_key) {
+            queries.push(IndexQuery { key: IndexKey::Record(key), needs_entry: false });
+        }
+        // These come last, so that a key which a condition examines too ends up with its value.
+        for record in self.request.records.iter().filter(|record| record.add.is_some()) {
+            queries.push(IndexQuery { key: IndexKey::Record(&record.key), needs_entry: true });
+        }
+        queries
+    }
+
+    /// Evaluates the conditions and the balance changes, for records that would start at `first_offset`.
+    #[inline]
+    pub fn evaluate(&self, first_offset: u64, inputs: &AppendInputs<'_>) -> Evaluation {
+        Evaluation(evaluate_append(self.request, first_offset, &inputs.keys))
+    }
+
+    /// Returns the refusal of a request that has no command: one that cannot be repeated, or one under an idempotency
+    /// key that a later attempt may still use.
+    pub fn get_unlogged_refusal(&self, evaluation: &Evaluation) -> Option<api::Error> {
+        let refusal = *evaluation.0.as_ref().err()?;
+        let is_logged = match self.request_id {
+            None => false,
+            Some(RequestId::IdempotencyKey(_)) => refusal != Refusal::InsufficientCopies,
+            Some(RequestId::Producer(_)) => true,
+        };
+        (!is_logged).then(|| refusal.to_error())
+    }
+
+    /// Returns the command that logs `evaluation`, and the reply, without its header, that is due once it has committed.
+    #[inline]
+    pub fn encode_command(
+        &self,
+        encoder: &mut CommandEncoder,
+        header: CommandHeader<'_>,
+        first_offset: u64,
+        evaluation: Evaluation,
+    ) -> (Bytes, Result<api::AppendReply, api::Error>) {
+        let format_version = header.format_version;
+        match evaluation.0 {
+            Ok(updates) => {
+                let balances: Vec<i64> = updates.iter().map(|update| update.balance).collect();
+                let outcome = encode_balances(format_version, &balances);
+                let mut header = self.add_result(header, &outcome);
+                if format_version >= FormatVersion::V2 {
+                    header.writer = self.request.writer.as_bytes();
+                }
+                let command = self.encode_records(encoder, header, first_offset, &updates);
+                (command, Ok(api::AppendReply { first_offset, balances, ..Default::default() }))
+            }
+            Err(refusal) => {
+                let command = encoder.encode_refusal(self.add_result(header, &encode_refusal(format_version, refusal)));
+                (command, Err(api::Error { logged: true, ..refusal.to_error() }))
+            }
+        }
+    }
+
+    fn add_result<'b>(&'b self, header: CommandHeader<'b>, outcome: &'b [u8]) -> CommandHeader<'b> {
+        let result = self.request_id.map(|request_id| {
+            let has_fingerprint = header.format_version >= FormatVersion::V2;
+            let fingerprint = has_fingerprint.then(|| Fingerprint::from_request(self.request));
+            ResultRef { request_id, fingerprint, outcome }
+        });
+        CommandHeader { result, ..header }
+    }
+
+    /// Encodes the records as they are logged: the value of a balance change is its resulting balance.
+    fn encode_records(
+        &self,
+        encoder: &mut CommandEncoder,
+        header: CommandHeader<'_>,
+        first_offset: u64,
+        updates: &[BalanceUpdate],
+    ) -> Bytes {
+        let balance_texts: Vec<String> = updates.iter().map(|update| update.balance.to_string()).collect();
+        let mut encoded_headers = Vec::new();
+        for record in self.request.records.iter().filter(|record| !record.headers.is_empty()) {
+            let mut output = Vec::new();
+            put_headers(&mut output, &record.headers);
+            encoded_headers.push(output);
+        }
+        let mut updates = updates.iter().zip(&balance_texts);
+        let mut encoded_headers = encoded_headers.iter();
+        let records = self.request.records.iter().map(|record| {
+            let update = record.add.and_then(|_| updates.next());
+            let headers = record.headers.first().and_then(|_| encoded_headers.next());
+            RecordRef {
+                key: &record.key,
+                value: update.map_or(&record.value[..], |(_, text)| text.as_bytes()),
+                is_tombstone: record.tombstone,
+                expires: record.expires,
+                change: update.map(|(update, _)| update.change),
+                headers: headers.map_or(&[], Vec::as_slice),
+            }
+        });
+        encoder.encode_append(header, first_offset, records)
+    }
+
+    /// Returns the refusal of this request under an ID that another request has used.
+    pub fn create_mismatch_error(&self, result: &RequestResult) -> api::Error {
+        let name = match self.request_id {
+            Some(RequestId::Producer(tag)) => format!("sequence {} of the producer", tag.sequence),
+            _ => "idempotency_key".to_owned(),
+        };
+        let outcome = match result.first_offset {
+            Some(offset) => format!("was applied at offset {offset}"),
+            None => "was refused".to_owned(),
+        };
+        let message = format!("{name} belongs to a request with other records or conditions, which {outcome}");
+        api::Error::not_applied(ErrorCode::IdempotencyMismatch, message)
+    }
+}
+
+impl<'a> AppendInputs<'a> {
+    /// Combines the `values` that the key index has for `queries` at the applied index with the entries after it.
+    pub fn new(
+        tail: &mut LogTail,
+        log: &impl LogView,
+        queries: &[IndexQuery<'a>],
+        values: Vec<Option<IndexValue>>,
+    ) -> Self {
+        let mut inputs = Self::default();
+        let trim_point = tail.state.get_trim_point();
+        let overlay = tail.get_overlay(log);
+        for (query, applied_value) in queries.iter().zip(values) {
+            match query.key {
+                IndexKey::ExpiredProducer(producer_id) => {
+                    inputs.is_producer_expired = applied_value.is_some() || overlay.is_expired(producer_id);
+                }
+                IndexKey::Idempotency(key) => {
+                    let applied_result = match applied_value {
+                        Some(IndexValue::Result(result)) => Some(result),
+                        _ => None,
+                    };
+                    let result = overlay.get_result(key).or(applied_result);
+                    inputs.logged_result = result.filter(|result| result.index >= trim_point.idempotency_start_index);
+                }
+                IndexKey::Record(key) => {
+                    let applied_state = applied_value.and_then(IndexValue::into_record).map(KeyState::from);
+                    let state = overlay.get_key_state(key).unwrap_or(applied_state);
+                    // A trim that is not applied yet has expired the key too.
+                    let state = state.filter(|state| !state.expires || state.offset >= trim_point.start_offset);
+                    inputs.keys.extend(state.map(|state| (key, state)));
+                }
+            }
+        }
+        inputs
+    }
+}

@@ -1,0 +1,115 @@
+//! The encoding of [`AppliedState`] in checkpoints and snapshots. `docs/storage.md` has the format.
+
+use bytes::{BufMut, Bytes};
+use twinlog_codec::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
+use twinlog_consensus::LogIndex;
+use twinlog_format::FormatVersion;
+
+use super::{AppliedState, TrimPoint};
+use crate::{Fingerprint, Producer, ProducerId, RequestResult};
+
+/// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
+const VERSION_MARKER: [u8; 2] = [0x80, 0];
+
+impl AppliedState {
+    /// Returns the state in the newest version among its commands.
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        if self.format_version >= FormatVersion::V2 {
+            output.put_slice(&VERSION_MARKER);
+            put_varint(&mut output, self.format_version.get_number().into());
+            put_varint(&mut output, self.trim_point.idempotency_start_index.0);
+            put_varint(&mut output, self.last_timestamp_ms);
+        }
+        put_varint(&mut output, self.next_offset);
+        put_varint(&mut output, self.trim_point.start_offset);
+        put_varint(&mut output, self.expired_producer_count);
+        put_varint(&mut output, self.producers.len() as u64);
+        for (producer_id, producer) in &self.producers {
+            put_producer(&mut output, self.format_version, *producer_id, producer);
+        }
+        output.into_boxed_slice().into()
+    }
+
+    /// Decodes a state of any version.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        let mut state = read_scalar_fields(&mut decoder)?;
+        for _ in 0..decoder.read_varint()? {
+            let (producer_id, producer) = read_producer(&mut decoder, state.format_version)?;
+            state.producer_bytes += producer.get_memory_bytes();
+            state.producers.push((producer_id, producer));
+        }
+        Ok(state)
+    }
+}
+
+impl TrimPoint {
+    /// Returns the trim point of an encoded [`AppliedState`], without decoding its producers.
+    pub fn from_encoded_state(bytes: &[u8]) -> Result<Self, DecodeError> {
+        read_scalar_fields(&mut Decoder::new(bytes)).map(|state| state.trim_point)
+    }
+}
+
+/// Reads the fields that precede the producers.
+fn read_scalar_fields(decoder: &mut Decoder<'_>) -> Result<AppliedState, DecodeError> {
+    let mut state = AppliedState::default();
+    if let Some(remaining) = decoder.remaining.strip_prefix(&VERSION_MARKER) {
+        decoder.remaining = remaining;
+        if decoder.read_varint()? != u64::from(FormatVersion::V2.get_number()) {
+            return Err(DecodeError("the format version of a group's state is not supported"));
+        }
+        state.format_version = FormatVersion::V2;
+        state.trim_point.idempotency_start_index = LogIndex(decoder.read_varint()?);
+        state.last_timestamp_ms = decoder.read_varint()?;
+    }
+    state.next_offset = decoder.read_varint()?;
+    state.trim_point.start_offset = decoder.read_varint()?;
+    state.expired_producer_count = decoder.read_varint()?;
+    Ok(state)
+}
+
+fn put_producer(output: &mut Vec<u8>, format_version: FormatVersion, producer_id: ProducerId, producer: &Producer) {
+    postcard::to_io(&producer_id.0, &mut *output).expect("a Vec accepts every write");
+    put_varint(output, producer.get_confirmed_sequence());
+    put_varint(output, producer.get_last_activity_ms());
+    put_varint(output, producer.get_result_count() as u64);
+    for (sequence, result) in producer.get_results() {
+        put_varint(output, *sequence);
+        put_varint(output, result.index.0);
+        output.put_u8(result.first_offset.is_some().into());
+        if let Some(first_offset) = result.first_offset {
+            put_varint(output, first_offset);
+        }
+        put_prefixed_bytes(output, &result.outcome);
+        if format_version >= FormatVersion::V2 {
+            output.put_u64_le(result.fingerprint.map_or(0, Fingerprint::get_bits));
+        }
+    }
+}
+
+fn read_producer(
+    decoder: &mut Decoder<'_>,
+    format_version: FormatVersion,
+) -> Result<(ProducerId, Producer), DecodeError> {
+    let (producer_id, remaining) =
+        postcard::take_from_bytes(decoder.remaining).map_err(|_| DecodeError("a producer ID is malformed"))?;
+    decoder.remaining = remaining;
+    let confirmed_sequence = decoder.read_varint()?;
+    let last_activity_ms = decoder.read_varint()?;
+    let mut results = Vec::new();
+    for _ in 0..decoder.read_varint()? {
+        results.push((decoder.read_varint()?, read_result(decoder, format_version)?));
+    }
+    results.shrink_to_fit();
+    Ok((ProducerId(producer_id), Producer::new(confirmed_sequence, last_activity_ms, results)))
+}
+
+fn read_result(decoder: &mut Decoder<'_>, format_version: FormatVersion) -> Result<RequestResult, DecodeError> {
+    let index = LogIndex(decoder.read_varint()?);
+    let first_offset = if decoder.read_u8()? == 0 { None } else { Some(decoder.read_varint()?) };
+    let outcome = decoder.read_prefixed_bytes()?.into();
+    let fingerprint_bits = if format_version >= FormatVersion::V2 { decoder.read_u64()? } else { 0 };
+    let fingerprint = (fingerprint_bits != 0).then(|| Fingerprint::from_bits(fingerprint_bits));
+    Ok(RequestResult { index, first_offset, fingerprint, outcome })
+}

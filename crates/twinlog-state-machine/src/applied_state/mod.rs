@@ -1,0 +1,175 @@
+//! The replicated state of a group that is not in its records or its key index: offsets, time and producers.
+
+mod encoding;
+
+use twinlog_consensus::{Entry, LogIndex, prefetch_value};
+use twinlog_format::FormatVersion;
+
+use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, get_command};
+
+/// How much of a group's history is gone. Neither field ever decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TrimPoint {
+    /// The lowest offset that has not been trimmed. A key whose latest record expires and lies below it is absent.
+    pub start_offset: u64,
+    /// The idempotency keys of the entries below this index are forgotten.
+    pub idempotency_start_index: LogIndex,
+}
+
+/// The state that results from applying a prefix of a group's log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedState {
+    /// The newest version among the applied commands. The state is encoded in it, so it needs no gate of its own.
+    format_version: FormatVersion,
+    next_offset: u64,
+    trim_point: TrimPoint,
+    /// The highest timestamp of the commands of version 2.
+    last_timestamp_ms: u64,
+    expired_producer_count: u64,
+    /// In ascending order of ID. Unlike the nodes of a tree, a vector can be prefetched.
+    producers: Vec<(ProducerId, Producer)>,
+    producer_bytes: usize,
+}
+
+impl Default for AppliedState {
+    fn default() -> Self {
+        Self {
+            format_version: FormatVersion::V1,
+            next_offset: 0,
+            trim_point: TrimPoint::default(),
+            last_timestamp_ms: 0,
+            expired_producer_count: 0,
+            producers: Vec::new(),
+            producer_bytes: 0,
+        }
+    }
+}
+
+impl AppliedState {
+    /// Applies the next entry of the log.
+    #[inline]
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        if let Some(command) = get_command(entry) {
+            self.apply(entry.index, &command);
+        }
+    }
+
+    /// Applies the command of the entry at `index`.
+    #[inline]
+    pub fn apply(&mut self, index: LogIndex, command: &Command<'_>) {
+        match command {
+            Command::Append { header, records } => {
+                self.next_offset = records.get_offsets().end;
+                self.apply_header(index, header, command);
+            }
+            Command::Refusal { header } => self.apply_header(index, header, command),
+            Command::Trim { before_offset } => {
+                let start_offset = &mut self.trim_point.start_offset;
+                *start_offset = self.next_offset.min(*before_offset).max(*start_offset);
+            }
+            Command::ExpireProducers(producer_ids) => self.expire_producers(*producer_ids),
+            Command::ExpireIdempotencyKeys { before_index } => {
+                self.format_version = FormatVersion::V2;
+                let start_index = &mut self.trim_point.idempotency_start_index;
+                *start_index = index.min(*before_index).max(*start_index);
+            }
+        }
+    }
+
+    #[inline]
+    fn apply_header(&mut self, index: LogIndex, header: &CommandHeader<'_>, command: &Command<'_>) {
+        if header.format_version >= FormatVersion::V2 {
+            self.format_version = header.format_version;
+            self.last_timestamp_ms = self.last_timestamp_ms.max(header.timestamp_ms);
+        }
+        let Some(tag) = header.get_producer() else { return };
+        let result = RequestResult::from_command(index, command).expect("a producer's tag is part of a result");
+        let position = match self.find_producer(tag.producer_id) {
+            Ok(position) => {
+                self.producer_bytes -= self.producers[position].1.get_memory_bytes();
+                position
+            }
+            Err(position) => {
+                self.producers.insert(position, (tag.producer_id, Producer::default()));
+                position
+            }
+        };
+        let producer = &mut self.producers[position].1;
+        producer.record_result(header.timestamp_ms, tag, result);
+        self.producer_bytes += producer.get_memory_bytes();
+    }
+
+    fn expire_producers(&mut self, producer_ids: impl Iterator<Item = ProducerId>) {
+        for producer_id in producer_ids {
+            if let Ok(position) = self.find_producer(producer_id) {
+                self.producer_bytes -= self.producers.remove(position).1.get_memory_bytes();
+            }
+            self.expired_producer_count += 1;
+        }
+        self.producers.shrink_to(2 * self.producers.len());
+    }
+
+    /// Returns the offset that the next record takes.
+    pub fn get_next_offset(&self) -> u64 {
+        self.next_offset
+    }
+
+    /// Returns the lowest offset that has not been trimmed.
+    pub fn get_start_offset(&self) -> u64 {
+        self.trim_point.start_offset
+    }
+
+    /// Returns how much of the history is gone.
+    pub fn get_trim_point(&self) -> TrimPoint {
+        self.trim_point
+    }
+
+    /// Returns the lowest timestamp that the next command may have.
+    pub fn get_last_timestamp_ms(&self) -> u64 {
+        self.last_timestamp_ms
+    }
+
+    /// Returns how many producers have expired. While it is 0, an unknown producer is a new one.
+    pub fn get_expired_producer_count(&self) -> u64 {
+        self.expired_producer_count
+    }
+
+    /// Returns the approximate memory of all producers and their results.
+    pub fn get_producer_bytes(&self) -> usize {
+        self.producer_bytes
+    }
+
+    /// Returns the state of a producer that has logged a result and has not expired.
+    pub fn get_producer(&self, producer_id: ProducerId) -> Option<&Producer> {
+        self.find_producer(producer_id).ok().map(|position| &self.producers[position].1)
+    }
+
+    /// Iterates over the producers that have not expired, in ascending order of ID.
+    pub fn get_producers(&self) -> impl ExactSizeIterator<Item = (ProducerId, &Producer)> {
+        self.producers.iter().map(|(producer_id, producer)| (*producer_id, producer))
+    }
+
+    fn find_producer(&self, producer_id: ProducerId) -> Result<usize, usize> {
+        self.producers.binary_search_by_key(&producer_id, |(id, _)| *id)
+    }
+
+    /// Starts to load the table of producers into the CPU's cache.
+    #[inline]
+    pub fn prefetch_producers(&self) {
+        prefetch_value(&self.producers[..]);
+    }
+
+    /// Starts to load the oldest result of `producer_id`. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_results(&self, producer_id: ProducerId) {
+        if let Some(producer) = self.get_producer(producer_id) {
+            producer.prefetch_results();
+        }
+    }
+
+    /// Starts to load what [`Self::apply_entry`] needs. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_for_entry(&self, entry: &Entry) {
+        if let Some(tag) = get_command(entry).and_then(|command| command.get_header()?.get_producer()) {
+            self.prefetch_results(tag.producer_id);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Encodes commands in either format version.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use twinlog_codec::{ByteArena, compute_checksum, put_prefixed_bytes, put_varint};
+use twinlog_consensus::LogIndex;
+use twinlog_format::FormatVersion;
+
+use super::*;
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// Encodes commands into shared chunks, so that most commands need no allocation.
+#[derive(Debug, Default)]
+pub struct CommandEncoder {
+    scratch: Vec<u8>,
+    arena: ByteArena,
+}
+
+impl CommandEncoder {
+    /// Encodes an append whose records take consecutive offsets from `first_offset`.
+    pub fn encode_append<'a>(
+        &mut self,
+        header: CommandHeader<'_>,
+        first_offset: u64,
+        records: impl ExactSizeIterator<Item = RecordRef<'a>>,
+    ) -> Bytes {
+        let offsets = first_offset..first_offset + records.len() as u64;
+        self.encode_sparse_append(header, offsets.clone(), offsets.zip(records))
+    }
+
+    /// Encodes an append that takes `offsets` but stores only `records`, in ascending order.
+    pub(crate) fn encode_sparse_append<'a>(
+        &mut self,
+        header: CommandHeader<'_>,
+        offsets: Range<u64>,
+        records: impl Iterator<Item = (u64, RecordRef<'a>)>,
+    ) -> Bytes {
+        put_append(&mut self.scratch, header, offsets, records);
+        self.finish_command()
+    }
+
+    /// Encodes a refusal, whose cause is the outcome of the header's result.
+    pub fn encode_refusal(&mut self, header: CommandHeader<'_>) -> Bytes {
+        assert!(header.result.is_some(), "a logged refusal has a result");
+        start_request(&mut self.scratch, header, REQUEST_IS_REFUSAL);
+        self.finish_command()
+    }
+
+    /// Encodes a trim of the history below `before_offset`.
+    pub fn encode_trim(&mut self, before_offset: u64) -> Bytes {
+        start_command(&mut self.scratch, KIND_TRIM);
+        put_varint(&mut self.scratch, before_offset);
+        self.finish_command()
+    }
+
+    /// Encodes the permanent expiry of `producer_ids`.
+    pub fn encode_producer_expiry(&mut self, producer_ids: &[ProducerId]) -> Bytes {
+        start_command(&mut self.scratch, KIND_EXPIRE_PRODUCERS);
+        for producer_id in producer_ids {
+            self.scratch.put_u128_le(producer_id.0);
+        }
+        self.finish_command()
+    }
+
+    /// Encodes the expiry of the idempotency keys of the entries below `before_index`. Needs version 2.
+    pub fn encode_idempotency_key_expiry(&mut self, before_index: LogIndex) -> Bytes {
+        start_command(&mut self.scratch, KIND_EXPIRE_IDEMPOTENCY_KEYS);
+        put_varint(&mut self.scratch, before_index.0);
+        self.finish_command()
+    }
+
+    fn finish_command(&mut self) -> Bytes {
+        set_checksum(&mut self.scratch);
+        self.arena.copy_bytes(&self.scratch)
+    }
+}
+
+/// Like [`CommandEncoder::encode_sparse_append`], but the result has an allocation of its own.
+pub(crate) fn encode_standalone_append<'a>(
+    header: CommandHeader<'_>,
+    offsets: Range<u64>,
+    records: impl Iterator<Item = (u64, RecordRef<'a>)>,
+) -> Bytes {
+    let mut output = Vec::new();
+    put_append(&mut output, header, offsets, records);
+    set_checksum(&mut output);
+    output.into_boxed_slice().into()
+}
+
+fn start_command(output: &mut Vec<u8>, kind: u8) {
+    output.clear();
+    output.put_slice(&[0; CHECKSUM_BYTES]);
+    output.put_u8(kind);
+}
+
+fn set_checksum(command: &mut [u8]) {
+    let (checksum, body) = command.split_at_mut(CHECKSUM_BYTES);
+    checksum.copy_from_slice(&compute_checksum(body).to_le_bytes());
+}
+
+/// Returns the kind of an append or a refusal. `refusal_flag` is 0 or `REQUEST_IS_REFUSAL`.
+fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
+    let flags = refusal_flag
+        + u8::from(header.get_producer().is_some()) * REQUEST_HAS_PRODUCER
+        + u8::from(header.get_idempotency_key().is_some()) * REQUEST_HAS_IDEMPOTENCY_KEY
+        + u8::from(!header.writer.is_empty()) * REQUEST_HAS_WRITER;
+    match (header.format_version, flags) {
+        (FormatVersion::V2, _) => KIND_REQUEST | flags,
+        (FormatVersion::V1, 0) => KIND_APPEND,
+        (FormatVersion::V1, REQUEST_HAS_PRODUCER) => KIND_TAGGED_APPEND,
+        (FormatVersion::V1, _) if flags == REQUEST_HAS_PRODUCER | REQUEST_IS_REFUSAL => KIND_REFUSAL,
+        (FormatVersion::V1, _) => panic!("format version 1 has no command with the flags {flags:#x}"),
+    }
+}
+
+fn start_request(output: &mut Vec<u8>, header: CommandHeader<'_>, refusal_flag: u8) {
+    start_command(output, get_request_kind(&header, refusal_flag));
+    put_varint(output, header.timestamp_ms);
+    if let Some(result) = header.result {
+        match result.request_id {
+            RequestId::Producer(tag) => {
+                output.put_u128_le(tag.producer_id.0);
+                put_varint(output, tag.sequence);
+                put_varint(output, tag.confirmed_sequence);
+            }
+            RequestId::IdempotencyKey(key) => put_prefixed_bytes(output, key),
+        }
+        if header.format_version >= FormatVersion::V2 {
+            output.put_u64_le(result.fingerprint.expect("a result of version 2 has a fingerprint").get_bits());
+        }
+        put_prefixed_bytes(output, result.outcome);
+    }
+    if !header.writer.is_empty() {
+        put_prefixed_bytes(output, header.writer);
+    }
+}
+
+fn put_append<'a>(
+    output: &mut Vec<u8>,
+    header: CommandHeader<'_>,
+    offsets: Range<u64>,
+    records: impl Iterator<Item = (u64, RecordRef<'a>)>,
+) {
+    start_request(output, header, 0);
+    put_varint(output, offsets.start);
+    put_varint(output, offsets.end - offsets.start);
+    let mut next_offset = offsets.start;
+    for (offset, record) in records {
+        record.encode(output, header.format_version, offset, offset - next_offset);
+        next_offset = offset + 1;
+    }
+}

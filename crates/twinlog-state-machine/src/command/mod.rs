@@ -1,0 +1,227 @@
+//! The commands of a group's state machine: the bytes of `EntryPayload::Command`. `docs/storage.md` has the format.
+
+mod encoder;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use twinlog_codec::{DecodeError, Decoder, compute_checksum};
+use twinlog_consensus::LogIndex;
+use twinlog_format::FormatVersion;
+
+pub use self::encoder::CommandEncoder;
+pub(crate) use self::encoder::encode_standalone_append;
+pub use self::records::{LoggedChange, RecordRef, Records};
+pub(crate) use self::records::{iterate_headers, put_headers};
+use crate::Fingerprint;
+
+// The kinds of version 1. Version 2 still writes the last two.
+const KIND_APPEND: u8 = 1;
+const KIND_TAGGED_APPEND: u8 = 2;
+const KIND_REFUSAL: u8 = 3;
+const KIND_TRIM: u8 = 4;
+const KIND_EXPIRE_PRODUCERS: u8 = 5;
+// The kinds of version 2.
+const KIND_EXPIRE_IDEMPOTENCY_KEYS: u8 = 6;
+/// An append or a refusal, whose low four bits are the flags below.
+const KIND_REQUEST: u8 = 0x80;
+const REQUEST_IS_REFUSAL: u8 = 1;
+const REQUEST_HAS_PRODUCER: u8 = 2;
+const REQUEST_HAS_IDEMPOTENCY_KEY: u8 = 4;
+const REQUEST_HAS_WRITER: u8 = 8;
+const LAST_REQUEST_KIND: u8 = KIND_REQUEST | 0x0f;
+
+/// Identifies a producer by the hash of its `producer_id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProducerId(pub u128);
+
+impl ProducerId {
+    /// Returns the XXH3-128 hash of `producer_id`.
+    pub fn from_name(producer_id: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128(producer_id.as_bytes()))
+    }
+}
+
+/// Names one request of a producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerTag {
+    pub producer_id: ProducerId,
+    pub sequence: u64,
+    /// The results up to this sequence are dropped.
+    pub confirmed_sequence: u64,
+}
+
+/// What makes the repeats of a request recognizable (R16).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestId<'a> {
+    Producer(ProducerTag),
+    /// Needs version 2.
+    IdempotencyKey(&'a [u8]),
+}
+
+/// The part of a command that answers the repeats of its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResultRef<'a> {
+    pub request_id: RequestId<'a>,
+    /// Set exactly in version 2.
+    pub fingerprint: Option<Fingerprint>,
+    /// The balances of an append, or the cause of a refusal.
+    pub outcome: &'a [u8],
+}
+
+/// The fields that appends and refusals share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommandHeader<'a> {
+    pub format_version: FormatVersion,
+    /// Unix time on the leader.
+    pub timestamp_ms: u64,
+    pub result: Option<ResultRef<'a>>,
+    /// The name in the client's certificate. Version 1 has none.
+    pub writer: &'a [u8],
+}
+
+impl<'a> CommandHeader<'a> {
+    /// Creates a header without a result or a writer.
+    pub fn new(format_version: FormatVersion, timestamp_ms: u64) -> Self {
+        Self { format_version, timestamp_ms, result: None, writer: &[] }
+    }
+
+    /// Returns the tag of a producer's request.
+    #[inline]
+    pub fn get_producer(&self) -> Option<ProducerTag> {
+        match self.result?.request_id {
+            RequestId::Producer(tag) => Some(tag),
+            RequestId::IdempotencyKey(_) => None,
+        }
+    }
+
+    /// Returns the idempotency key of the request.
+    #[inline]
+    pub fn get_idempotency_key(&self) -> Option<&'a [u8]> {
+        match self.result?.request_id {
+            RequestId::Producer(_) => None,
+            RequestId::IdempotencyKey(key) => Some(key),
+        }
+    }
+}
+
+/// A parsed command that borrows from its encoding.
+#[derive(Clone, Copy, Debug)]
+pub enum Command<'a> {
+    Append {
+        header: CommandHeader<'a>,
+        records: Records<'a>,
+    },
+    /// A refusal that is the permanent outcome of a request. It takes no offset.
+    Refusal {
+        header: CommandHeader<'a>,
+    },
+    Trim {
+        before_offset: u64,
+    },
+    ExpireProducers(ProducerIds<'a>),
+    /// Forgets the idempotency keys of the entries below `before_index`.
+    ExpireIdempotencyKeys {
+        before_index: LogIndex,
+    },
+}
+
+impl<'a> Command<'a> {
+    /// Checks the checksum and the structure of `bytes`, and parses them.
+    #[inline(always)]
+    pub fn verify(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        if decoder.read_u32()? != compute_checksum(decoder.remaining) {
+            return Err(DecodeError("the checksum of a command does not match"));
+        }
+        let command = Self::parse(bytes)?;
+        if let Self::Append { records, .. } = command {
+            records.verify()?;
+        }
+        Ok(command)
+    }
+
+    /// Parses the header of `bytes`, which come from a [`CommandEncoder`] or from storage.
+    #[inline(always)]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        decoder.read_u32()?;
+        let (format_version, flags) = match decoder.read_u8()? {
+            kind @ KIND_REQUEST..=LAST_REQUEST_KIND => (FormatVersion::V2, kind),
+            KIND_APPEND => (FormatVersion::V1, 0),
+            KIND_TAGGED_APPEND => (FormatVersion::V1, REQUEST_HAS_PRODUCER),
+            KIND_REFUSAL => (FormatVersion::V1, REQUEST_HAS_PRODUCER | REQUEST_IS_REFUSAL),
+            kind => return Self::parse_maintenance_command(kind, decoder),
+        };
+        let header = read_header(&mut decoder, format_version, flags)?;
+        if flags & REQUEST_IS_REFUSAL != 0 {
+            return Ok(Self::Refusal { header });
+        }
+        Ok(Self::Append { header, records: Records::parse(decoder, format_version)? })
+    }
+
+    fn parse_maintenance_command(kind: u8, mut decoder: Decoder<'a>) -> Result<Self, DecodeError> {
+        match kind {
+            KIND_TRIM => Ok(Self::Trim { before_offset: decoder.read_varint()? }),
+            KIND_EXPIRE_PRODUCERS => match decoder.remaining.as_chunks() {
+                (producer_ids, []) => Ok(Self::ExpireProducers(ProducerIds(producer_ids))),
+                _ => Err(DecodeError("a producer ID is incomplete")),
+            },
+            KIND_EXPIRE_IDEMPOTENCY_KEYS => {
+                Ok(Self::ExpireIdempotencyKeys { before_index: LogIndex(decoder.read_varint()?) })
+            }
+            _ => Err(DecodeError("the kind of a command is unknown")),
+        }
+    }
+
+    /// Returns the header of an append or a refusal.
+    #[inline(always)]
+    pub fn get_header(&self) -> Option<&CommandHeader<'a>> {
+        match self {
+            Self::Append { header, .. } | Self::Refusal { header } => Some(header),
+            _ => None,
+        }
+    }
+}
+
+#[inline(always)]
+fn read_header<'a>(
+    decoder: &mut Decoder<'a>,
+    format_version: FormatVersion,
+    flags: u8,
+) -> Result<CommandHeader<'a>, DecodeError> {
+    let mut header = CommandHeader::new(format_version, decoder.read_varint()?);
+    let request_id = match flags & (REQUEST_HAS_PRODUCER | REQUEST_HAS_IDEMPOTENCY_KEY) {
+        0 => None,
+        REQUEST_HAS_PRODUCER => Some(RequestId::Producer(ProducerTag {
+            producer_id: ProducerId(u128::from_le_bytes(decoder.read_array()?)),
+            sequence: decoder.read_varint()?,
+            confirmed_sequence: decoder.read_varint()?,
+        })),
+        REQUEST_HAS_IDEMPOTENCY_KEY => Some(RequestId::IdempotencyKey(decoder.read_prefixed_bytes()?)),
+        _ => return Err(DecodeError("a command has both a producer and an idempotency key")),
+    };
+    if let Some(request_id) = request_id {
+        let fingerprint = match format_version {
+            FormatVersion::V1 => None,
+            FormatVersion::V2 => Some(Fingerprint::from_bits(decoder.read_u64()?)),
+        };
+        header.result = Some(ResultRef { request_id, fingerprint, outcome: decoder.read_prefixed_bytes()? });
+    }
+    if flags & REQUEST_HAS_WRITER != 0 {
+        header.writer = decoder.read_prefixed_bytes()?;
+    }
+    Ok(header)
+}
+
+/// The producers that one command expires.
+#[derive(Clone, Copy, Debug)]
+pub struct ProducerIds<'a>(&'a [[u8; 16]]);
+
+impl Iterator for ProducerIds<'_> {
+    type Item = ProducerId;
+
+    fn next(&mut self) -> Option<ProducerId> {
+        self.0.split_off_first().map(|bytes| ProducerId(u128::from_le_bytes(*bytes)))
+    }
+}

@@ -1,0 +1,176 @@
+//! The encoding of the records of an append.
+
+use std::ops::Range;
+
+use twinlog_codec::{DecodeError, Decoder, put_prefixed_bytes, put_signed_varint, put_varint};
+use twinlog_format::FormatVersion;
+use twinlog_proto::v1 as api;
+
+// The flags beside the key length.
+const RECORD_IS_TOMBSTONE: u64 = 1;
+/// The record follows a gap in the offsets, which only the compaction of trimmed records creates.
+const RECORD_HAS_GAP: u64 = 2;
+const RECORD_FLAG_BITS: u32 = 2;
+
+// The flags of the attribute byte, whose presence version 2 marks in the lowest bit of the value length.
+const ATTRIBUTE_EXPIRES: u8 = 1;
+const ATTRIBUTE_HAS_CHANGE: u8 = 2;
+const ATTRIBUTE_HAS_HEADERS: u8 = 4;
+
+/// How an `add` arrived at the balance that is its record's value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoggedChange {
+    pub delta: i64,
+    /// `None` if the key was absent.
+    pub previous_offset: Option<u64>,
+}
+
+/// The contents of one record. Version 1 stores only the first three fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordRef<'a> {
+    /// Empty for a record without a key.
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    pub is_tombstone: bool,
+    /// The key is absent once this record is trimmed.
+    pub expires: bool,
+    pub change: Option<LoggedChange>,
+    /// The length-prefixed key and value of each header.
+    pub headers: &'a [u8],
+}
+
+impl RecordRef<'_> {
+    /// Appends the record at `offset`, which follows `gap` unused offsets.
+    #[inline]
+    pub(super) fn encode(&self, output: &mut Vec<u8>, format_version: FormatVersion, offset: u64, gap: u64) {
+        let flags = u64::from(self.is_tombstone) * RECORD_IS_TOMBSTONE + u64::from(gap > 0) * RECORD_HAS_GAP;
+        put_varint(output, (self.key.len() as u64) << RECORD_FLAG_BITS | flags);
+        if gap > 0 {
+            put_varint(output, gap);
+        }
+        match format_version {
+            FormatVersion::V1 => put_varint(output, self.value.len() as u64),
+            FormatVersion::V2 => self.encode_length_and_attributes(output, offset),
+        }
+        output.extend_from_slice(self.key);
+        output.extend_from_slice(self.value);
+    }
+
+    #[inline]
+    fn encode_length_and_attributes(&self, output: &mut Vec<u8>, offset: u64) {
+        let attributes = u8::from(self.expires) * ATTRIBUTE_EXPIRES
+            + u8::from(self.change.is_some()) * ATTRIBUTE_HAS_CHANGE
+            + u8::from(!self.headers.is_empty()) * ATTRIBUTE_HAS_HEADERS;
+        put_varint(output, (self.value.len() as u64) << 1 | u64::from(attributes != 0));
+        if attributes == 0 {
+            return;
+        }
+        output.push(attributes);
+        if let Some(change) = self.change {
+            put_signed_varint(output, change.delta);
+            put_varint(output, change.previous_offset.map_or(0, |previous_offset| offset - previous_offset));
+        }
+        if !self.headers.is_empty() {
+            put_prefixed_bytes(output, self.headers);
+        }
+    }
+}
+
+/// Iterates over the offsets and records of an append.
+#[derive(Clone, Copy, Debug)]
+pub struct Records<'a> {
+    decoder: Decoder<'a>,
+    format_version: FormatVersion,
+    next_offset: u64,
+    end_offset: u64,
+}
+
+impl<'a> Records<'a> {
+    /// Parses the offsets, which precede the records.
+    #[inline(always)]
+    pub(super) fn parse(mut decoder: Decoder<'a>, format_version: FormatVersion) -> Result<Self, DecodeError> {
+        let next_offset = decoder.read_varint()?;
+        let end_offset = next_offset
+            .checked_add(decoder.read_varint()?)
+            .ok_or(DecodeError("the end offset of a command overflows"))?;
+        Ok(Self { decoder, format_version, next_offset, end_offset })
+    }
+
+    #[inline(always)]
+    pub(super) fn verify(mut self) -> Result<(), DecodeError> {
+        while !self.decoder.remaining.is_empty() {
+            if self.read_record()?.0 >= self.end_offset {
+                return Err(DecodeError("a record lies beyond the end offset of its command"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the offsets that the records not yet iterated take.
+    #[inline]
+    pub fn get_offsets(&self) -> Range<u64> {
+        self.next_offset..self.end_offset
+    }
+
+    #[inline(always)]
+    fn read_record(&mut self) -> Result<(u64, RecordRef<'a>), DecodeError> {
+        let header = self.decoder.read_varint()?;
+        let gap = if header & RECORD_HAS_GAP == 0 { 0 } else { self.decoder.read_varint()? };
+        let offset = self.next_offset.saturating_add(gap);
+        let mut record = RecordRef { is_tombstone: header & RECORD_IS_TOMBSTONE != 0, ..RecordRef::default() };
+        let mut value_length = self.decoder.read_varint()?;
+        if self.format_version >= FormatVersion::V2 {
+            if value_length & 1 != 0 {
+                self.read_attributes(offset, &mut record)?;
+            }
+            value_length >>= 1;
+        }
+        record.key = self.decoder.read_bytes(header >> RECORD_FLAG_BITS)?;
+        record.value = self.decoder.read_bytes(value_length)?;
+        self.next_offset = offset.saturating_add(1);
+        Ok((offset, record))
+    }
+
+    fn read_attributes(&mut self, offset: u64, record: &mut RecordRef<'a>) -> Result<(), DecodeError> {
+        let attributes = self.decoder.read_u8()?;
+        if attributes & !(ATTRIBUTE_EXPIRES | ATTRIBUTE_HAS_CHANGE | ATTRIBUTE_HAS_HEADERS) != 0 {
+            return Err(DecodeError("an attribute of a record is unknown"));
+        }
+        record.expires = attributes & ATTRIBUTE_EXPIRES != 0;
+        if attributes & ATTRIBUTE_HAS_CHANGE != 0 {
+            let delta = self.decoder.read_signed_varint()?;
+            let previous_offset = match self.decoder.read_varint()? {
+                0 => None,
+                distance => Some(offset.checked_sub(distance).ok_or(DecodeError("a previous offset is negative"))?),
+            };
+            record.change = Some(LoggedChange { delta, previous_offset });
+        }
+        if attributes & ATTRIBUTE_HAS_HEADERS != 0 {
+            record.headers = self.decoder.read_prefixed_bytes()?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = (u64, RecordRef<'a>);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_record().ok()
+    }
+}
+
+/// Appends `headers` in the encoding of [`RecordRef::headers`].
+pub(crate) fn put_headers(output: &mut Vec<u8>, headers: &[api::Header]) {
+    for header in headers {
+        put_prefixed_bytes(output, header.key.as_bytes());
+        put_prefixed_bytes(output, &header.value);
+    }
+}
+
+/// Iterates over the keys and values in [`RecordRef::headers`].
+pub(crate) fn iterate_headers(headers: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let mut decoder = Decoder::new(headers);
+    std::iter::from_fn(move || decoder.read_prefixed_bytes().ok().zip(decoder.read_prefixed_bytes().ok()))
+}

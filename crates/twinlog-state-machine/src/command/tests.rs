@@ -1,0 +1,109 @@
+//! The golden bytes of commands and of the state that they produce. Those of version 1 come from release 0.1.0.
+
+use bytes::Bytes;
+
+use super::*;
+use crate::AppliedState;
+
+const TAG: ProducerTag = ProducerTag { producer_id: ProducerId(0x0102), sequence: 7, confirmed_sequence: 5 };
+
+fn format_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn create_header(format_version: FormatVersion, request_id: RequestId<'static>) -> CommandHeader<'static> {
+    let fingerprint = (format_version >= FormatVersion::V2).then(|| Fingerprint::from_bits(0xf1));
+    let result = ResultRef { request_id, fingerprint, outcome: b"out" };
+    CommandHeader { result: Some(result), ..CommandHeader::new(format_version, 300) }
+}
+
+fn list_plain_records() -> [RecordRef<'static>; 2] {
+    let tombstone = RecordRef { key: b"t", is_tombstone: true, ..RecordRef::default() };
+    [RecordRef { key: b"k", value: b"vv", ..RecordRef::default() }, tombstone]
+}
+
+fn encode_common_commands(format_version: FormatVersion) -> Vec<Bytes> {
+    let mut encoder = CommandEncoder::default();
+    let records = list_plain_records();
+    let plain_header = CommandHeader::new(format_version, 300);
+    let refused_tag = ProducerTag { sequence: 8, ..TAG };
+    vec![
+        encoder.encode_sparse_append(plain_header, 0..3, [(2, records[0])].into_iter()),
+        encoder.encode_append(create_header(format_version, RequestId::Producer(TAG)), 3, records.into_iter()),
+        encoder.encode_refusal(create_header(format_version, RequestId::Producer(refused_tag))),
+        encoder.encode_trim(2),
+        encoder.encode_producer_expiry(&[ProducerId(9)]),
+    ]
+}
+
+/// Asserts the bytes of `commands` and of the state after them, and that both decode.
+fn assert_golden_bytes(commands: &[Bytes], expected_commands: &[&str], expected_state: &str) {
+    assert_eq!(commands.iter().map(|command| format_hex(command)).collect::<Vec<_>>(), expected_commands);
+    let mut state = AppliedState::default();
+    for (index, command) in (1..).zip(commands) {
+        state.apply(LogIndex(index), &Command::verify(command).unwrap());
+    }
+    assert_eq!(format_hex(&state.encode()), expected_state);
+    assert_eq!(AppliedState::decode(&state.encode()), Ok(state));
+}
+
+#[test]
+fn version_1_is_frozen() {
+    let expected_commands = [
+        "2219d6ba01ac0200030602026b7676",
+        "0e39fe4202ac02020100000000000000000000000000000705036f7574030204026b7676050074",
+        "33f47ec303ac02020100000000000000000000000000000805036f7574",
+        "f966d05e0402",
+        "e25a9f840509000000000000000000000000000000",
+    ];
+    assert_golden_bytes(
+        &encode_common_commands(FormatVersion::V1),
+        &expected_commands,
+        "05020101820205ac020207020103036f7574080300036f7574",
+    );
+}
+
+#[test]
+fn version_2_has_its_golden_bytes() {
+    let mut encoder = CommandEncoder::default();
+    let keyed_header = create_header(FormatVersion::V2, RequestId::IdempotencyKey(b"id"));
+    let header = CommandHeader { writer: b"w", ..keyed_header };
+    let change = Some(LoggedChange { delta: -2, previous_offset: Some(3) });
+    let record = RecordRef { expires: true, change, headers: b"\x01h\x01v", ..list_plain_records()[0] };
+    let payment = encoder.encode_append(header, 5, [record].into_iter());
+    let Ok(Command::Append { header: parsed_header, records }) = Command::verify(&payment) else {
+        panic!("the command is not an append")
+    };
+    assert_eq!((parsed_header, records.collect()), (header, vec![(5, record)]));
+
+    let mut commands = encode_common_commands(FormatVersion::V2);
+    commands.extend([
+        payment,
+        encoder.encode_refusal(keyed_header),
+        encoder.encode_idempotency_key_expiry(LogIndex(4)),
+    ]);
+    let expected_commands = [
+        "3bfabf0e80ac0200030602046b7676",
+        "9cf7e7d682ac02020100000000000000000000000000000705f100000000000000036f7574030204046b7676050074",
+        "205c237a83ac02020100000000000000000000000000000805f100000000000000036f7574",
+        "f966d05e0402",
+        "e25a9f840509000000000000000000000000000000",
+        "92a30d8a8cac02026964f100000000000000036f757401770501040507030204016801766b7676",
+        "da2bbc6685ac02026964f100000000000000036f7574",
+        "ffb1345f0604",
+    ];
+    assert_golden_bytes(
+        &commands,
+        &expected_commands,
+        "80000204ac0206020101820205ac020207020103036f7574f100000000000000080300036f7574f100000000000000",
+    );
+}
+
+#[test]
+fn append_without_a_request_id_is_no_larger_in_version_2() {
+    let record = RecordRef { key: &[1; 24], value: &[2; 256], ..RecordRef::default() };
+    let [old_length, new_length] = [FormatVersion::V1, FormatVersion::V2].map(|format_version| {
+        CommandEncoder::default().encode_append(CommandHeader::new(format_version, 1), 0, [record].into_iter()).len()
+    });
+    assert_eq!(new_length, old_length);
+}

@@ -1,0 +1,164 @@
+//! The rows of the key index. Storage hashes their keys and keeps their targets.
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, LogIndex};
+
+use crate::command::encode_standalone_append;
+use crate::record::iterate_command_records;
+use crate::{
+    Command, CommandHeader, LatestRecord, ProducerId, RecordAttributes, RecordRef, RequestResult, TrimPoint,
+    get_command, get_command_bytes,
+};
+
+/// The key of a row. Each variant is a key space of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexKey<'a> {
+    Record(&'a [u8]),
+    ExpiredProducer(ProducerId),
+    Idempotency(&'a [u8]),
+}
+
+/// What a row stands for. Of the rows with one key, that of the latest entry counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowTarget {
+    Record {
+        offset: u64,
+    },
+    ExpiringRecord {
+        offset: u64,
+    },
+    Tombstone {
+        offset: u64,
+    },
+    /// The entry that holds the result of an idempotency key.
+    Result {
+        index: LogIndex,
+    },
+}
+
+/// One key of a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexQuery<'a> {
+    pub key: IndexKey<'a>,
+    /// False if the row itself answers the query.
+    pub needs_entry: bool,
+}
+
+/// What a lookup finds for a key that is not absent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IndexValue {
+    /// For an expired producer, only its presence has a meaning.
+    Record(LatestRecord),
+    Result(RequestResult),
+}
+
+impl RowTarget {
+    /// The target in the row of an expired producer, which does not say where its entry is.
+    pub const PRODUCER_EXPIRY: Self = Self::Record { offset: 0 };
+
+    /// Returns false if the row's key is absent at `trim_point`.
+    pub fn is_live(self, trim_point: TrimPoint) -> bool {
+        match self {
+            Self::Record { .. } => true,
+            Self::ExpiringRecord { offset } => offset >= trim_point.start_offset,
+            Self::Tombstone { .. } => false,
+            Self::Result { index } => index >= trim_point.idempotency_start_index,
+        }
+    }
+
+    /// Returns the offset of a record or a tombstone.
+    pub fn get_offset(self) -> Option<u64> {
+        match self {
+            Self::Record { offset } | Self::ExpiringRecord { offset } | Self::Tombstone { offset } => Some(offset),
+            Self::Result { .. } => None,
+        }
+    }
+
+    /// Returns a command with only the part of `entry` that the row stands for, unless the entry lacks it. The result
+    /// has its own allocation, so it can be cached.
+    pub fn extract_command(self, entry: &Entry) -> Option<Bytes> {
+        let command = get_command(entry)?;
+        if let Self::Result { index } = self {
+            if entry.index != index || command.get_header()?.get_idempotency_key().is_none() {
+                return None;
+            }
+            return match command {
+                Command::Append { header, records } => {
+                    Some(encode_standalone_append(header, records.get_offsets(), std::iter::empty()))
+                }
+                _ => get_command_bytes(entry).map(|bytes| Bytes::copy_from_slice(bytes)),
+            };
+        }
+        let Command::Append { header, mut records } = command else { return None };
+        let offsets = records.get_offsets();
+        let (offset, record) = records.find(|(offset, _)| Some(*offset) == self.get_offset())?;
+        let record = RecordRef { key: &[], ..record };
+        Some(encode_standalone_append(
+            CommandHeader { result: None, ..header },
+            offsets,
+            [(offset, record)].into_iter(),
+        ))
+    }
+
+    /// Returns the value of a live row. `command` is that of the row's entry or the output of
+    /// [`Self::extract_command`], and may be `None` for a record whose value is not needed.
+    pub fn read_value(self, command: Option<&Bytes>) -> Option<IndexValue> {
+        if let Self::Result { index } = self {
+            return RequestResult::from_command(index, &Command::parse(command?).ok()?).map(IndexValue::Result);
+        }
+        let offset = self.get_offset()?;
+        let record = match command {
+            Some(command) => iterate_command_records(command, offset).next()?.into(),
+            None => {
+                let expires = matches!(self, Self::ExpiringRecord { .. });
+                let attributes = RecordAttributes { expires, ..RecordAttributes::default() };
+                LatestRecord { offset, value: Bytes::new(), attributes }
+            }
+        };
+        Some(IndexValue::Record(record))
+    }
+}
+
+impl IndexValue {
+    /// Returns the record, unless this is the result of an idempotency key.
+    pub fn into_record(self) -> Option<LatestRecord> {
+        match self {
+            Self::Record(record) => Some(record),
+            Self::Result(_) => None,
+        }
+    }
+
+    /// Returns the size of a record's value.
+    pub fn get_value_bytes(&self) -> usize {
+        match self {
+            Self::Record(record) => record.value.len(),
+            Self::Result(_) => 0,
+        }
+    }
+}
+
+/// Visits the rows that `entry` adds to the key index, in order.
+pub fn visit_index_rows<'a>(entry: &'a Entry, mut visit: impl FnMut(IndexKey<'a>, RowTarget)) {
+    let Some(command) = get_command(entry) else { return };
+    if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
+        visit(IndexKey::Idempotency(key), RowTarget::Result { index: entry.index });
+    }
+    match command {
+        Command::Append { records, .. } => {
+            for (offset, record) in records.filter(|(_, record)| !record.key.is_empty()) {
+                let target = match record {
+                    RecordRef { is_tombstone: true, .. } => RowTarget::Tombstone { offset },
+                    RecordRef { expires: true, .. } => RowTarget::ExpiringRecord { offset },
+                    _ => RowTarget::Record { offset },
+                };
+                visit(IndexKey::Record(record.key), target);
+            }
+        }
+        Command::ExpireProducers(producer_ids) => {
+            for producer_id in producer_ids {
+                visit(IndexKey::ExpiredProducer(producer_id), RowTarget::PRODUCER_EXPIRY);
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,113 @@
+//! The deduplication state of one producer in one group (R16).
+
+use std::collections::VecDeque;
+
+use twinlog_consensus::{LogIndex, prefetch_front};
+
+use crate::{ProducerTag, RequestResult};
+
+/// The memory of a producer without its results: its slot in the group's table, and spare capacity.
+const PRODUCER_OVERHEAD_BYTES: usize = 96;
+/// The memory of a result without its outcome: its slot, and spare capacity.
+const RESULT_OVERHEAD_BYTES: usize = 96;
+
+/// The deduplication state of one producer in one group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Producer {
+    confirmed_sequence: u64,
+    last_activity_ms: u64,
+    /// In ascending order of sequence.
+    results: VecDeque<(u64, RequestResult)>,
+    result_bytes: usize,
+}
+
+fn get_result_bytes((_, result): &(u64, RequestResult)) -> usize {
+    RESULT_OVERHEAD_BYTES + result.outcome.len()
+}
+
+impl Producer {
+    /// Restores a producer. `results` are in ascending order of sequence.
+    pub(crate) fn new(confirmed_sequence: u64, last_activity_ms: u64, results: Vec<(u64, RequestResult)>) -> Self {
+        let result_bytes = results.iter().map(get_result_bytes).sum();
+        Self { confirmed_sequence, last_activity_ms, results: results.into(), result_bytes }
+    }
+
+    /// Drops the results that `tag` confirms, and stores that of its request.
+    pub(crate) fn record_result(&mut self, timestamp_ms: u64, tag: ProducerTag, result: RequestResult) {
+        self.last_activity_ms = self.last_activity_ms.max(timestamp_ms);
+        self.confirmed_sequence = self.confirmed_sequence.max(tag.confirmed_sequence);
+        while let Some(confirmed) = self.results.pop_front_if(|(sequence, _)| *sequence <= self.confirmed_sequence) {
+            self.result_bytes -= get_result_bytes(&confirmed);
+        }
+        // The capacity that a burst has left is not part of the producer's counted memory.
+        if self.results.capacity() > 4 * self.results.len() + 16 {
+            self.results.shrink_to(2 * self.results.len() + 1);
+        }
+        if tag.sequence <= self.confirmed_sequence {
+            return;
+        }
+        let Err(position) = self.find_result(tag.sequence) else { return };
+        if self.results.capacity() == 0 {
+            // Most producers have one unconfirmed result per group.
+            self.results.reserve_exact(1);
+        }
+        let result = (tag.sequence, result);
+        self.result_bytes += get_result_bytes(&result);
+        self.results.insert(position, result);
+    }
+
+    /// Returns the sequence up to which results have been dropped.
+    pub fn get_confirmed_sequence(&self) -> u64 {
+        self.confirmed_sequence
+    }
+
+    /// Returns the latest timestamp of the producer's commands.
+    pub fn get_last_activity_ms(&self) -> u64 {
+        self.last_activity_ms
+    }
+
+    /// Returns the index of the entry that logged the producer's highest sequence.
+    pub fn get_last_index(&self) -> LogIndex {
+        self.results.back().map_or(LogIndex(0), |(_, result)| result.index)
+    }
+
+    /// Returns the approximate memory of the producer and its results.
+    pub fn get_memory_bytes(&self) -> usize {
+        PRODUCER_OVERHEAD_BYTES + self.result_bytes
+    }
+
+    /// Returns the number of results that the producer has not confirmed.
+    pub fn get_result_count(&self) -> usize {
+        self.results.len()
+    }
+
+    /// Returns the number and the memory of the results that remain once the producer confirms `confirmed_sequence`.
+    pub fn measure_results_after(&self, confirmed_sequence: u64) -> (usize, usize) {
+        let confirmed_count = self.results.partition_point(|(sequence, _)| *sequence <= confirmed_sequence);
+        let confirmed_bytes: usize = self.results.range(..confirmed_count).map(get_result_bytes).sum();
+        (self.results.len() - confirmed_count, self.result_bytes - confirmed_bytes)
+    }
+
+    /// Returns the outcome of `sequence`, if it is logged and not confirmed.
+    pub fn get_result(&self, sequence: u64) -> Option<&RequestResult> {
+        self.find_result(sequence).ok().map(|position| &self.results[position].1)
+    }
+
+    pub(crate) fn get_results(&self) -> impl ExactSizeIterator<Item = &(u64, RequestResult)> {
+        self.results.iter()
+    }
+
+    pub(crate) fn prefetch_results(&self) {
+        prefetch_front(&self.results);
+    }
+
+    fn find_result(&self, sequence: u64) -> Result<usize, usize> {
+        // A busy group has thousands of results, and a request names a new sequence or the last one.
+        match self.results.back().map(|(last_sequence, _)| *last_sequence) {
+            Some(last_sequence) if last_sequence == sequence => return Ok(self.results.len() - 1),
+            Some(last_sequence) if last_sequence > sequence => {}
+            _ => return Err(self.results.len()),
+        }
+        self.results.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
+    }
+}

@@ -1,0 +1,94 @@
+//! Bounds the number and the memory of a group's producers.
+//!
+//! Above the soft limit, a producer that holds more than its share must confirm results before it logs another. That
+//! loses nothing. Producers are expired only above the hard limit, which their first results alone can reach.
+
+use std::cmp::Reverse;
+
+use twinlog_proto::limits::MAX_UNCONFIRMED_RESULTS;
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use crate::{AppliedState, Producer, ProducerId};
+
+/// Expiring this fraction of a limit at once amortizes the sort of the producers.
+const EXPIRED_FRACTION: usize = 16;
+
+/// The limits on the producers of one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerLimits {
+    pub max_producer_count: usize,
+    /// From this much memory on, the producers share as much again.
+    pub soft_limit_bytes: usize,
+    /// Producers are expired beyond this much memory. At least twice the soft limit.
+    pub hard_limit_bytes: usize,
+}
+
+impl ProducerLimits {
+    /// Fails if `producer`, one of `state`, may not store a further result once it has confirmed `confirmed_sequence`.
+    #[inline]
+    pub fn check_capacity(
+        &self,
+        state: &AppliedState,
+        producer: &Producer,
+        confirmed_sequence: u64,
+    ) -> Result<(), api::Error> {
+        let group_bytes = state.get_producer_bytes();
+        if group_bytes < self.soft_limit_bytes && producer.get_result_count() < MAX_UNCONFIRMED_RESULTS {
+            return Ok(());
+        }
+        let (result_count, result_bytes) = producer.measure_results_after(confirmed_sequence);
+        // A share is a part of the free memory, so producers that arrive one after another never use it up.
+        let free_bytes = self.soft_limit_bytes.saturating_mul(2).saturating_sub(group_bytes);
+        let share_bytes = free_bytes / (2 * state.get_producers().len());
+        let cause = if result_count >= MAX_UNCONFIRMED_RESULTS {
+            format!("the producer has {MAX_UNCONFIRMED_RESULTS} unconfirmed results")
+        } else if group_bytes >= self.soft_limit_bytes && result_bytes > share_bytes {
+            format!(
+                "the producer's {result_count} unconfirmed results take {result_bytes} bytes, and its limit is \
+                 {share_bytes} while the group's producers take {group_bytes} bytes of memory_budget_mb"
+            )
+        } else {
+            return Ok(());
+        };
+        let message = format!("{cause}; raise confirmed_sequence, or use idempotency_key");
+        Err(api::Error::not_applied(ErrorCode::TooManyUnconfirmed, message))
+    }
+
+    /// Returns the producers that must expire so that `state` is within the limits, with room for `requester`, who is
+    /// never among them.
+    #[inline]
+    pub fn select_excess_producers(&self, state: &AppliedState, requester: Option<ProducerId>) -> Vec<ProducerId> {
+        let mut producer_count = state.get_producers().len();
+        let mut group_bytes = state.get_producer_bytes();
+        if producer_count < self.max_producer_count && group_bytes <= self.hard_limit_bytes {
+            return Vec::new();
+        }
+        producer_count += usize::from(requester.is_some_and(|producer_id| state.get_producer(producer_id).is_none()));
+        let compute_target = |value: usize, limit: usize| match value > limit {
+            true => limit - limit / EXPIRED_FRACTION,
+            false => value,
+        };
+        let target_count = compute_target(producer_count, self.max_producer_count);
+        let target_bytes = compute_target(group_bytes, self.hard_limit_bytes);
+        if (target_count, target_bytes) == (producer_count, group_bytes) {
+            return Vec::new();
+        }
+
+        // A lack of memory expires the producers that are far above the average first. Otherwise the least recent go.
+        let large_bytes = if target_bytes < group_bytes { 2 * group_bytes / producer_count } else { usize::MAX };
+        let mut candidates: Vec<_> = state.get_producers().filter(|(id, _)| Some(*id) != requester).collect();
+        candidates.sort_unstable_by_key(|(producer_id, producer)| {
+            (Reverse(producer.get_memory_bytes().saturating_sub(large_bytes)), producer.get_last_index(), *producer_id)
+        });
+        let mut selected_ids = Vec::new();
+        for (producer_id, producer) in candidates {
+            if producer_count <= target_count && group_bytes <= target_bytes {
+                break;
+            }
+            producer_count -= 1;
+            group_bytes -= producer.get_memory_bytes();
+            selected_ids.push(producer_id);
+        }
+        selected_ids
+    }
+}

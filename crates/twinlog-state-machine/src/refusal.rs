@@ -1,0 +1,103 @@
+//! The refusals that can be the logged outcome of a request, and their encoding in version 2.
+
+use twinlog_codec::{DecodeError, Decoder, put_signed_varint, put_varint};
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+/// Why an append is refused. `index` is the position of the condition or the record in its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("min_copies is 2, and the group commits on one copy")]
+    InsufficientCopies,
+    #[error("condition {index}: the key has version {version}, expected {expected}")]
+    VersionDiffers { index: u32, version: u64, expected: u64 },
+    #[error("condition {index}: the key is absent, expected version {expected}")]
+    KeyAbsent { index: u32, expected: u64 },
+    #[error("condition {index}: the key has version {version}, expected it to be absent")]
+    KeyPresent { index: u32, version: u64 },
+    #[error("condition {index}: the next offset is {next_offset}, expected {expected}")]
+    NextOffsetDiffers { index: u32, next_offset: u64, expected: u64 },
+    #[error("record {index}: the key's value is not a 64-bit decimal integer")]
+    NotABalance { index: u32 },
+    #[error("record {index}: balance {balance} plus delta {delta} overflows 64 bits")]
+    BalanceOverflow { index: u32, balance: i64, delta: i64 },
+    #[error("record {index}: balance {balance} plus delta {delta} is below the minimum {minimum}")]
+    Overdraft { index: u32, balance: i64, delta: i64, minimum: i64 },
+}
+
+impl Refusal {
+    /// Returns the error that reports the refusal.
+    pub fn to_error(self) -> api::Error {
+        let (code, failed_index) = match self {
+            Self::InsufficientCopies => (ErrorCode::InsufficientCopies, 0),
+            Self::VersionDiffers { index, .. }
+            | Self::KeyAbsent { index, .. }
+            | Self::KeyPresent { index, .. }
+            | Self::NextOffsetDiffers { index, .. } => (ErrorCode::ConditionFailed, index),
+            Self::NotABalance { index } => (ErrorCode::NotABalance, index),
+            Self::BalanceOverflow { index, .. } => (ErrorCode::BalanceOverflow, index),
+            Self::Overdraft { index, .. } => (ErrorCode::Overdraft, index),
+        };
+        api::Error { failed_index, ..api::Error::not_applied(code, self.to_string()) }
+    }
+
+    /// Returns the kind, the index, and the other fields as signed varints.
+    pub(crate) fn encode(self) -> Vec<u8> {
+        let (kind, index, values): (u8, u32, &[i64]) = match self {
+            Self::InsufficientCopies => (0, 0, &[]),
+            Self::VersionDiffers { index, version, expected } => (1, index, &[version as i64, expected as i64]),
+            Self::KeyAbsent { index, expected } => (2, index, &[expected as i64]),
+            Self::KeyPresent { index, version } => (3, index, &[version as i64]),
+            Self::NextOffsetDiffers { index, next_offset, expected } => {
+                (4, index, &[next_offset as i64, expected as i64])
+            }
+            Self::NotABalance { index } => (5, index, &[]),
+            Self::BalanceOverflow { index, balance, delta } => (6, index, &[balance, delta]),
+            Self::Overdraft { index, balance, delta, minimum } => (7, index, &[balance, delta, minimum]),
+        };
+        let mut output = vec![kind];
+        put_varint(&mut output, index.into());
+        values.iter().for_each(|value| put_signed_varint(&mut output, *value));
+        output
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        let kind = decoder.read_u8()?;
+        let index = decoder.read_varint()? as u32;
+        let mut read_value = || decoder.read_signed_varint();
+        Ok(match kind {
+            0 => Self::InsufficientCopies,
+            1 => Self::VersionDiffers { index, version: read_value()? as u64, expected: read_value()? as u64 },
+            2 => Self::KeyAbsent { index, expected: read_value()? as u64 },
+            3 => Self::KeyPresent { index, version: read_value()? as u64 },
+            4 => Self::NextOffsetDiffers { index, next_offset: read_value()? as u64, expected: read_value()? as u64 },
+            5 => Self::NotABalance { index },
+            6 => Self::BalanceOverflow { index, balance: read_value()?, delta: read_value()? },
+            7 => Self::Overdraft { index, balance: read_value()?, delta: read_value()?, minimum: read_value()? },
+            _ => return Err(DecodeError("the kind of a refusal is unknown")),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_have_their_golden_bytes() {
+        let cases: [(Refusal, &[u8]); 8] = [
+            (Refusal::InsufficientCopies, &[0, 0]),
+            (Refusal::VersionDiffers { index: 9, version: 2, expected: u64::MAX }, &[1, 9, 4, 1]),
+            (Refusal::KeyAbsent { index: 9, expected: 3 }, &[2, 9, 6]),
+            (Refusal::KeyPresent { index: 9, version: 3 }, &[3, 9, 6]),
+            (Refusal::NextOffsetDiffers { index: 9, next_offset: 2, expected: 3 }, &[4, 9, 4, 6]),
+            (Refusal::NotABalance { index: 128 }, &[5, 128, 1]),
+            (Refusal::BalanceOverflow { index: 9, balance: 1, delta: -1 }, &[6, 9, 2, 1]),
+            (Refusal::Overdraft { index: 9, balance: 10, delta: -30, minimum: 0 }, &[7, 9, 20, 59, 0]),
+        ];
+        for (refusal, expected_bytes) in cases {
+            assert_eq!(refusal.encode(), expected_bytes);
+            assert_eq!(Refusal::decode(expected_bytes), Ok(refusal));
+        }
+    }
+}
