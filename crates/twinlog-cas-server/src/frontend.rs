@@ -186,6 +186,7 @@ impl Frontend {
             ),
         }];
         causes.extend(self.monitor.list_absent_peers());
+        causes.extend(self.monitor.list_slow_peers());
         causes.join("; ")
     }
 

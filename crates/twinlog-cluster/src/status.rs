@@ -67,6 +67,8 @@ pub struct NodeSummary {
     pub fault: Option<NodeFault>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
+    /// Why it failed, if the node says so.
+    pub store_error: String,
     /// True while the node refuses appends for lack of disk space.
     pub is_disk_full: bool,
     /// The bytes that the node can store before its disk is full. If negative, the bytes that must be freed.
@@ -267,6 +269,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             error: report.and_then(|report| report.as_ref().err().cloned()),
             fault: faults.remove(&node.node_id),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
+            store_error: status.map(|status| status.store_error.clone()).unwrap_or_default(),
             is_disk_full: status.is_some_and(is_disk_full),
             spare_disk_bytes: status.and_then(|status| status.disk_space).map(|space| space.spare_bytes),
             damaged_replica_count: status

@@ -87,7 +87,19 @@ impl NodeContext {
         let _permit = self.intake.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
         let (reply, result) = oneshot::channel();
         self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply, _permit });
-        result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()))
+        let mut result = result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()));
+        self.add_store_error(&mut result);
+        result
+    }
+
+    /// Tells the caller of a group that cannot serve why the witness store fails, which the shard does not know.
+    pub fn add_store_error(&self, result: &mut call_reply::Result) {
+        if let call_reply::Result::Error(error) = result
+            && matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded)
+            && let Some(store_error) = self.witness.get_latest_error()
+        {
+            error.message = format!("{}; {store_error}", error.message);
+        }
     }
 
     /// Executes an operator's request on this node's shard.
@@ -113,8 +125,9 @@ impl NodeContext {
         status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
         let group_count = self.metadata.get_current().map_or(0, |metadata| metadata.groups.len());
         status.gauges.insert("cluster_groups".into(), group_count as u64);
-        let store_unreachable = self.metadata.is_store_unreachable();
-        Ok(NodeStatus { info: Some(self.get_node_info()), store_unreachable, ..status })
+        let store_error = self.metadata.get_store_error();
+        let (store_unreachable, store_error) = (store_error.is_some(), store_error.unwrap_or_default());
+        Ok(NodeStatus { info: Some(self.get_node_info()), store_unreachable, store_error, ..status })
     }
 }
 

@@ -2,10 +2,7 @@
 
 use std::{
     collections::HashSet,
-    sync::{
-        Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
@@ -22,8 +19,10 @@ use crate::NodeError;
 
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A store that needs longer for one read could not take a failover either.
+/// A store that needs longer for a read and a write could not take a failover either.
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A poll writes to the store if the node has not done so for this long.
+const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -38,7 +37,8 @@ pub(crate) struct MetadataCache {
     update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
     refresh_request: Notify,
-    is_store_unreachable: AtomicBool,
+    /// Why the latest poll or check of the store failed.
+    store_error: Mutex<Option<String>>,
 }
 
 impl MetadataCache {
@@ -66,7 +66,7 @@ impl MetadataCache {
             update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
             refresh_request: Notify::new(),
-            is_store_unreachable: AtomicBool::new(false),
+            store_error: Mutex::new(None),
         })
     }
 
@@ -103,9 +103,13 @@ impl MetadataCache {
         self.current.subscribe()
     }
 
-    /// Returns whether the latest poll failed, or found that the store does not hold this cluster.
-    pub fn is_store_unreachable(&self) -> bool {
-        self.is_store_unreachable.load(Relaxed)
+    /// Returns why the latest poll failed. It also fails if the store does not hold this cluster, or refuses writes.
+    pub fn get_store_error(&self) -> Option<String> {
+        self.store_error.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn set_store_error(&self, error: Option<String>) {
+        *self.store_error.lock().unwrap_or_else(PoisonError::into_inner) = error;
     }
 
     /// Makes [`Self::poll_store`] check the store now.
@@ -160,11 +164,11 @@ impl MetadataCache {
     pub async fn poll_store(self: Arc<Self>, witness: Witness, poll_interval: Duration) {
         let mut last_error = None;
         loop {
-            let error = self.refresh_from_store(&witness).await.err();
+            let error = self.use_store(&witness, MAX_WRITE_AGE).await.err();
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                 tracing::error!(error, "cannot use the witness store; groups cannot fail over while this lasts");
             }
-            self.is_store_unreachable.store(error.is_some(), Relaxed);
+            self.set_store_error(error.clone());
             last_error = error;
             let interval = match self.get_current() {
                 Some(_) => poll_interval,
@@ -176,12 +180,25 @@ impl MetadataCache {
         }
     }
 
-    /// Reads from the store now, and returns why that failed.
+    /// Reads from the store and writes to it now, and returns why that failed.
     pub async fn check_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
-        let result = timeout(STORE_CHECK_TIMEOUT, self.refresh_from_store(witness)).await;
-        let result = result.unwrap_or_else(|_| Err(format!("no answer within {STORE_CHECK_TIMEOUT:?}")));
-        self.is_store_unreachable.store(result.is_err(), Relaxed);
+        let result = timeout(STORE_CHECK_TIMEOUT, self.use_store(witness, Duration::ZERO)).await;
+        let result = result.unwrap_or_else(|_| match witness.get_latest_error() {
+            Some(error) => Err(error.to_string()),
+            None => Err(format!("no answer within {STORE_CHECK_TIMEOUT:?}")),
+        });
+        self.set_store_error(result.clone().err());
         result
+    }
+
+    /// Does what a failover needs: a read, and a write unless one has succeeded within `max_write_age`.
+    async fn use_store(self: &Arc<Self>, witness: &Witness, max_write_age: Duration) -> Result<(), String> {
+        self.refresh_from_store(witness).await?;
+        if self.get_current().is_none() {
+            return Ok(());
+        }
+        let result = witness.check_writes(self.node_id, max_write_age).await;
+        result.map_err(|error| format!("the store answers reads, but a write fails: {}", error.get_reason()))
     }
 
     async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {

@@ -10,20 +10,36 @@ use tokio::time::Instant;
 
 use crate::{Key, Operation, Outcome, Store, StoreError, Witness, codec::encode_value};
 
-/// A store that remembers whether its latest conditional write was applied.
+/// A store that remembers the results of its latest requests.
 pub(crate) struct ObservedStore {
     store: Arc<dyn Store>,
-    /// `None` before the first write, and after one that failed.
-    last_write_time: Mutex<Option<Instant>>,
+    results: Mutex<LatestResults>,
+}
+
+#[derive(Default)]
+struct LatestResults {
+    /// When a conditional write was applied. `None` before the first write, and after one that failed.
+    write_time: Option<Instant>,
+    /// `None` if the latest request succeeded.
+    error: Option<StoreError>,
 }
 
 impl ObservedStore {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, last_write_time: Mutex::new(None) }
+        Self { store, results: Mutex::default() }
     }
 
-    fn lock_last_write_time(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.last_write_time.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_results(&self) -> MutexGuard<'_, LatestResults> {
+        self.results.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn find_error(result: &Result<Vec<Outcome>, StoreError>) -> Option<&StoreError> {
+    match result {
+        Ok(outcomes) => {
+            outcomes.iter().find_map(|outcome| if let Outcome::Unknown(error) = outcome { Some(error) } else { None })
+        }
+        Err(error) => Some(error),
     }
 }
 
@@ -34,13 +50,12 @@ impl Store for ObservedStore {
             .iter()
             .any(|(_, operation)| matches!(operation, Operation::Create { .. } | Operation::CompareAndSwap { .. }));
         let result = self.store.execute(operations).await;
-        if has_write {
-            let outcomes = result.as_deref().unwrap_or_default();
-            if result.is_err() || outcomes.iter().any(|outcome| matches!(outcome, Outcome::Unknown(_))) {
-                *self.lock_last_write_time() = None;
-            } else if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Written(_))) {
-                *self.lock_last_write_time() = Some(Instant::now());
-            }
+        let mut results = self.lock_results();
+        results.error = find_error(&result).cloned();
+        if has_write && results.error.is_some() {
+            results.write_time = None;
+        } else if result.iter().flatten().any(|outcome| matches!(outcome, Outcome::Written(_))) {
+            results.write_time = Some(Instant::now());
         }
         result
     }
@@ -55,10 +70,15 @@ impl Store for ObservedStore {
 }
 
 impl Witness {
+    /// Returns why the latest completed request failed, or `None` if it succeeded.
+    pub fn get_latest_error(&self) -> Option<StoreError> {
+        self.get_observed_store().lock_results().error.clone()
+    }
+
     /// Succeeds if the store accepts writes. It writes a key of the node `node_id`, unless the latest write of
     /// this client was applied and is at most `max_age` old.
     pub async fn check_writes(&self, node_id: u32, max_age: Duration) -> Result<(), StoreError> {
-        let last_write_time = *self.get_observed_store().lock_last_write_time();
+        let last_write_time = self.get_observed_store().lock_results().write_time;
         if last_write_time.is_some_and(|time| time.elapsed() < max_age) {
             return Ok(());
         }

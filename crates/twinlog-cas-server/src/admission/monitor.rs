@@ -27,6 +27,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A process with a current directory waits this long for the second report. It is a second line of
 /// defence, against a restart marker that was restored together with the directory.
 const OPTIONAL_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Above this round trip between the processes, elections time out before their votes arrive.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 pub struct PeerMonitor {
     index: usize,
@@ -42,12 +44,19 @@ struct State {
     reports: Reports,
     /// The latest report of each other process, which a failed request does not remove.
     last_reports: [Option<ProcessReport>; PROCESS_COUNT],
+    /// How long the latest report of each other process took.
+    latencies: [Duration; PROCESS_COUNT],
 }
 
 impl PeerMonitor {
     pub fn new(index: usize, directory: DirectoryState, log_store: LogStore, peers: Peers) -> Self {
         let reports = std::array::from_fn(|_| Err("no reply yet".into()));
-        let state = watch::Sender::new(State { directory, reports, last_reports: [None; PROCESS_COUNT] });
+        let state = watch::Sender::new(State {
+            directory,
+            reports,
+            last_reports: [None; PROCESS_COUNT],
+            latencies: Default::default(),
+        });
         Self { index, log_store, peers, state, poll_requests: Default::default() }
     }
 
@@ -62,6 +71,7 @@ impl PeerMonitor {
     async fn poll_peer(&self, index: usize) -> Infallible {
         let mut has_logged_failure = false;
         loop {
+            let start = Instant::now();
             let result = timeout(REPORT_TIMEOUT, self.peers.get_peer(index as u64).request_report()).await;
             let result = match result {
                 Ok(result) => result.map_err(|error| error.to_string()),
@@ -76,6 +86,7 @@ impl PeerMonitor {
             self.state.send_modify(|state| {
                 if let Ok(report) = result {
                     state.last_reports[index] = Some(report);
+                    state.latencies[index] = start.elapsed();
                 }
                 state.reports[index] = result;
             });
@@ -161,6 +172,15 @@ impl PeerMonitor {
             Ok(_) => Some(format!("process {index} is not admitted, and its log says why")),
         };
         self.list_other_indexes().filter_map(describe_absence).collect()
+    }
+
+    /// Describes each other process that answers too late for an election.
+    pub fn list_slow_peers(&self) -> Vec<String> {
+        let state = self.state.borrow();
+        let is_slow = |index: &usize| state.reports[*index].is_ok() && state.latencies[*index] > MAX_ROUND_TRIP;
+        let describe_peer =
+            |index| format!("process {index} needs longer than the limit of {MAX_ROUND_TRIP:?} to answer");
+        self.list_other_indexes().filter(is_slow).map(describe_peer).collect()
     }
 
     /// Fails unless a Raft message comes from the process that this one reaches as `sender_index`.

@@ -170,3 +170,68 @@ fn check_admitted_processes(reports: &Reports) -> Result<(), Obstacle> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::ProcessDetails, *};
+    use crate::raft::{LogPosition, Vote};
+
+    fn create_log_id(index: u64) -> LogId {
+        LogId { leader_id: LeaderId { term: 1, node_id: 0 }, index }
+    }
+
+    /// Returns the reports of processes that know each other, from each one's directory and last log index.
+    fn create_reports(processes: [(DirectoryState, Option<u64>); PROCESS_COUNT]) -> Reports {
+        std::array::from_fn(|index| {
+            let (directory, last_index) = processes[index];
+            let vote =
+                last_index.map(|_| Vote { leader_id: LeaderId { term: 5, node_id: index as u64 }, committed: true });
+            let details = ProcessDetails {
+                boot_id: index as u64,
+                service_id: None,
+                directory,
+                required_log_id: None,
+                known_boot_ids: [Some(0), Some(1), Some(2)],
+            };
+            let position = LogPosition { vote, last_log_id: last_index.map(create_log_id) };
+            Ok(ProcessReport { position, details: Some(details) })
+        })
+    }
+
+    fn get_details(reports: &mut Reports, index: usize) -> &mut ProcessDetails {
+        reports[index].as_mut().unwrap().details.as_mut().unwrap()
+    }
+
+    fn decide_on_first(reports: &Reports) -> Result<Admission, Obstacle> {
+        decide_admission(0, reports[0].as_ref().unwrap(), reports)
+    }
+
+    #[test]
+    fn empty_process_adopts_the_highest_vote_and_the_log_that_another_has_yet_to_receive() {
+        use DirectoryState::*;
+        let mut reports = create_reports([(Empty, None), (Admitted, Some(3)), (Admitted, Some(4))]);
+        get_details(&mut reports, 1).required_log_id = Some(create_log_id(9));
+        let admission = decide_on_first(&reports).unwrap();
+        assert_eq!(admission.required_log_id, Some(create_log_id(9)));
+        assert_eq!(admission.highest_leader_id, Some(LeaderId { term: 5, node_id: 2 }));
+        assert!(admission.may_have_lost_entries && !admission.is_new_service);
+    }
+
+    #[test]
+    fn two_empty_directories_are_a_first_start_only_until_the_first_leader() {
+        use DirectoryState::*;
+        let decide =
+            |last_index| decide_on_first(&create_reports([(Empty, None), (Empty, None), (Admitted, Some(last_index))]));
+        assert!(decide(0).unwrap().is_new_service);
+        assert_eq!(decide(1), Err(Obstacle::LostDirectories(vec![(0, Empty), (1, Empty)])));
+    }
+
+    #[test]
+    fn process_stays_out_while_the_others_disagree_on_a_member() {
+        use DirectoryState::*;
+        let mut reports = create_reports([(Unverified, Some(3)), (Admitted, Some(3)), (Admitted, Some(3))]);
+        assert!(decide_on_first(&reports).is_ok());
+        get_details(&mut reports, 1).known_boot_ids[2] = Some(7);
+        assert_eq!(decide_on_first(&reports), Err(Obstacle::NotRecognized { index: 2, observer_index: 1 }));
+    }
+}

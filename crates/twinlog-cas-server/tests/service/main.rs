@@ -76,6 +76,15 @@ impl TestService {
         }
     }
 
+    /// Adds `round_trip_ms` to each link between two processes.
+    fn set_round_trip(&self, round_trip_ms: u32) {
+        let delay = DirectionFaults { delay_ms: round_trip_ms / 2, ..DirectionFaults::default() };
+        let rule = LinkRule { remotes: self.service.get_addresses(), outbound: delay, inbound: delay };
+        for injector in &self.injectors {
+            injector.set_faults(FaultFile { links: vec![rule.clone()], ..FaultFile::default() });
+        }
+    }
+
     fn set_witness_faults(&self, witness: WitnessFaults) {
         for injector in &self.injectors {
             injector.set_faults(FaultFile { witness, ..FaultFile::default() });
@@ -218,6 +227,26 @@ async fn process_that_loses_both_others_answers_no_further_probe() {
         test.isolate_process(index);
         assert!(store.probe().await.is_err(), "is_leader is {is_leader}");
     }
+}
+
+#[tokio::test]
+async fn leader_is_replaced_at_the_largest_supported_round_trip() {
+    let mut test = TestService::start().await;
+    test.set_round_trip(100);
+    let store = test.connect();
+    let first_count = increment_counter(&store).await;
+    test.service.stop_server(test.find_leader().await).await.unwrap();
+    assert!(increment_counter(&store).await > first_count);
+}
+
+#[tokio::test]
+async fn round_trip_above_the_limit_is_named() {
+    let mut test = TestService::start().await;
+    test.set_round_trip(400);
+    let leader = test.find_leader().await;
+    test.service.stop_server(leader).await.unwrap();
+    let has_cause = async || test.get_status((leader + 1) % PROCESS_COUNT).await.problem.contains("limit of 100ms");
+    wait_until("the status names the round trip", has_cause).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! A witness that is down, slow or loses replies.
 
+use twinlog_cluster::ClusterStatus;
 use twinlog_harness::{history::Outcome, wait::wait_until};
 
 use crate::scenario::*;
@@ -106,12 +107,19 @@ async fn store_that_has_lost_a_fence_refuses_until_it_is_rebuilt() {
     };
     wait_until("every running process to log the refusal", CONDITION_TIMEOUT, is_refusal_logged).await.unwrap();
     for arguments in ["get --group 0 alice", debit] {
-        let (is_success, text) = run_command(arguments);
-        assert!(!is_success && text.contains("not applied"), "{arguments}: {text}");
+        let is_refusal_reported = async || {
+            let (is_success, text) = run_command(arguments);
+            assert!(!is_success, "{arguments}: {text}");
+            text.contains("not applied") && text.contains("the store is lost")
+        };
+        wait_until(arguments, CONDITION_TIMEOUT, is_refusal_reported).await.unwrap();
     }
+    cluster.undo_fault(pause).await.unwrap();
+    let has_refusal =
+        |status: &ClusterStatus| status.nodes.iter().all(|node| node.store_error.contains("the store is lost"));
+    cluster.wait_for_status("the status to show the refusal", has_refusal).await;
 
     // The procedure of the runbook.
-    cluster.undo_fault(pause).await.unwrap();
     let wipe = cluster.inject("wipe --target witness").await;
     cluster.undo_fault(wipe).await.unwrap();
     assert_output("cluster rebuild-store --timeout 120s", "");

@@ -103,6 +103,9 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let header =
         format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "RELEASE", "STATE"]);
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
+    if let Some(node) = status.nodes.iter().find(|node| !node.store_error.is_empty()) {
+        print_line(format_args!("\nnode {} cannot use the witness store: {}", node.node_id, node.store_error))?;
+    }
 
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
     let single_copy_rows = status.single_copy_groups.iter().map(|group| {
