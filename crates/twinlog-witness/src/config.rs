@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use twinlog_net::{Network, TlsOptions, parse_address};
 
 use crate::{
-    ProbeConfig, SchedulerConfig, Store, Witness, WitnessError,
+    ProbeConfig, RecordSchedule, SchedulerConfig, Store, Witness, WitnessError,
     backend::{
         cas::CasStore,
         etcd::{EtcdStore, MAX_TRANSACTION_OPERATIONS},
         s3::S3Store,
     },
+    node_record::RECORD_OPERATION_COUNT,
 };
 
 const MAX_PREFIX_BYTES: usize = 128;
@@ -40,6 +41,9 @@ pub struct WitnessConfig {
     pub prefix: String,
     /// The most probes per second from the whole cluster (R9). The default depends on the backend.
     pub probe_budget: Option<u32>,
+    /// The most writes of node records per second from the whole cluster (R17). The default depends on the backend.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub record_budget: Option<u32>,
     /// For how long a probe reply lets a solo leader acknowledge writes without another probe (R9).
     #[serde(with = "humantime_serde")]
     pub contact_grace: Duration,
@@ -81,6 +85,7 @@ impl Default for WitnessConfig {
             endpoints: Vec::new(),
             prefix: "twinlog".into(),
             probe_budget: None,
+            record_budget: None,
             contact_grace: Duration::ZERO,
             bucket: None,
             region: None,
@@ -138,6 +143,9 @@ impl WitnessConfig {
         if self.probe_budget == Some(0) {
             return Err("probe_budget must be at least 1, but is 0".into());
         }
+        if self.record_budget == Some(0) {
+            return Err("record_budget must be at least 1, but is 0".into());
+        }
         if self.bucket.is_some() != (self.backend == Backend::S3) {
             return Err("bucket (--witness-bucket) is required for the s3 backend, and invalid for the others".into());
         }
@@ -172,7 +180,7 @@ impl WitnessConfig {
         match self.backend {
             Backend::Cas => SchedulerConfig::default(),
             Backend::Etcd => SchedulerConfig {
-                max_batch_calls: MAX_TRANSACTION_OPERATIONS,
+                max_batch_calls: MAX_TRANSACTION_OPERATIONS - RECORD_OPERATION_COUNT,
                 min_timeout: Duration::from_millis(400),
                 ..SchedulerConfig::default()
             },
@@ -185,6 +193,18 @@ impl WitnessConfig {
                 ..SchedulerConfig::default()
             },
         }
+    }
+
+    /// Returns how often a node writes its record, with the backend's default budget if none is set.
+    pub fn get_record_schedule(&self) -> RecordSchedule {
+        let schedule = match self.backend {
+            Backend::Cas => RecordSchedule::default(),
+            // Each write leaves a revision until the next compaction.
+            Backend::Etcd => RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200 },
+            // Each write is a billed request.
+            Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20 },
+        };
+        RecordSchedule { record_budget: self.record_budget.unwrap_or(schedule.record_budget), ..schedule }
     }
 
     /// Returns the settings of the probe scheduler, with the backend's default budget if none is set.

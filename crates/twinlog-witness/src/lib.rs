@@ -9,6 +9,7 @@ mod backend;
 mod codec;
 mod config;
 mod metadata;
+mod node_record;
 mod race_check;
 mod scheduler;
 mod store;
@@ -21,6 +22,7 @@ pub use backend::{
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use metadata::{MetadataSummary, StoredMetadata};
+pub use node_record::RecordSchedule;
 pub use scheduler::{
     BatchId, BatchResult, Priority, ProbeConfig, ProbeId, ProbeScheduler, ProbeTicket, RegisterBatch,
     RegisterScheduler, SchedulerConfig, SchedulerStatistics,

@@ -10,12 +10,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use twinlog_consensus::{
-    GroupId, Register, RegisterReply, RegisterRequest, RegisterVersion, StoreId, VersionedRegister,
+    GroupId, RecordKey, RecordReading, RecordRequest, Register, RegisterReply, RegisterRequest, RegisterVersion,
+    StoreId, VersionedRegister,
 };
 
 use crate::{
     BatchResult, Key, Operation, Outcome, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
     codec::{decode_value, encode_value},
+    node_record::{convert_record_outcomes, list_record_operations},
     write_check::ObservedStore,
 };
 
@@ -71,13 +73,33 @@ impl Witness {
 
     /// Executes a batch of the scheduler. A failure yields [`RegisterReply::Unknown`].
     pub async fn execute_batch(&self, batch: RegisterBatch) -> BatchResult {
-        let result = timeout(BATCH_TIMEOUT, self.execute_calls(&batch.calls)).await;
+        self.execute_batch_with(batch, Vec::new()).await.0
+    }
+
+    /// Does the same, and reads the record of `key` in the same request (R17).
+    pub async fn execute_checked_batch(
+        &self,
+        batch: RegisterBatch,
+        key: RecordKey,
+    ) -> (BatchResult, Option<RecordReading>) {
+        let operations = list_record_operations(key, &RecordRequest::Read).into();
+        let (result, outcomes) = self.execute_batch_with(batch, operations).await;
+        (result, convert_record_outcomes(key, RecordRequest::Read, outcomes).ok())
+    }
+
+    /// Also returns the outcomes of `extra_operations`, or none after a failure.
+    async fn execute_batch_with(
+        &self,
+        batch: RegisterBatch,
+        extra_operations: Vec<(Key, Operation)>,
+    ) -> (BatchResult, Vec<Outcome>) {
+        let result = timeout(BATCH_TIMEOUT, self.execute_calls(&batch.calls, extra_operations)).await;
         let result = result.unwrap_or_else(|_| Err(create_timeout_error(BATCH_TIMEOUT)));
-        let replies = result.unwrap_or_else(|error| {
+        let (replies, extra_outcomes) = result.unwrap_or_else(|error| {
             tracing::warn!(%error, call_count = batch.calls.len(), "register calls failed");
-            vec![RegisterReply::Unknown; batch.calls.len()]
+            (vec![RegisterReply::Unknown; batch.calls.len()], Vec::new())
         });
-        BatchResult { id: batch.id, replies }
+        (BatchResult { id: batch.id, replies }, extra_outcomes)
     }
 
     /// Sends one probe (R9), and succeeds when the store has answered it.
@@ -107,11 +129,16 @@ impl Witness {
         Ok(outcomes.iter().map(|outcome| matches!(outcome, Outcome::Written(_))).collect())
     }
 
-    async fn execute_calls(&self, calls: &[(GroupId, RegisterRequest)]) -> Result<Vec<RegisterReply>, StoreError> {
-        let outcomes = self.store.execute(calls.iter().map(convert_call).collect()).await?;
+    async fn execute_calls(
+        &self,
+        calls: &[(GroupId, RegisterRequest)],
+        extra_operations: Vec<(Key, Operation)>,
+    ) -> Result<(Vec<RegisterReply>, Vec<Outcome>), StoreError> {
+        let mut outcomes = self.store.execute(calls.iter().map(convert_call).chain(extra_operations).collect()).await?;
         if let Some(Outcome::Unknown(error)) = outcomes.iter().find(|outcome| matches!(outcome, Outcome::Unknown(_))) {
             tracing::warn!(%error, "a register call failed");
         }
+        let extra_outcomes = outcomes.split_off(calls.len().min(outcomes.len()));
         let mut replies = self.convert_outcomes(calls, outcomes).await?;
         for ((group_id, request), reply) in calls.iter().zip(&mut replies) {
             if let (RegisterRequest::Create { register }, RegisterReply::Missing | RegisterReply::Conflict) =
@@ -120,7 +147,7 @@ impl Witness {
                 *reply = self.replace_invalid_register(*group_id, register).await?;
             }
         }
-        Ok(replies)
+        Ok((replies, extra_outcomes))
     }
 
     /// Completes a create that found a value. An invalid value counts as a missing register, so the
@@ -173,7 +200,7 @@ impl Witness {
     /// Returns whether a value of `store_id` that was just read or written can be trusted.
     ///
     /// On some stores a compare-and-swap creates an absent key, so a stale leader could create a
-    /// register in an emptied store. Nodes never write the identity key. If it exists after an
+    /// register in an emptied store. Nodes never create the identity key. If it exists after an
     /// operation, the store had not been emptied before that operation.
     pub(crate) async fn check_identity(&self, store_id: StoreId) -> Result<bool, StoreError> {
         if self.store.refuses_cas_on_absent_key().await {
@@ -259,7 +286,7 @@ fn create_timeout_error(duration: Duration) -> StoreError {
     StoreError::Unavailable(format!("no reply within {duration:?}"))
 }
 
-fn get_identity_key(store_id: StoreId) -> Key {
+pub(crate) fn get_identity_key(store_id: StoreId) -> Key {
     Key::Named(format!("identity/{:016x}", store_id.0))
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     NodeRecord, RecordContext, RecordKeeper, RecordOutput, RecordReading, RecordRequest, RecordStamp, RecordTicket,
-    keeper::{PendingCall, Proposal, Standing},
+    keeper::{MAX_FAILED_CLAIMS, PendingCall, Proposal, Standing},
 };
 use crate::MonotonicTime;
 
@@ -71,16 +71,7 @@ impl RecordKeeper {
 
     /// Each attempt gets a stamp of its own, so that a late write cannot repeat a value that a rollback has undone.
     fn propose_stamp(&mut self, context: &mut RecordContext) {
-        self.standing = match self.standing {
-            Standing::Claiming { attempt_count } => {
-                Standing::Claiming { attempt_count: attempt_count.saturating_add(1) }
-            }
-            Standing::Watching { .. } if self.failure_count > 0 => Standing::Claiming { attempt_count: 1 },
-            standing => standing,
-        };
-        let last_counter = self.state.proposed_stamps.last().map_or(0, |stamp| stamp.counter);
-        let counter = last_counter.max(self.get_newest_counter()).saturating_add(1);
-        let stamp = RecordStamp { counter, nonce: context.nonce };
+        let stamp = RecordStamp { counter: self.get_highest_counter().saturating_add(1), nonce: context.nonce };
         if self.state.proposed_stamps.len() >= MAX_PROPOSED_STAMPS {
             self.state.proposed_stamps.remove(0);
         }
@@ -121,7 +112,15 @@ impl RecordKeeper {
     }
 
     fn fail_call(&mut self, now: MonotonicTime) {
-        self.call = None;
+        if self.call.take().is_some_and(|call| !call.is_read) {
+            self.standing = match self.standing {
+                Standing::Watching { .. } => Standing::Claiming { failed_write_count: 1 },
+                Standing::Claiming { failed_write_count } => {
+                    Standing::Claiming { failed_write_count: MAX_FAILED_CLAIMS.min(failed_write_count + 1) }
+                }
+                standing => standing,
+            };
+        }
         self.is_observation_current = false;
         let delay = if self.failure_count == 0 { MIN_RETRY_DELAY } else { self.get_interval(self.config.period) };
         self.next_read_at = now + delay;

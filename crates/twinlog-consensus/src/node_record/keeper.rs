@@ -10,7 +10,7 @@ use crate::MonotonicTime;
 
 /// After this many failed writes, a process whose disk is current calls registers without having written the record.
 /// A store that only answers reads then still lets a rebooted follower rejoin.
-pub(super) const MAX_CLAIM_ATTEMPTS: u8 = 3;
+pub(super) const MAX_FAILED_CLAIMS: u8 = 3;
 
 /// R17 for one process.
 ///
@@ -48,7 +48,7 @@ pub(super) enum Standing {
     /// The record is this disk's. The process that wrote it may still run on a copy, and would soon write again.
     Watching { until: MonotonicTime },
     /// Nothing speaks against the disk, and the process tries to write the record.
-    Claiming { attempt_count: u8 },
+    Claiming { failed_write_count: u8 },
     /// The store has held only this process's values since `first_counter`.
     Claimed { first_counter: u64 },
     /// Another copy of the disk has written the record. It was seen to change `change_count` times.
@@ -77,7 +77,11 @@ impl RecordKeeper {
         let mut keeper = Self {
             config,
             state,
-            standing: if is_disk_vouched_for { Standing::Claiming { attempt_count: 0 } } else { Standing::Unchecked },
+            standing: if is_disk_vouched_for {
+                Standing::Claiming { failed_write_count: 0 }
+            } else {
+                Standing::Unchecked
+            },
             newest: None,
             is_observation_current: false,
             store_loss: None,
@@ -102,7 +106,7 @@ impl RecordKeeper {
         }
         self.state = RecordState { store_id: config.store_id, ..RecordState::default() };
         self.standing = match self.standing {
-            Standing::Claiming { .. } | Standing::Claimed { .. } => Standing::Claiming { attempt_count: 0 },
+            Standing::Claiming { .. } | Standing::Claimed { .. } => Standing::Claiming { failed_write_count: 0 },
             Standing::Unchecked | Standing::Watching { .. } => Standing::Unchecked,
             // The other copy must get the chance to write the new record first.
             Standing::Superseded { verdict, change_count, .. } => {
@@ -154,6 +158,17 @@ impl RecordKeeper {
         self.state.confirmed_stamp.counter
     }
 
+    /// Returns the highest counter that this disk has proposed, or has seen in the store.
+    pub fn get_highest_counter(&self) -> u64 {
+        let proposed_counter = self.state.proposed_stamps.last().map_or(0, |stamp| stamp.counter);
+        proposed_counter.max(self.get_newest_counter())
+    }
+
+    /// Returns the key of the record in the current store.
+    pub fn get_key(&self) -> RecordKey {
+        RecordKey { store_id: self.config.store_id, replica_id: self.config.process_id.replica_id }
+    }
+
     /// Returns whether a graceful stop has nothing to wait for: its write has succeeded, or none can.
     pub fn is_stop_recorded(&self) -> bool {
         let is_claimed = matches!(self.standing, Standing::Claimed { .. });
@@ -185,17 +200,15 @@ impl RecordKeeper {
     pub(super) fn is_claim_settled(&self) -> bool {
         match self.standing {
             Standing::Claimed { .. } => true,
-            Standing::Claiming { attempt_count } => !self.config.may_write || attempt_count > MAX_CLAIM_ATTEMPTS,
+            Standing::Claiming { failed_write_count } => {
+                !self.config.may_write || failed_write_count == MAX_FAILED_CLAIMS
+            }
             _ => false,
         }
     }
 
     pub(super) fn is_revocation_due(&self) -> bool {
         matches!(self.store_loss, Some(StoreLoss::RolledBack { .. }))
-    }
-
-    pub(super) fn get_key(&self) -> RecordKey {
-        RecordKey { store_id: self.config.store_id, replica_id: self.config.process_id.replica_id }
     }
 
     /// Returns the highest counter that the store is known to have held.

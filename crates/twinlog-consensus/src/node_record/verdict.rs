@@ -109,7 +109,7 @@ impl RecordKeeper {
             }
             (Standing::Unchecked, None) => {
                 self.standing = match record.map(|record| self.get_watch_duration(context, record)) {
-                    None | Some(Duration::ZERO) => Standing::Claiming { attempt_count: 0 },
+                    None | Some(Duration::ZERO) => Standing::Claiming { failed_write_count: 0 },
                     Some(duration) => Standing::Watching { until: context.now + duration },
                 };
             }

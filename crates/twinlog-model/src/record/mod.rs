@@ -90,9 +90,9 @@ impl Model for RecordScenario {
     }
 }
 
-/// Checks every interleaving of `scenario` within its bounds. A counterexample is a shortest one, or nearly so.
+/// Checks every interleaving of `scenario` within its bounds, depth first.
 pub fn check_record_scenario(scenario: &RecordScenario, thread_count: usize) -> Result<Statistics, Counterexample> {
-    let checker = scenario.clone().checker().threads(thread_count).spawn_bfs().join();
+    let checker = scenario.clone().checker().threads(thread_count).spawn_dfs().join();
     let Some(path) = checker.discovery(PROPERTY_NAME) else {
         return Ok(Statistics { state_count: checker.unique_state_count(), step_count: checker.state_count() });
     };

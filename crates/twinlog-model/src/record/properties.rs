@@ -4,6 +4,9 @@ use twinlog_consensus::{BootId, DiskVerdict, NodeRecord, RecordOutput, RecordSta
 
 use super::world::{Call, RecordWorld, Store};
 
+/// A process may go on without having written the record only after this many failed writes.
+const MIN_TIMEOUTS_WITHOUT_RECORD: u8 = 3;
+
 /// Stands for the data on a disk. A stamp stands for everything that its writer had acknowledged by then.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct DiskHistory {
@@ -99,7 +102,8 @@ impl RecordWorld {
         if let Some(write) = disk.history.find_missing_write(store).filter(|_| !disk.history.is_distrusted) {
             return Err(format!("old disk: replicas act although the disk lacks {write:?}"));
         }
-        if disk.is_upgraded && store.writes.last().is_none_or(|write| write.boot_id != machine.boot_id) {
+        let must_own_record = disk.is_upgraded && machine.timeout_count < MIN_TIMEOUTS_WITHOUT_RECORD;
+        if must_own_record && store.writes.last().is_none_or(|write| write.boot_id != machine.boot_id) {
             return Err("exclusion: replicas act although the record is not of their process".into());
         }
         let stamps: Vec<_> = store.writes.iter().map(|write| write.stamp).collect();

@@ -36,7 +36,8 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
 /// Returns the scenarios that take seconds to minutes each.
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![
-        RecordScenario::new("many-restarts", 5, &[(Restart, 3), (CallTimeout, 2), (Stop, 1), (Batch, 1)]),
+        RecordScenario::new("failed-writes", 5, &[(Snapshot, 1), (OldDisk, 1), (CallTimeout, 3), (Batch, 1)]),
+        RecordScenario::new("many-restarts", 4, &[(Restart, 3), (CallTimeout, 2), (Stop, 1), (Batch, 1)]),
         RecordScenario::new(
             "copy-restarts",
             4,

@@ -115,6 +115,7 @@ pub(super) struct Machine {
     pending_disks: Vec<Disk>,
     pub keeper: RecordKeeper,
     pub boot_id: BootId,
+    pub timeout_count: u8,
     /// Unlike the boot ID, it changes when a process is resumed from a snapshot. It serves as the entropy.
     run_id: u64,
 }
@@ -258,7 +259,11 @@ impl RecordWorld {
                 let ticket = self.get_machine(index).keeper.create_ticket(NOW);
                 self.send_call(index, ticket, None);
             }
-            RecordAction::TimeOutCall(index) => self.get_machine(index).keeper.handle_timeout(NOW),
+            RecordAction::TimeOutCall(index) => {
+                let machine = self.get_machine(index);
+                machine.timeout_count += 1;
+                machine.keeper.handle_timeout(NOW);
+            }
             RecordAction::Restart { machine: index, has_marker, kept_write_count } => {
                 let machine = self.get_machine(index);
                 let disk = machine.pending_disks[..kept_write_count].last().unwrap_or(&machine.disk).clone();
@@ -294,7 +299,10 @@ impl RecordWorld {
         self.run_count += 1;
         let (run_id, boot_id) = (self.run_count, BootId(self.run_count));
         let keeper = RecordKeeper::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
-        self.replace_machine(index, Some(Machine { disk, pending_disks: Vec::new(), keeper, boot_id, run_id }));
+        self.replace_machine(
+            index,
+            Some(Machine { disk, pending_disks: Vec::new(), keeper, boot_id, timeout_count: 0, run_id }),
+        );
     }
 
     /// Ends the machine's process. Of its calls, only the writes that have not landed remain.

@@ -57,6 +57,7 @@ pub async fn run_suite_on_backend(config: WitnessConfig) {
     assert_eq!(other_cluster.get_metadata_summary().await, Ok(None));
     assert_eq!(read_register(&other_cluster, GroupId(0)).await, None);
     check_probe_needs_contact(&config).await;
+    crate::records::check_record_calls(&witness).await;
 }
 
 pub async fn run_suite(witness: &Witness) {

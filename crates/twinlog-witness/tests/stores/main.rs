@@ -6,6 +6,7 @@
 mod conformance;
 mod defective_stores;
 mod etcd;
+mod records;
 mod s3;
 mod servers;
 

@@ -1,0 +1,117 @@
+//! The records of the nodes in the store (R17), and how often a node writes its own.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use twinlog_consensus::{RecordKey, RecordReading, RecordRequest, RegisterVersion, StoreId, VersionedRecord};
+
+use crate::{
+    Key, Operation, Outcome, StoreError, ValueVersion, Witness, WitnessError,
+    codec::{decode_value, encode_value},
+    witness::get_identity_key,
+};
+
+/// The operations that [`list_record_operations`] adds to a batch of register calls.
+pub(crate) const RECORD_OPERATION_COUNT: usize = 2;
+/// Bounds the memory that unanswered calls hold. The node gives up on a call earlier.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How often a node writes its record. The default is that of the CAS service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordSchedule {
+    /// The period in a small cluster.
+    pub min_period: Duration,
+    /// The most record writes per second from the whole cluster.
+    pub record_budget: u32,
+}
+
+impl Default for RecordSchedule {
+    fn default() -> Self {
+        Self { min_period: Duration::from_secs(1), record_budget: 1000 }
+    }
+}
+
+impl RecordSchedule {
+    /// Returns the time between two writes of one of `node_count` nodes.
+    pub fn get_period(self, node_count: usize) -> Duration {
+        self.min_period.max(self.get_budget_period(node_count))
+    }
+
+    /// Returns the same for a node that acknowledges writes on one copy.
+    pub fn get_single_copy_period(self, node_count: usize) -> Duration {
+        (self.min_period / 5).max(self.get_budget_period(node_count))
+    }
+
+    fn get_budget_period(self, node_count: usize) -> Duration {
+        Duration::from_secs(node_count as u64) / self.record_budget.max(1)
+    }
+}
+
+impl Witness {
+    /// Makes one attempt at `request`. Returns `None` if its outcome is unknown, or if it needs a read.
+    pub async fn execute_record_call(&self, key: RecordKey, request: RecordRequest) -> Option<RecordReading> {
+        let operations = list_record_operations(key, &request).into();
+        let result = timeout(CALL_TIMEOUT, self.get_store().execute(operations)).await.ok()?;
+        let reading = result.and_then(|outcomes| convert_record_outcomes(key, request, outcomes));
+        // The poll of the metadata reports a store that stays unreachable.
+        reading.inspect_err(|error| tracing::debug!(%error, "a call on the node's record failed")).ok()
+    }
+
+    /// Returns whether the store has the identity `store_id`. A node deletes it when it detects a rollback.
+    pub async fn has_identity(&self, store_id: StoreId) -> Result<bool, WitnessError> {
+        Ok(self.read_value(get_identity_key(store_id)).await?.is_some())
+    }
+}
+
+fn get_record_key(RecordKey { store_id, replica_id }: RecordKey) -> Key {
+    Key::Named(format!("records/{:016x}/{}-{:016x}", store_id.0, replica_id.node_id, replica_id.storage_id.0))
+}
+
+/// Returns the operation on the record, and then that on the store's identity.
+pub(crate) fn list_record_operations(
+    key: RecordKey,
+    request: &RecordRequest,
+) -> [(Key, Operation); RECORD_OPERATION_COUNT] {
+    let (record_operation, identity_operation) = match request {
+        RecordRequest::Read => (Operation::Read, Operation::Read),
+        RecordRequest::Write { expected_version, record } => {
+            let expected_version = expected_version.clone().map(|version| ValueVersion(version.0));
+            (Operation::new_conditional_write(expected_version, encode_value(record)), Operation::Read)
+        }
+        RecordRequest::RevokeStore => (Operation::Read, Operation::Delete),
+    };
+    [(get_record_key(key), record_operation), (get_identity_key(key.store_id), identity_operation)]
+}
+
+/// Converts the `outcomes` of [`list_record_operations`].
+pub(crate) fn convert_record_outcomes(
+    key: RecordKey,
+    request: RecordRequest,
+    outcomes: Vec<Outcome>,
+) -> Result<RecordReading, StoreError> {
+    let [record_outcome, identity_outcome] = outcomes.try_into().map_err(|_| StoreError::new_mismatch())?;
+    // The keeper caches the version, and a slice would keep the buffer of the whole reply alive.
+    let copy_version = |version: ValueVersion| RegisterVersion(version.0.to_vec().into());
+    let stored = match (record_outcome, request) {
+        (Outcome::Found(stored), _) => match decode_value(&get_record_key(key), &stored.value) {
+            Ok(record) => Some(VersionedRecord { record, version: copy_version(stored.version) }),
+            Err(error) => {
+                tracing::error!(%error, "the node's record is treated as missing");
+                None
+            }
+        },
+        (Outcome::Absent, _) => None,
+        (Outcome::Written(version), RecordRequest::Write { record, .. }) => {
+            Some(VersionedRecord { record, version: copy_version(version) })
+        }
+        (Outcome::Unknown(error), _) => return Err(error),
+        (Outcome::Conflict, _) => return Err(StoreError::Unavailable("the record has another version".into())),
+        (Outcome::Written(_), _) => return Err(StoreError::new_mismatch()),
+    };
+    match identity_outcome {
+        Outcome::Found(_) => Ok(RecordReading { stored, has_identity: true }),
+        Outcome::Absent => Ok(RecordReading { stored, has_identity: false }),
+        Outcome::Unknown(error) => Err(error),
+        Outcome::Written(_) | Outcome::Conflict => Err(StoreError::new_mismatch()),
+    }
+}

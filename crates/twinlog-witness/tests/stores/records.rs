@@ -1,0 +1,62 @@
+//! The calls on a node's record (R17), which every store must support.
+
+use std::time::Duration;
+
+use twinlog_consensus::{
+    BootId, GroupId, NodeId, NodeRecord, RecordKey, RecordRequest, RecordStamp, RegisterReply, RegisterRequest,
+    RegisterVersion, ReplicaId, StorageId,
+};
+use twinlog_witness::{Backend, BatchId, RegisterBatch, Witness, WitnessConfig};
+
+use crate::conformance::STORE_ID;
+
+fn create_write(expected_version: Option<RegisterVersion>, counter: u64) -> RecordRequest {
+    let record = NodeRecord {
+        stamp: RecordStamp { counter, nonce: 1 },
+        previous_counter: counter - 1,
+        boot_id: BootId(2),
+        unix_ms: 3,
+        is_stopped: false,
+        displaced_stamps: Vec::new(),
+    };
+    RecordRequest::Write { expected_version, record }
+}
+
+/// Needs the identity `STORE_ID` and the register of group 0, and deletes that identity.
+pub async fn check_record_calls(witness: &Witness) {
+    let key = RecordKey { store_id: STORE_ID, replica_id: ReplicaId { node_id: NodeId(4), storage_id: StorageId(5) } };
+    let execute_call = async |request| witness.execute_record_call(key, request).await;
+    let initial = execute_call(RecordRequest::Read).await.unwrap();
+    assert!(initial.has_identity && initial.stored.is_none());
+
+    let first = execute_call(create_write(None, 1)).await.unwrap().stored.unwrap();
+    let second = execute_call(create_write(Some(first.version.clone()), 2)).await.unwrap();
+    assert_eq!(second.stored.as_ref().unwrap().record.stamp.counter, 2);
+    for outdated_version in [None, Some(first.version)] {
+        let reading = execute_call(create_write(outdated_version, 3)).await;
+        assert!(reading.as_ref().is_none_or(|reading| *reading == second), "{reading:?}");
+    }
+
+    let batch = RegisterBatch { id: BatchId(0), calls: vec![(GroupId(0), RegisterRequest::Read)] };
+    let (result, reading) = witness.execute_checked_batch(batch, key).await;
+    assert!(matches!(result.replies[..], [RegisterReply::Value(_)]), "{result:?}");
+    assert_eq!(reading, Some(second));
+
+    assert!(!execute_call(RecordRequest::RevokeStore).await.unwrap().has_identity);
+    assert_eq!(witness.has_identity(STORE_ID).await, Ok(false));
+}
+
+#[test]
+fn period_follows_the_backend_and_the_node_count() {
+    for (backend, node_count, expected_period_ms, expected_single_copy_period_ms) in [
+        (Backend::Cas, 8, 1000, 200),
+        (Backend::Cas, 2000, 2000, 2000),
+        (Backend::Etcd, 600, 3000, 3000),
+        (Backend::S3, 8, 5000, 1000),
+        (Backend::S3, 2000, 100_000, 100_000),
+    ] {
+        let schedule = WitnessConfig { backend, ..WitnessConfig::default() }.get_record_schedule();
+        assert_eq!(schedule.get_period(node_count), Duration::from_millis(expected_period_ms));
+        assert_eq!(schedule.get_single_copy_period(node_count), Duration::from_millis(expected_single_copy_period_ms));
+    }
+}
