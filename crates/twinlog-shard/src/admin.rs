@@ -13,7 +13,7 @@ impl Shard {
             AdminRequest::GetNodeStatus(request) => {
                 let mut status = self.get_node_status(&request.groups);
                 if let Some(policy) = request.retention_preview {
-                    self.host.preview_retention(policy, &mut status.replicas);
+                    self.preview_retention(policy, &mut status.replicas);
                 }
                 let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
                 return self.host.outputs.push(Output::AdminReply { request_id, reply });

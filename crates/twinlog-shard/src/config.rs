@@ -42,6 +42,9 @@ pub struct ShardConfig {
     /// Each group is checked for retention and idle producers once in this period.
     #[serde(with = "humantime_serde")]
     pub maintenance_interval: Duration,
+    /// Wall clocks that differ by at most this much confirm each other. Data is kept three times this long beyond its age.
+    #[serde(with = "humantime_serde")]
+    pub max_clock_offset: Duration,
     /// Beyond this number, a group expires its least recently active producers.
     pub max_producers_per_group: usize,
     /// Calls are refused while the unanswered ones hold this much memory.
@@ -68,6 +71,7 @@ impl Default for ShardConfig {
             shutdown_timeout: Duration::from_secs(5),
             producer_idle_timeout: Duration::from_secs(3600),
             maintenance_interval: Duration::from_secs(5),
+            max_clock_offset: Duration::from_millis(500),
             max_producers_per_group: 1024,
             max_pending_call_bytes: 64 << 20,
             replication_window_bytes: 8 << 20,
@@ -95,6 +99,7 @@ impl ShardConfig {
         require_minimum("disk_stall_timeout", self.disk_stall_timeout, self.fence_timeout)?;
         require_minimum("link_timeout", self.link_timeout, self.fence_timeout)?;
         require_minimum("maintenance_interval", self.maintenance_interval, self.heartbeat_interval)?;
+        require_minimum("max_clock_offset", self.max_clock_offset, Duration::from_millis(10))?;
         require_minimum("max_producers_per_group", self.max_producers_per_group, 1)?;
         require_minimum("max_pending_call_bytes", self.max_pending_call_bytes, 1 << 10)?;
         require_minimum("replication_window_bytes", self.replication_window_bytes, 1 << 10)?;

@@ -16,6 +16,7 @@ use crate::host::{Host, ReplicaHandle, UnflushedWrite};
 use crate::peers::frame::Item;
 use crate::reconcile::{FullPeerFence, ReconcileState};
 use crate::replication::{CommitMonitor, Streams};
+use crate::time::GroupClock;
 
 /// This node's replica of one group.
 pub(crate) struct Group {
@@ -30,6 +31,7 @@ pub(crate) struct Group {
     pub full_peer_fence: FullPeerFence,
     pub commit_monitor: CommitMonitor,
     pub status_observer: StatusObserver,
+    pub clock: GroupClock,
     is_ready: bool,
 }
 
@@ -49,6 +51,7 @@ impl Group {
             full_peer_fence: FullPeerFence::default(),
             commit_monitor: CommitMonitor::default(),
             status_observer: StatusObserver::default(),
+            clock: GroupClock::default(),
             is_ready: false,
         };
         group.perform_outputs(host, &mut outputs);

@@ -18,6 +18,7 @@ use crate::event_log::EventLog;
 use crate::peers::PeerTable;
 use crate::replication::CatchUpScheduler;
 use crate::shutdown::Lifecycle;
+use crate::time::NodeClock;
 use crate::{Now, Output, ShardConfig};
 
 /// Identifies one replica object, so that a late completion never reaches its successor in the same group.
@@ -40,6 +41,7 @@ pub(crate) struct Host {
     pub process_id: ProcessId,
     pub metadata: Arc<api::ClusterMetadata>,
     pub now: Now,
+    pub clock: NodeClock,
     pub random: SmallRng,
     pub lifecycle: Lifecycle,
     pub counters: Counters,

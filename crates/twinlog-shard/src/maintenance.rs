@@ -21,6 +21,7 @@ pub(crate) struct MaintenanceState {
 impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (host, state) = (&mut self.host, &mut self.maintenance);
+        host.clock.compare_clocks(host.now);
         state.visit_credit += host.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(host.config.maintenance_interval) {
             state.visit_credit = remaining_credit;
@@ -39,7 +40,9 @@ impl Group {
         self.replica.compact_log(host.get_log(self.id).get_first_index().get_previous());
         self.calls.release_unused_memory();
         self.check_invariants(host);
+        self.observe_time(host);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
+            self.log_due_time_mark(host);
             self.apply_retention(host);
             self.expire_idempotency_keys(host);
             self.expire_idle_producers(host);
@@ -51,14 +54,17 @@ impl Group {
     fn apply_retention(&mut self, host: &mut Host) {
         let (Some(policy), Some(tail)) = (host.metadata.retention, &self.tail) else { return };
         let max_age = (policy.max_age_ms > 0).then(|| Duration::from_millis(policy.max_age_ms));
+        let age_limit = max_age.map(|max_age| self.get_age_limit(host, max_age));
         let limits = RetentionLimits {
-            min_timestamp_ms: max_age.and_then(|max_age| self.get_expiry_timestamp_ms(host, max_age)),
+            min_timestamp_ms: age_limit.map(|limit| limit.timestamp_ms),
             max_bytes: (policy.max_bytes > 0).then_some(policy.max_bytes),
         };
-        let offset = host.get_log(self.id).get_retention_offset(limits);
+        let log = host.get_log(self.id);
+        let marked_offset = age_limit.map(|limit| log.get_end_offset_at(limit.index.min(log.get_checkpoint_index())));
+        let offset = log.get_retention_offset(limits).max(marked_offset);
         if let Some(before_offset) = offset.filter(|offset| *offset > tail.state.get_start_offset()) {
             let size_limit = RetentionLimits { min_timestamp_ms: None, ..limits };
-            let is_due_to_size = host.get_log(self.id).get_retention_offset(size_limit) == offset;
+            let is_due_to_size = log.get_retention_offset(size_limit) == offset;
             let cause = if is_due_to_size { "retention by size" } else { "retention by age" };
             self.record_trim_event(host, cause, before_offset);
             let command = host.calls.encoder.encode_trim(before_offset);
@@ -70,7 +76,7 @@ impl Group {
     fn expire_idempotency_keys(&mut self, host: &mut Host) {
         let Some(tail) = &self.tail else { return };
         let window = host.metadata.retention.unwrap_or_default().get_idempotency_window();
-        let Some(expiry_ms) = self.get_expiry_timestamp_ms(host, window) else { return };
+        let expiry_ms = self.get_age_limit(host, window).timestamp_ms;
         let log = host.get_log(self.id);
         if let Some(before_index) = log.find_idempotency_expiry_index(tail.state.get_trim_point(), expiry_ms) {
             let command = host.calls.encoder.encode_idempotency_key_expiry(before_index);
@@ -80,11 +86,11 @@ impl Group {
 
     fn expire_idle_producers(&mut self, host: &mut Host) {
         let Some(tail) = &self.tail else { return };
-        let Some(expiry_ms) = self.get_expiry_timestamp_ms(host, host.config.producer_idle_timeout) else { return };
+        let age_limit = self.get_age_limit(host, host.config.producer_idle_timeout);
         let producer_ids: Vec<ProducerId> = tail
             .state
             .get_producers()
-            .filter(|(_, producer)| producer.get_last_activity_ms() < expiry_ms)
+            .filter(|(_, producer)| producer.is_older_than(age_limit))
             .map(|(producer_id, _)| producer_id)
             .collect();
         if !producer_ids.is_empty() {

@@ -16,6 +16,7 @@ use crate::group::Group;
 use crate::hard_state::{decode_hard_state, encode_hard_state};
 use crate::host::Host;
 use crate::shutdown::Lifecycle;
+use crate::time::{NodeClock, find_stored_timestamp_ms};
 use crate::{Now, Shard, ShardConfig};
 
 /// At `cluster init` the nodes learn the metadata one after another, so the startup grace is this many times longer.
@@ -43,7 +44,9 @@ impl Shard {
     /// Restores the node's replicas, and creates the initial ones that it lacks.
     pub fn new(setup: ShardSetup, now: Now) -> Self {
         let mut random = SmallRng::seed_from_u64(setup.random_seed);
+        let stored_timestamp_ms = find_stored_timestamp_ms(&setup.storage, &setup.replicas);
         let host = Host {
+            clock: NodeClock::new(now, setup.config.max_clock_offset, stored_timestamp_ms),
             registers: RegisterScheduler::new(setup.scheduler_config, random.next_u64()),
             probes: ProbeScheduler::new(setup.probe_config, setup.metadata.nodes.len()),
             config: setup.config,

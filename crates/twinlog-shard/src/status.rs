@@ -55,7 +55,7 @@ impl Shard {
                 refused_replica_count: host.storage.count_replicas_without_space() as u32,
             }),
             counters: collect_metrics(MetricKind::Counter, &mut host.counters.list_values().chain(witness_counters)),
-            gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter()),
+            gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(host.clock.list_gauges())),
             ..Default::default()
         }
     }

@@ -110,6 +110,6 @@ pub fn compact_entry(
         }
         Command::Refusal { .. } => keeps_result.then(|| entry.clone()),
         Command::ExpireProducers(_) => Some(entry.clone()),
-        Command::Trim { .. } | Command::ExpireIdempotencyKeys { .. } => None,
+        Command::Trim { .. } | Command::ExpireIdempotencyKeys { .. } | Command::TimeMark(_) => None,
     }
 }

@@ -16,6 +16,7 @@ mod producer_limits;
 mod record;
 mod refusal;
 mod request_result;
+mod time_marks;
 
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
 pub use applied_state::{AppliedState, TrimPoint};
@@ -32,3 +33,4 @@ pub use producer_limits::ProducerLimits;
 pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};
 pub use refusal::Refusal;
 pub use request_result::RequestResult;
+pub use time_marks::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};

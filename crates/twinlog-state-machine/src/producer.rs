@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinlog_consensus::{LogIndex, prefetch_front};
 
-use crate::{ProducerTag, RequestResult};
+use crate::{AgeLimit, ProducerTag, RequestResult};
 
 /// The memory of a producer without its results: its slot in the group's table, and spare capacity.
 const PRODUCER_OVERHEAD_BYTES: usize = 96;
@@ -69,6 +69,11 @@ impl Producer {
     /// Returns the index of the entry that logged the producer's highest sequence.
     pub fn get_last_index(&self) -> LogIndex {
         self.results.back().map_or(LogIndex(0), |(_, result)| result.index)
+    }
+
+    /// Returns whether `limit` covers the producer's latest command, which need not have its highest sequence.
+    pub fn is_older_than(&self, limit: AgeLimit) -> bool {
+        self.results.iter().rev().all(|(_, result)| limit.covers_entry(result.index, self.last_activity_ms))
     }
 
     /// Returns the approximate memory of the producer and its results.

@@ -32,6 +32,7 @@ impl Shard {
         self.host.storage.raise_format_version(frame.version);
         let (report, item_length) = (frame.report, frame.items.len());
         let Some(sender) = self.host.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
+        self.host.clock.record_report(self.host.now, node_id, &report);
         let mut batch = Vec::new();
         while !frame.items.is_empty() {
             batch.reserve(PREFETCH_BATCH_SIZE);

@@ -5,7 +5,7 @@ pub(crate) mod frame;
 mod inbound;
 mod link;
 mod monitor;
-mod report;
+pub(crate) mod report;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

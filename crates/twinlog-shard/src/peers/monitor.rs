@@ -45,6 +45,7 @@ impl Shard {
         peer.detector.record_connection(now);
         let was_suspected = peer.detector.update_suspicion(now, &self.host.config, own_health).is_some();
         self.host.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
+        self.host.clock.handle_link_established(node_id);
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
         self.notify_groups_of_peer(node_id, true);
     }
@@ -86,6 +87,7 @@ impl Shard {
     /// Records that this process did not run for `pause`.
     pub(crate) fn handle_own_pause(&mut self, pause: Duration) {
         let now = self.host.now.monotonic;
+        self.host.clock.handle_own_pause(self.host.now, pause);
         self.host.peers.own_health.resumed_at = now;
         for peer in self.host.peers.nodes.values_mut() {
             peer.detector.record_own_pause(now, pause);
@@ -198,13 +200,14 @@ impl Shard {
             is_stopped: !host.lifecycle.is_serving(),
             ..LinkReport::default()
         };
-        for peer in host.peers.nodes.values_mut() {
+        for (&node_id, peer) in &mut host.peers.nodes {
             let Some(link) = &mut peer.link else { continue };
             if !is_window_withheld {
                 link.record_flush(host.storage.get_durable_sequence());
             }
-            let silence = peer.detector.get_silence(host.now.monotonic);
-            link.output_frames(format_version, LinkReport { silence, ..report }, &mut host.outputs);
+            let mut report = LinkReport { silence: peer.detector.get_silence(host.now.monotonic), ..report };
+            host.clock.fill_report(host.now, node_id, &mut report);
+            link.output_frames(format_version, report, &mut host.outputs);
             link.has_sent_frame &= !is_tick;
         }
     }

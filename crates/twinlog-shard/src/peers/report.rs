@@ -39,7 +39,16 @@ pub(crate) struct LinkReport {
 /// The fields that version 2 adds to the report, as a protobuf message. A field with its default value takes no
 /// bytes. A frame of version 1 omits all of them, so each default must mean "unknown" or "healthy".
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
-pub(crate) struct ReportExtension {}
+pub(crate) struct ReportExtension {
+    /// The sender's wall clock.
+    #[prost(uint64, tag = "1")]
+    pub unix_ms: u64,
+    #[prost(uint64, tag = "2")]
+    pub uptime_ms: u64,
+    /// The last `uptime_ms` that the sender has received from the recipient. It bounds the delay of `unix_ms`.
+    #[prost(uint64, tag = "3")]
+    pub echoed_uptime_ms: u64,
+}
 
 impl LinkReport {
     /// Appends the report to the items in `buffer`.

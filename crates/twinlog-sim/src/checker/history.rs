@@ -150,7 +150,7 @@ impl History {
             Command::Refusal { header } => {
                 header.get_producer().map_or(Ok(()), |producer| self.log_outcome(index, producer))?
             }
-            Command::ExpireIdempotencyKeys { .. } => {}
+            Command::ExpireIdempotencyKeys { .. } | Command::TimeMark(_) => {}
             Command::Trim { before_offset } => {
                 let end_offset = self.get_end_offset();
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");

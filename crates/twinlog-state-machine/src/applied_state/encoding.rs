@@ -6,7 +6,7 @@ use twinlog_consensus::LogIndex;
 use twinlog_format::FormatVersion;
 
 use super::{AppliedState, TrimPoint};
-use crate::{Fingerprint, Producer, ProducerId, RequestResult};
+use crate::{Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
 const VERSION_MARKER: [u8; 2] = [0x80, 0];
@@ -28,6 +28,9 @@ impl AppliedState {
         for (producer_id, producer) in &self.producers {
             put_producer(&mut output, self.format_version, *producer_id, producer);
         }
+        if self.format_version >= FormatVersion::V2 {
+            self.time_marks.encode(&mut output);
+        }
         output.into_boxed_slice().into()
     }
 
@@ -39,6 +42,9 @@ impl AppliedState {
             let (producer_id, producer) = read_producer(&mut decoder, state.format_version)?;
             state.producer_bytes += producer.get_memory_bytes();
             state.producers.push((producer_id, producer));
+        }
+        if state.format_version >= FormatVersion::V2 {
+            state.time_marks = TimeMarks::decode(&mut decoder)?;
         }
         Ok(state)
     }

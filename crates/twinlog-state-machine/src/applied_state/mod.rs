@@ -5,7 +5,7 @@ mod encoding;
 use twinlog_consensus::{Entry, LogIndex, prefetch_value};
 use twinlog_format::FormatVersion;
 
-use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, get_command};
+use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
 /// How much of a group's history is gone. Neither field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +25,7 @@ pub struct AppliedState {
     trim_point: TrimPoint,
     /// The highest timestamp of the commands of version 2.
     last_timestamp_ms: u64,
+    time_marks: TimeMarks,
     expired_producer_count: u64,
     /// In ascending order of ID. Unlike the nodes of a tree, a vector can be prefetched.
     producers: Vec<(ProducerId, Producer)>,
@@ -38,6 +39,7 @@ impl Default for AppliedState {
             next_offset: 0,
             trim_point: TrimPoint::default(),
             last_timestamp_ms: 0,
+            time_marks: TimeMarks::default(),
             expired_producer_count: 0,
             producers: Vec::new(),
             producer_bytes: 0,
@@ -72,6 +74,11 @@ impl AppliedState {
                 self.format_version = FormatVersion::V2;
                 let start_index = &mut self.trim_point.idempotency_start_index;
                 *start_index = index.min(*before_index).max(*start_index);
+            }
+            Command::TimeMark(mark) => {
+                self.format_version = FormatVersion::V2;
+                self.last_timestamp_ms = self.last_timestamp_ms.max(mark.timestamp_ms);
+                self.time_marks.apply_command(index, *mark);
             }
         }
     }
@@ -127,6 +134,11 @@ impl AppliedState {
     /// Returns the lowest timestamp that the next command may have.
     pub fn get_last_timestamp_ms(&self) -> u64 {
         self.last_timestamp_ms
+    }
+
+    /// Returns what bounds the ages of the entries.
+    pub fn get_time_marks(&self) -> &TimeMarks {
+        &self.time_marks
     }
 
     /// Returns how many producers have expired. While it is 0, an unknown producer is a new one.

@@ -71,6 +71,15 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a time mark. Needs version 2.
+    pub fn encode_time_mark(&mut self, mark: TimeMarkCommand) -> Bytes {
+        start_command(&mut self.scratch, KIND_TIME_MARK);
+        put_varint(&mut self.scratch, mark.timestamp_ms);
+        put_varint(&mut self.scratch, mark.elapsed_ms);
+        put_varint(&mut self.scratch, mark.confirmed_unix_ms.map_or(0, |unix_ms| unix_ms + 1));
+        self.finish_command()
+    }
+
     fn finish_command(&mut self) -> Bytes {
         set_checksum(&mut self.scratch);
         self.arena.copy_bytes(&self.scratch)

@@ -13,7 +13,7 @@ pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::encode_standalone_append;
 pub use self::records::{LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers};
-use crate::Fingerprint;
+use crate::{Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -23,6 +23,7 @@ const KIND_TRIM: u8 = 4;
 const KIND_EXPIRE_PRODUCERS: u8 = 5;
 // The kinds of version 2.
 const KIND_EXPIRE_IDEMPOTENCY_KEYS: u8 = 6;
+const KIND_TIME_MARK: u8 = 7;
 /// An append or a refusal, whose low four bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -124,6 +125,7 @@ pub enum Command<'a> {
     ExpireIdempotencyKeys {
         before_index: LogIndex,
     },
+    TimeMark(TimeMarkCommand),
 }
 
 impl<'a> Command<'a> {
@@ -170,6 +172,11 @@ impl<'a> Command<'a> {
             KIND_EXPIRE_IDEMPOTENCY_KEYS => {
                 Ok(Self::ExpireIdempotencyKeys { before_index: LogIndex(decoder.read_varint()?) })
             }
+            KIND_TIME_MARK => Ok(Self::TimeMark(TimeMarkCommand {
+                timestamp_ms: decoder.read_varint()?,
+                elapsed_ms: decoder.read_varint()?,
+                confirmed_unix_ms: decoder.read_varint()?.checked_sub(1),
+            })),
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
     }

@@ -81,6 +81,8 @@ fn version_2_has_its_golden_bytes() {
         payment,
         encoder.encode_refusal(keyed_header),
         encoder.encode_idempotency_key_expiry(LogIndex(4)),
+        encoder.encode_time_mark(TimeMarkCommand { timestamp_ms: 301, elapsed_ms: 1, confirmed_unix_ms: None }),
+        encoder.encode_time_mark(TimeMarkCommand { timestamp_ms: 302, elapsed_ms: 2, confirmed_unix_ms: Some(100) }),
     ]);
     let expected_commands = [
         "3bfabf0e80ac0200030602046b7676",
@@ -91,11 +93,14 @@ fn version_2_has_its_golden_bytes() {
         "92a30d8a8cac02026964f100000000000000036f757401770501040507030204016801766b7676",
         "da2bbc6685ac02026964f100000000000000036f7574",
         "ffb1345f0604",
+        "12976f6407ad020100",
+        "cc319d6607ae020265",
     ];
     assert_golden_bytes(
         &commands,
         &expected_commands,
-        "80000204ac0206020101820205ac020207020103036f7574f100000000000000080300036f7574f100000000000000",
+        "80000204ae0206020101820205ac020207020103036f7574f100000000000000080300036f7574f100000000000000\
+         0209ad0262000aae020201",
     );
 }
 

@@ -75,6 +75,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::Refusal { .. }) => ("refusal", None),
         Some(Command::Trim { .. }) => ("trim", None),
         Some(Command::ExpireProducers(_)) => ("expire_producers", None),
+        Some(Command::TimeMark(_)) => ("time_mark", None),
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
     };
     let (index, term, subterm, checksum) =
