@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped. The node's log says why."
 
+      - alert: TwinlogClockDisagrees
+        expr: twinlog_clock_disagrees == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} disagrees with its peers. A second wrong clock could delete data early."
+
       - alert: TwinlogSlowAppends
         expr: >-
           sum(rate(twinlog_call_duration_seconds_bucket{method="append",le="0.01"}[5m]))
