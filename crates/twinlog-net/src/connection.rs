@@ -4,6 +4,7 @@ use std::{
     io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -24,6 +25,8 @@ pub struct ConnectionInfo {
     /// The role of the client's certificate. `None` on an outgoing connection, and without TLS, where every
     /// request is allowed.
     pub role: Option<Role>,
+    /// The common name of the client's certificate.
+    pub certificate_name: Option<Arc<str>>,
 }
 
 impl ConnectionInfo {

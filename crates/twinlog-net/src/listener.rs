@@ -22,7 +22,7 @@ use crate::{
     Connection, ConnectionInfo, NetError, Network,
     fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
     parse_address,
-    tls::get_certificate_role,
+    tls::{get_certificate_name, get_certificate_role},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -103,13 +103,19 @@ impl Network {
             _ => self.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
         let mut role = None;
+        let mut certificate_name = None;
         if let Some(acceptor) = self.tls.as_ref().and_then(|tls| tls.acceptor.as_ref()) {
             let tls_stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
             let certificate = tls_stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             role = Some(get_certificate_role(certificate.ok_or_else(|| io::Error::other("no client certificate"))?)?);
+            certificate_name = certificate.and_then(get_certificate_name);
             stream = Box::new(tls_stream);
         }
-        Ok(Connection { stream, info: ConnectionInfo { remote_address, role }, _permit: Some(permit) })
+        Ok(Connection {
+            stream,
+            info: ConnectionInfo { remote_address, role, certificate_name },
+            _permit: Some(permit),
+        })
     }
 }
 

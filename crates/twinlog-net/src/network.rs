@@ -65,7 +65,7 @@ impl Network {
         let remote_addresses: Vec<_> = lookup_host(address).await?.collect();
         let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
-        let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None };
+        let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None, certificate_name: None };
         let mut stream = self.faults.wrap_socket(socket, address);
         if let Some(tls) = &self.tls {
             let handshake = tls.connector.connect(identity.get_server_name(address)?, stream);

@@ -180,6 +180,12 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetErr
         .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
 }
 
+/// Returns the common name of the subject of `certificate`, if it has one that is text.
+pub(crate) fn get_certificate_name(certificate: &CertificateDer<'_>) -> Option<Arc<str>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    certificate.subject().iter_common_name().next()?.as_str().ok().map(Arc::from)
+}
+
 /// Returns the one role that `certificate` names.
 pub(crate) fn get_certificate_role(certificate: &CertificateDer<'_>) -> io::Result<Role> {
     let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;

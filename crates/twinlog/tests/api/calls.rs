@@ -132,7 +132,8 @@ async fn read_obeys_its_limits_and_waits_at_the_end() {
     try_join_all((0..3).map(|_| client.append(create_append(vec![record.clone(); 500])))).await.unwrap();
     for (request, expected_count) in [
         (create_read(0), limits::DEFAULT_READ_RECORDS),
-        (ReadRequest { max_records: 7, ..create_read(497) }, 7),
+        (ReadRequest { max_records: 7, ..create_read(490) }, 7),
+        (ReadRequest { max_records: 7, ..create_read(497) }, 3),
         (ReadRequest { max_bytes: 1, ..create_read(3) }, 1),
         (create_read(1499), 1),
         (ReadRequest { wait_ms: 20, ..create_read(1500) }, 0),

@@ -56,7 +56,9 @@ async fn export_and_import_preserve_binary_records_over_many_pages() {
     assert_eq!(fs::read_dir(&shell.directory).unwrap().count(), 1);
     assert_eq!(shell.get_json("append --group 1 --records-file archive.jsonl")["record_count"], 20_002);
     let client = shell.cluster.connect_client().await;
-    assert!(read_log(&client, 0).await == read_log(&client, 1).await);
+    let get_contents = |record: Record| (record.offset, record.key, record.value, record.tombstone);
+    let [exported, imported] = [read_log(&client, 0).await, read_log(&client, 1).await];
+    assert!(exported.into_iter().map(get_contents).eq(imported.into_iter().map(get_contents)));
     assert_eq!(shell.get_json("read --group 1")["records"].as_array().unwrap().len(), 20_002);
     let expected_line = r#"{"group":0,"generation":1,"offset":8,"key":"k7","value":"7"}"#;
     assert_eq!(shell.get_text("export --group 0 --from 8 --to 9"), format!("{expected_line}\n"));

@@ -5,17 +5,18 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use twinlog_cluster::{MetadataChange, RetentionImpact};
-use twinlog_proto::v1::RetentionPolicy;
+use twinlog_proto::format::FormatVersion;
+use twinlog_proto::v1::{Error, RetentionPolicy};
 
 use super::StoreArguments;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
-const DAY_MS: u64 = 86_400_000;
+const DAY_MS: u128 = 86_400_000;
 
 /// Show or change how much history each group keeps
 ///
-/// The latest record of each key stays readable whatever the limits are.
+/// The latest record of each key stays readable whatever the limits are, unless it was appended with --expires.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -39,6 +40,9 @@ pub struct RetentionArguments {
     /// Drop a group's oldest records beyond this size, such as 20GB. 0 turns the limit off
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     retention_size: Option<ByteSize>,
+    /// Remember an idempotency key for at least this long, even if its record is trimmed. 7d in a new cluster
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    idempotency_window: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,11 +78,14 @@ impl RetentionArguments {
 
     /// Returns `policy` with each limit that is set replaced.
     pub fn apply_to(&self, policy: RetentionPolicy) -> RetentionPolicy {
-        let convert_age = |age: RetentionAge| u64::try_from(age.duration.as_millis()).unwrap_or(u64::MAX);
+        let convert_to_ms = |duration: Duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
+        let convert_age = |age: RetentionAge| convert_to_ms(age.duration);
+        // 0 would select the default.
+        let convert_window = |window: Duration| convert_to_ms(window).max(1);
         RetentionPolicy {
             max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_age),
             max_bytes: self.retention_size.map_or(policy.max_bytes, |size| size.as_u64()),
-            ..policy
+            idempotency_window_ms: self.idempotency_window.map_or(policy.idempotency_window_ms, convert_window),
         }
     }
 }
@@ -88,6 +95,10 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let metadata = editor.load_cluster().await?.0.metadata;
     let current_policy = metadata.retention.unwrap_or_default();
     let policy = arguments.retention.apply_to(current_policy);
+    if policy.idempotency_window_ms != 0 && !metadata.allows_format_version(FormatVersion::V2) {
+        return Err(Error::upgrade_not_finalized("--idempotency-window", FormatVersion::V2).into());
+    }
+    let window = policy.get_idempotency_window();
     let impact = editor.admin.preview_retention(&metadata, policy).await;
     if policy != current_policy && !arguments.dry_run {
         if !arguments.yes {
@@ -99,10 +110,12 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         let mut result = serde_json::to_value(impact)?;
         result["max_age_ms"] = policy.max_age_ms.into();
         result["max_bytes"] = policy.max_bytes.into();
+        result["idempotency_window_ms"] = u64::try_from(window.as_millis())?.into();
         return print_json(&result);
     }
     let note = if arguments.dry_run { " (dry run)" } else { "" };
     print_line(format_args!("retention per group{note}: {}", describe_policy(policy)))?;
+    print_line(format_args!("idempotency window{note}: {}", format_duration(window)))?;
     if impact != RetentionImpact::default() {
         let verb = if arguments.dry_run { "would delete" } else { "deletes" };
         print_line(format_args!("this {verb} {}", describe_impact(impact)))?;
@@ -132,11 +145,15 @@ fn describe_impact(impact: RetentionImpact) -> String {
 
 fn describe_policy(policy: RetentionPolicy) -> String {
     let describe_limit = |limit: u64, text: String| if limit == 0 { "unlimited".to_owned() } else { text };
-    // `humantime` would print 90 days as months, days, hours, minutes and seconds.
-    let age = match policy.max_age_ms % DAY_MS {
-        0 => format!("{}d", policy.max_age_ms / DAY_MS),
-        _ => humantime::format_duration(Duration::from_millis(policy.max_age_ms)).to_string(),
-    };
+    let age = format_duration(Duration::from_millis(policy.max_age_ms));
     let size = ByteSize(policy.max_bytes).display().si().to_string();
     format!("age {}, size {}", describe_limit(policy.max_age_ms, age), describe_limit(policy.max_bytes, size))
+}
+
+fn format_duration(duration: Duration) -> String {
+    // `humantime` would print 90 days as months, days, hours, minutes and seconds.
+    match duration.as_millis() % DAY_MS {
+        0 => format!("{}d", duration.as_millis() / DAY_MS),
+        _ => humantime::format_duration(duration).to_string(),
+    }
 }

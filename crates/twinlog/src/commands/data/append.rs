@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde_json::json;
 use twinlog_client::limits::MAX_VALUE_BYTES;
 use twinlog_client::{AppendReply, AppendRequest, Condition, NewRecord};
+use twinlog_proto::v1::Header;
 
 use super::import::Resumption;
 use super::record_format::create_json_reply;
@@ -46,6 +47,7 @@ pub struct Arguments {
     /// interruption, the same command continues a file where it stopped
     #[arg(long, group = "content", value_name = "FILE", requires = "group")]
     #[arg(conflicts_with_all = ["key", "if_version", "if_absent", "if_next_offset", "producer_id"])]
+    #[arg(conflicts_with_all = ["idempotency_key", "expires", "headers"])]
     records_file: Option<PathBuf>,
     /// With --records-file, continue an interrupted run, or fail if there is none. A pipe continues only with this
     #[arg(long, conflicts_with = "restart")]
@@ -62,13 +64,23 @@ pub struct Arguments {
     /// Refuse unless the record gets this offset
     #[arg(long, value_name = "OFFSET")]
     if_next_offset: Option<u64>,
-    /// The generation in which the offset of a condition was read [default: 1 with such a condition]
+    /// The generation in which the offset of a condition was read, or in which --sequence was first sent [default: 1
+    /// with either]
     #[arg(long, value_name = "N")]
     generation: Option<u64>,
     /// 2 refuses an acknowledgement with one copy
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=2))]
     min_copies: u32,
-    /// With --sequence, lets a repeated command return the first result instead of appending again
+    /// Lets a repeated command return the first result instead of appending again. 1 to 128 bytes, such as a payment ID
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["producer_id", "sequence"])]
+    idempotency_key: Option<OsString>,
+    /// The key becomes absent when this record is trimmed
+    #[arg(long, conflicts_with = "tombstone")]
+    expires: bool,
+    /// Add a header to the record. Can be repeated
+    #[arg(long = "header", value_name = "NAME=VALUE", value_parser = parse_header)]
+    headers: Vec<Header>,
+    /// With --sequence, an alternative to --idempotency-key
     #[arg(long, value_name = "ID", requires = "sequence")]
     producer_id: Option<String>,
     /// Counts from 1 for each producer ID and group
@@ -89,6 +101,7 @@ impl Arguments {
         AppendRequest {
             group: self.group,
             conditions: conditions.into_iter().flatten().collect(),
+            idempotency_key: self.idempotency_key.as_ref().map(convert_to_bytes).unwrap_or_default(),
             producer_id: self.producer_id.clone().unwrap_or_default(),
             sequence: self.sequence.unwrap_or(0),
             min_copies: self.min_copies,
@@ -110,17 +123,26 @@ impl Arguments {
     }
 
     fn create_record(&self, key: Bytes) -> anyhow::Result<NewRecord> {
-        Ok(match (&self.value, &self.value_file, self.add) {
+        let record = match (&self.value, &self.value_file, self.add) {
             (Some(value), _, _) => NewRecord::put(key, convert_to_bytes(value)),
             (_, Some(path), _) => NewRecord::put(key, read_value(path)?),
             (_, _, Some(delta)) => NewRecord::add_to_balance(key, delta, self.minimum),
             (None, None, None) => NewRecord::delete(key),
-        })
+        };
+        Ok(NewRecord { expires: self.expires, headers: self.headers.clone(), ..record })
     }
+}
+
+fn parse_header(text: &str) -> anyhow::Result<Header> {
+    let (key, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok(Header { key: key.to_owned(), value: value.to_owned().into() })
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(arguments.minimum.is_none() || arguments.add.is_some(), "--minimum requires --add");
+    // An unset shell variable must not turn the command into one that appends again.
+    ensure!(arguments.idempotency_key.as_ref().is_none_or(|key| !key.is_empty()), "--idempotency-key is empty");
+    ensure!(arguments.producer_id.as_ref().is_none_or(|id| !id.is_empty()), "--producer-id is empty");
     let key = arguments.key.as_ref().map(convert_to_bytes).unwrap_or_default();
     let mut request = arguments.create_empty_request(&key);
     let is_json = arguments.common.output.json;
