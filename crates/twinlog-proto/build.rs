@@ -15,6 +15,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(proto_files, [PROTO_ROOT])?;
     let output_directory = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(descriptors)?;
+    // Unboxed, the reply to a scan would enlarge the reply to every append.
+    let builder = tonic_prost_build::configure().boxed(".twinlog.v1.CallReply.result.scan");
+    builder.bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())
 }

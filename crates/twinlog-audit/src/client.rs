@@ -185,6 +185,7 @@ impl Connection {
             }
             WireRequest::Get(get) => WireReply::Get(log.get(attach_timeout(get, timeout)).await?.into_inner()),
             WireRequest::Read(read) => WireReply::Read(log.read(attach_timeout(read, timeout)).await?.into_inner()),
+            WireRequest::Scan(scan) => WireReply::Scan(log.scan(attach_timeout(scan, timeout)).await?.into_inner()),
             WireRequest::Trim(trim) => WireReply::Trim(log.trim(attach_timeout(trim, timeout)).await?.into_inner()),
         })
     }

@@ -55,6 +55,7 @@ pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
         WireRequest::Append(append) => (append.group(), append.generation),
         WireRequest::Get(get) => (get.group(), 0),
         WireRequest::Read(read) => (read.group, read.generation),
+        WireRequest::Scan(scan) => (scan.group, scan.cursor.map_or(0, |cursor| cursor.generation)),
         WireRequest::Trim(trim) => (trim.group, trim.generation),
     }
 }
@@ -77,6 +78,10 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
         WireReply::Read(api::ReadReply { header, records, end_offset, two_copy_offset, start_offset, .. }) => {
             let records = records.into_iter().map(convert_record).collect();
             (header, Body::Read(Page { records, start_offset, end_offset, two_copy_offset }))
+        }
+        WireReply::Scan(_) => {
+            let message = "the reply is a page of a scan, but the audit sends none".to_owned();
+            return Err(convert_error(api::Error { message, ..Default::default() }));
         }
         WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
     };

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
 use crate::{
     AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, GetReply, GetRequest,
-    ReadReply, ReadRequest, Request, SubscribeRequest, Subscription, TrimReply, TrimRequest,
+    ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, Subscription, TrimReply, TrimRequest,
 };
 
 /// The memory that a pending call needs in addition to its encoded size.
@@ -85,6 +86,45 @@ impl Client {
     pub async fn read(&self, request: ReadRequest) -> Result<ReadReply, Error> {
         let timeout = self.get_config().timeout.saturating_add(Duration::from_millis(request.wait_ms.into()));
         self.execute(request, timeout).await.try_into()
+    }
+
+    /// Returns one page of the latest record of every key of a group, also below the trim point.
+    ///
+    /// The records of all pages, applied in order, give the exact state at the last page's `end_offset`. A key comes
+    /// again only if it was written during the scan. After `OFFSET_OUT_OF_RANGE` or `GENERATION_MISMATCH`, start again.
+    ///
+    /// ```no_run
+    /// # use twinlog_client::*;
+    /// # async fn run_example(client: Client) -> Result<(), Error> {
+    /// let mut values = std::collections::HashMap::new();
+    /// let mut request = ScanRequest { group: 7, prefix: "account/".into(), ..ScanRequest::default() };
+    /// let subscription = loop {
+    ///     let page = client.scan(request.clone()).await?;
+    ///     for record in page.records {
+    ///         if record.tombstone {
+    ///             values.remove(&record.key);
+    ///         } else {
+    ///             values.insert(record.key, record.value);
+    ///         }
+    ///     }
+    ///     request.cursor = page.next_cursor;
+    ///     if request.cursor.is_none() {
+    ///         let (from_offset, generation) = (page.end_offset, page.header.unwrap_or_default().generation);
+    ///         break client.subscribe(SubscribeRequest { group: 7, from_offset, generation, ..Default::default() });
+    ///     }
+    /// };
+    /// # Ok(()) }
+    /// ```
+    pub async fn scan(&self, request: ScanRequest) -> Result<ScanReply, Error> {
+        let result = ScanReply::try_from(self.execute(request, self.get_config().timeout).await);
+        result.map_err(|mut error| {
+            // Such a node reports only that the call has no request.
+            let may_have_old_nodes = !self.get_metadata().allows_format_version(FormatVersion::V2);
+            if may_have_old_nodes && error.code() == ErrorCode::InvalidArgument {
+                error.message.push_str("; a node of release 0.1.0 cannot scan, so upgrade the group's nodes first");
+            }
+            error
+        })
     }
 
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.

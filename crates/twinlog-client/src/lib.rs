@@ -72,6 +72,6 @@ pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
     AppendReply, AppendRequest, BalanceChange, ClusterMetadata, Condition, Error, ErrorCode, GetReply, GetRequest,
-    KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, SubscribeRequest, TrimReply,
-    TrimRequest, call::Request, call_reply::Result as CallResult,
+    KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest,
+    SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
 };

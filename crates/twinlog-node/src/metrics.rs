@@ -28,6 +28,7 @@ pub(crate) enum CallKind {
     Get,
     Read,
     Trim,
+    Scan,
 }
 
 impl CallKind {
@@ -37,12 +38,13 @@ impl CallKind {
             Request::Get(_) => Self::Get,
             Request::Read(_) => Self::Read,
             Request::Trim(_) => Self::Trim,
+            Request::Scan(_) => Self::Scan,
         }
     }
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 4] = ["append", "get", "read", "trim"];
+const CALL_KIND_NAMES: [&str; 5] = ["append", "get", "read", "trim", "scan"];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -50,7 +52,7 @@ type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 pub(crate) struct NodeMetrics {
     latency_family: Family<Labels<1>, Histogram>,
     /// The members of `latency_family` by [`CallKind`], which spares each call a lookup.
-    latencies: [Histogram; 4],
+    latencies: [Histogram; CALL_KIND_NAMES.len()],
     errors: Family<Labels<2>, Counter>,
     iterations: Histogram,
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetNodeStatusRequest, GetReply,
-    GetRequest, Header, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, RetentionPolicy, TrimReply,
-    TrimRequest, call::Request, call_reply, condition::Kind,
+    GetRequest, Header, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, RetentionPolicy, ScanReply,
+    ScanRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 impl NewRecord {
@@ -152,6 +152,7 @@ impl Request {
             Self::Get(request) => request.no_forward,
             Self::Read(request) => request.no_forward,
             Self::Trim(request) => request.no_forward,
+            Self::Scan(request) => request.no_forward,
         }
     }
 
@@ -162,6 +163,7 @@ impl Request {
             Self::Get(request) => request.no_forward = no_forward,
             Self::Read(request) => request.no_forward = no_forward,
             Self::Trim(request) => request.no_forward = no_forward,
+            Self::Scan(request) => request.no_forward = no_forward,
         }
     }
 }
@@ -175,6 +177,7 @@ impl call_reply::Result {
             Self::Get(reply) => reply.header,
             Self::Read(reply) => reply.header,
             Self::Trim(reply) => reply.header,
+            Self::Scan(reply) => reply.header,
         }
     }
 }
@@ -182,6 +185,9 @@ impl call_reply::Result {
 /// Implements `From<$request>` for a call's request, and `TryFrom` of a call's result for `$reply`.
 macro_rules! implement_conversions {
     ($variant:ident, $request:ty, $reply:ty) => {
+        implement_conversions!($variant, $request, $reply, std::convert::identity);
+    };
+    ($variant:ident, $request:ty, $reply:ty, $unbox:expr) => {
         impl From<$request> for Request {
             fn from(request: $request) -> Self {
                 Self::$variant(request)
@@ -193,7 +199,7 @@ macro_rules! implement_conversions {
 
             fn try_from(result: call_reply::Result) -> Result<Self, Error> {
                 match result {
-                    call_reply::Result::$variant(reply) => Ok(reply),
+                    call_reply::Result::$variant(reply) => Ok($unbox(reply)),
                     call_reply::Result::Error(error) => Err(error),
                     _ => Err(Error::outcome_unknown(
                         ErrorCode::Unspecified,
@@ -209,6 +215,7 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+implement_conversions!(Scan, ScanRequest, ScanReply, |reply: Box<ScanReply>| *reply);
 
 impl RetentionPolicy {
     /// Returns the least time for which an idempotency key is remembered.

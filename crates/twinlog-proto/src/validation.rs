@@ -1,7 +1,9 @@
 //! Checks a request against [`crate::limits`] and resolves its group.
 
 use crate::limits::*;
-use crate::v1::{AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, call::Request};
+use crate::v1::{
+    AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, ScanRequest, call::Request,
+};
 
 impl Request {
     /// Checks the request against every limit, and returns its group, which exists in `metadata`.
@@ -21,6 +23,10 @@ impl Request {
             Self::Read(read) => {
                 validate_read(read)?;
                 read.group
+            }
+            Self::Scan(scan) => {
+                validate_scan(scan)?;
+                scan.group
             }
             Self::Trim(trim) => trim.group,
         };
@@ -130,9 +136,22 @@ fn validate_get(get: &GetRequest) -> Result<(), Error> {
 }
 
 fn validate_read(read: &ReadRequest) -> Result<(), Error> {
-    check_limit("max_records", read.max_records as usize, MAX_READ_RECORDS)?;
-    check_limit("max_bytes", read.max_bytes as usize, MAX_REPLY_BYTES)?;
+    validate_page_limits(read.max_records, read.max_bytes)?;
     check_limit("wait_ms", read.wait_ms as usize, MAX_CALL_TIMEOUT_MS as usize)
+}
+
+fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
+    validate_page_limits(scan.max_records, scan.max_bytes)?;
+    if let Some(cursor) = scan.cursor {
+        let is_valid = cursor.generation > 0 && cursor.next_offset < cursor.end_offset;
+        require!(is_valid, "cursor is {cursor:?}, but must be unset or the next_cursor of the previous page");
+    }
+    check_limit("the prefix size in bytes", scan.prefix.len(), MAX_KEY_BYTES)
+}
+
+fn validate_page_limits(max_records: u32, max_bytes: u32) -> Result<(), Error> {
+    check_limit("max_records", max_records as usize, MAX_READ_RECORDS)?;
+    check_limit("max_bytes", max_bytes as usize, MAX_REPLY_BYTES)
 }
 
 fn resolve_group<'a>(

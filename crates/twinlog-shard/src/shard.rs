@@ -212,6 +212,7 @@ impl Shard {
                 Event::KeysRead { ticket, result } => self.handle_keys_read(ticket, result),
                 Event::IndexRead { ticket, result } => self.handle_index_read(ticket, result),
                 Event::RecordsRead { ticket, result } => self.handle_records_read(ticket, result),
+                Event::KeysScanned { ticket, result } => self.handle_keys_scanned(ticket, result),
                 Event::EntriesRead { ticket, result } => self.handle_entries_read(ticket, result),
                 Event::SendTransferMessage { peer, message } => {
                     if let Some(link_id) = self.host.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {

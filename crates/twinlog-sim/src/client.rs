@@ -267,6 +267,7 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Append(_) => "appends",
         CallResult::Get(_) => "gets",
         CallResult::Read(_) => "reads",
+        CallResult::Scan(_) => "scans",
         CallResult::Trim(_) => "trims",
     }
 }

@@ -24,6 +24,8 @@ pub struct SimulationConfig {
     pub request_rate: f64,
     /// The share of the requests that go through the dispatcher of the client library.
     pub library_share: f64,
+    /// The share of the requests that are pages of scans.
+    pub scan_share: f64,
     /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
     pub max_value_bytes: usize,
     /// The keys of a group, besides a few hot ones. With more than 100, some appends have many records.
@@ -50,6 +52,7 @@ impl SimulationConfig {
             client_count: 3,
             request_rate: 100.0,
             library_share: 0.0,
+            scan_share: 0.0,
             max_value_bytes: 200,
             cold_key_count: 60,
             network_latency: Duration::from_micros(300),
@@ -85,6 +88,7 @@ impl SimulationConfig {
         config.disk_latency = Duration::from_micros(choose(random, &[100, 1000, 4000]));
         config.returns_conflicting_value = random.random();
         config.library_share = choose(random, &[0.2, 0.5, 0.9]);
+        config.scan_share = 0.05;
         if seed % 4 == 3 {
             config.format_version = FormatVersion::OLDEST;
         }

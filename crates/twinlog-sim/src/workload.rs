@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use rand::Rng;
 use twinlog_consensus::Generation;
-use twinlog_proto::v1::{AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, TrimRequest, call::Request};
+use twinlog_proto::v1::{
+    AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, ScanCursor, ScanRequest, TrimRequest, call::Request,
+};
 
 use crate::{SimulationConfig, checker::History, config::choose};
 
@@ -15,6 +17,9 @@ pub(crate) fn draw_request(
     config: &SimulationConfig,
 ) -> Request {
     let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
+    if config.scan_share > 0.0 && random.random_bool(config.scan_share) {
+        return Request::Scan(ScanRequest { group, ..draw_scan(random, generation, history) });
+    }
     match random.random_range(0..100) {
         0..65 => {
             Request::Append(AppendRequest { group: Some(group), generation, ..draw_append(random, history, config) })
@@ -42,6 +47,22 @@ pub(crate) fn draw_request(
             let before_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
             Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true })
         }
+    }
+}
+
+/// Draws any page of a scan. A node keeps no state between pages, so the cursor need not come from an earlier one.
+fn draw_scan(random: &mut impl Rng, generation: u64, history: &History) -> ScanRequest {
+    let end_offset = random.random_range(history.start_offset.saturating_sub(2)..history.get_end_offset() + 2).max(1);
+    let catching_up = random.random_ratio(1, 3);
+    let min_next_offset = if catching_up { history.start_offset.saturating_sub(2).min(end_offset - 1) } else { 0 };
+    let next_offset = random.random_range(min_next_offset..end_offset);
+    ScanRequest {
+        group: 0,
+        prefix: choose(random, &["", "", "key-1", "balance"]).into(),
+        cursor: random.random_ratio(3, 4).then_some(ScanCursor { generation, next_offset, end_offset, catching_up }),
+        max_records: choose(random, &[0, 1, 20]),
+        max_bytes: choose(random, &[0, 1, 1000]),
+        no_forward: true,
     }
 }
 

@@ -44,6 +44,13 @@ pub enum StorageError {
     IndexOutOfRange { group_id: GroupId, index: LogIndex, minimum: LogIndex, maximum: LogIndex },
     #[error("group {group_id}: offset {offset} is outside the retained range {start_offset}..={end_offset}")]
     OffsetOutOfRange { group_id: GroupId, offset: u64, start_offset: u64, end_offset: u64 },
+    #[error(
+        "group {group_id}: the scan needs the records from offset {required_offset}, which were appended while it ran, \
+         but the log is trimmed before offset {start_offset}; start the scan again"
+    )]
+    ScanTrimmed { group_id: GroupId, required_offset: u64, start_offset: u64 },
+    #[error("the limit of {0} waiting pages of scans is reached")]
+    TooManyScans(usize),
     #[error("group {group_id}: entry {index} is invalid: {error}")]
     InvalidEntry { group_id: GroupId, index: LogIndex, error: DecodeError },
     #[error("group {group_id}: the values exceed the limit of {max_bytes} bytes")]

@@ -31,7 +31,7 @@ pub use file_system::{
 pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, Lane};
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
-pub use storage::Storage;
+pub use storage::{ScanPage, ScanPosition, ScanQuery, Storage};
 pub use twinlog_format::FormatVersion;
 pub use twinlog_state_machine::{Command, CommandEncoder, LatestRecord, ProducerId, ProducerTag, Record, RecordRef};
 pub use types::*;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
 use twinlog_state_machine::IndexValue;
 
-use crate::{LatestRecord, NodeFile, Record, StorageError};
+use crate::{LatestRecord, NodeFile, Record, ScanPage, StorageError};
 
 /// Numbers the writes of a node, over all groups. Writes become durable in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +68,10 @@ pub enum Event {
     RecordsRead {
         ticket: Ticket,
         result: Result<Vec<Record>, StorageError>,
+    },
+    KeysScanned {
+        ticket: Ticket,
+        result: Result<ScanPage, StorageError>,
     },
     EntriesRead {
         ticket: Ticket,

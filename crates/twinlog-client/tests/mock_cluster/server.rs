@@ -114,6 +114,10 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn scan(&self, _: tonic::Request<ScanRequest>) -> CallOutcome<ScanReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn trim(&self, _: tonic::Request<TrimRequest>) -> CallOutcome<TrimReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

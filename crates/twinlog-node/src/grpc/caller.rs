@@ -72,7 +72,7 @@ impl Caller {
         let kind = CallKind::from_request(request.ok_or_else(|| Error::invalid_argument("the call has no request"))?);
         let permission = match kind {
             CallKind::Append => Permission::Append,
-            CallKind::Get | CallKind::Read => Permission::Read,
+            CallKind::Get | CallKind::Read | CallKind::Scan => Permission::Read,
             CallKind::Trim => Permission::Trim,
         };
         let result = self.check_permission(permission).and_then(|()| self.check_budget(Priority::Call, call_bytes));
@@ -82,7 +82,7 @@ impl Caller {
     /// Replaces the result of a read with a refusal if the budget has no room for it. The result of a write is
     /// never replaced: it is smaller than the charge of its call.
     pub fn admit_reply(&self, result: call_reply::Result) -> call_reply::Result {
-        if let call_reply::Result::Get(_) | call_reply::Result::Read(_) = result
+        if let call_reply::Result::Get(_) | call_reply::Result::Read(_) | call_reply::Result::Scan(_) = result
             && let Err(error) = self.check_budget(Priority::ReadReply, result.encoded_len())
         {
             return call_reply::Result::Error(error);

@@ -76,6 +76,7 @@ impl LogService {
             "Append" => self.serve_unary::<api::AppendRequest, api::AppendReply>(caller, reader, timeout_ms).await?,
             "Get" => self.serve_unary::<api::GetRequest, api::GetReply>(caller, reader, timeout_ms).await?,
             "Read" => self.serve_unary::<api::ReadRequest, api::ReadReply>(caller, reader, timeout_ms).await?,
+            "Scan" => self.serve_unary::<api::ScanRequest, api::ScanReply>(caller, reader, timeout_ms).await?,
             "Trim" => self.serve_unary::<api::TrimRequest, api::TrimReply>(caller, reader, timeout_ms).await?,
             "Subscribe" => {
                 caller.check_budget(Priority::NewSubscription, 0)?;

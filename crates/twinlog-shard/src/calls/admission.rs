@@ -26,6 +26,7 @@ fn estimate_call_bytes(request: &Request) -> usize {
                 record_bytes.chain(condition_bytes).sum()
             }
             Request::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
+            Request::Scan(scan) => scan.prefix.len(),
             Request::Read(_) | Request::Trim(_) => 0,
         }
 }

@@ -17,6 +17,7 @@ pub(super) enum DiskRead {
     Append(append::WaitingAppend),
     Get { call: Call<api::GetRequest>, header: api::ReplyHeader },
     Records { call: Call<api::ReadRequest>, reply: api::ReadReply },
+    Scan { caller: Caller, header: api::ReplyHeader },
 }
 
 impl DiskRead {
@@ -25,6 +26,7 @@ impl DiskRead {
             Self::Append(append) => append.call.caller,
             Self::Get { call, .. } => call.caller,
             Self::Records { call, .. } => call.caller,
+            Self::Scan { caller, .. } => *caller,
         }
     }
 }

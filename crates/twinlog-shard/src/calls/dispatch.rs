@@ -62,7 +62,7 @@ impl Group {
         match request {
             Request::Append(request) => self.start_append(host, Call { caller, request }),
             Request::Trim(request) => self.start_trim(host, Call { caller, request }),
-            Request::Get(_) | Request::Read(_) => self.start_read(Call { caller, request }),
+            Request::Get(_) | Request::Read(_) | Request::Scan(_) => self.start_read(Call { caller, request }),
         }
     }
 

@@ -49,9 +49,9 @@ impl Group {
 /// Converts the failure of a read from storage. The call that needed it has changed nothing.
 pub(super) fn convert_storage_error(error: StorageError) -> api::Error {
     let code = match error {
-        StorageError::OffsetOutOfRange { .. } => ErrorCode::OffsetOutOfRange,
+        StorageError::OffsetOutOfRange { .. } | StorageError::ScanTrimmed { .. } => ErrorCode::OffsetOutOfRange,
         StorageError::ValuesTooLarge { .. } => ErrorCode::InvalidArgument,
-        StorageError::TooManyReads(_) => ErrorCode::Overloaded,
+        StorageError::TooManyReads(_) | StorageError::TooManyScans(_) => ErrorCode::Overloaded,
         StorageError::Damaged { .. } => ErrorCode::DataDamaged,
         _ => ErrorCode::Unavailable,
     };

@@ -15,6 +15,7 @@ mod log_tail;
 mod producer_memory;
 mod read;
 mod release;
+mod scan;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

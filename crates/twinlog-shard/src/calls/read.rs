@@ -111,6 +111,7 @@ impl Group {
                     self.calls.long_polls.push(LongPoll { end_time, call: Call { caller, request } });
                 }
                 Request::Read(request) => self.serve_read(host, Call { caller, request }),
+                Request::Scan(request) => self.serve_scan(host, Call { caller, request }),
                 Request::Append(_) | Request::Trim(_) => unreachable!("a write is never started as a read"),
             }
         }
@@ -175,11 +176,7 @@ impl Group {
         let two_copy_offset = self.get_two_copy_offset(host);
         let reply =
             api::ReadReply { header: Some(header), end_offset, two_copy_offset, start_offset, ..Default::default() };
-        let apply_default = |limit: u32, default: usize| if limit == 0 { default } else { limit as usize };
-        let limits = ReadLimits {
-            max_records: apply_default(request.max_records, DEFAULT_READ_RECORDS),
-            max_bytes: apply_default(request.max_bytes, DEFAULT_READ_BYTES),
-        };
+        let limits = create_read_limits(request.max_records, request.max_bytes);
         match host.storage.read_records(self.id, request.from_offset, limits) {
             Ok(Lookup::Pending(ticket)) => {
                 host.calls
@@ -208,4 +205,13 @@ fn count_allowed_records(request: &api::ReadRequest, records: &[Record]) -> usiz
         size.is_within(get_limit(request.max_bytes))
     });
     allowed_records.count().max(1)
+}
+
+/// Returns the limits of a request, in which 0 selects the default.
+pub(super) fn create_read_limits(max_records: u32, max_bytes: u32) -> ReadLimits {
+    let apply_default = |limit: u32, default: usize| if limit == 0 { default } else { limit as usize };
+    ReadLimits {
+        max_records: apply_default(max_records, DEFAULT_READ_RECORDS),
+        max_bytes: apply_default(max_bytes, DEFAULT_READ_BYTES),
+    }
 }

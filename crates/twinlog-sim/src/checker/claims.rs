@@ -17,6 +17,7 @@ impl Checker {
             Request::Append(append) => append.group,
             Request::Get(get) => get.group,
             Request::Read(read) => Some(read.group),
+            Request::Scan(scan) => Some(scan.group),
             Request::Trim(trim) => Some(trim.group),
         };
         let group =
@@ -48,6 +49,7 @@ impl Checker {
             (Request::Append(_), CallResult::Error(error)) => self.check_error_claim(operation_id, error),
             (Request::Get(_), CallResult::Get(_))
             | (Request::Read(_), CallResult::Read(_))
+            | (Request::Scan(_), CallResult::Scan(_))
             | (Request::Trim(_), CallResult::Trim(_) | CallResult::Error(_)) => Ok(()),
             (_, CallResult::Error(error)) if error.is_not_applied() => Ok(()),
             _ => Err(violation!(RequestOutcome, "no such result is possible for the request")),

@@ -8,6 +8,7 @@ mod claims;
 mod commit;
 mod history;
 mod reply;
+mod scan;
 
 use std::collections::BTreeMap;
 

@@ -9,6 +9,7 @@ use twinlog_proto::v1::{
 };
 use twinlog_storage::ProducerId;
 
+use super::scan::{check_scan, is_cursor_out_of_range};
 use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
 use crate::{
     Violation,
@@ -108,6 +109,9 @@ fn check_success(
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
             check_get(history, request, reply)
+        }
+        (Request::Scan(request), CallResult::Scan(reply)) => {
+            check_scan(history, request, reply, min_end_offset..=history.get_end_offset())
         }
         (Request::Read(request), CallResult::Read(reply)) => {
             check_end_offset(reply.end_offset)?;
@@ -224,6 +228,9 @@ fn check_error(
         }
         (ErrorCode::OffsetOutOfRange, Request::Read(request)) => {
             !(history.start_offset..=attempt.end_offset).contains(&request.from_offset)
+        }
+        (ErrorCode::OffsetOutOfRange, Request::Scan(request)) => {
+            request.cursor.is_some_and(|cursor| is_cursor_out_of_range(history, cursor, attempt.end_offset))
         }
         (ErrorCode::OffsetOutOfRange, Request::Trim(request)) => request.before_offset > attempt.end_offset,
         _ => true,

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod compaction;
 mod key_reads;
+mod key_scan;
 mod metrics;
 mod open;
 mod publish;
@@ -25,6 +26,8 @@ use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
 use crate::wal::format::WalRecord;
 use crate::{Event, FormatVersion, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
+
+pub use key_scan::{ScanPage, ScanPosition, ScanQuery};
 
 /// The pause after a failed job, before the same work is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(250);

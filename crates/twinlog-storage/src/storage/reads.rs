@@ -7,20 +7,24 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use twinlog_consensus::{Entry, GroupId, LogIndex};
 
-use super::{Storage, key_reads::KeyRead};
+use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::disk::{Disk, ReadError, layout::Layout};
 use crate::timer::Timer;
-use crate::{Event, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence};
+use crate::{Event, GroupLog, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
 /// Bounds the memory of results that wait for the shard.
 const MAX_RUNNING_READ_COUNT: usize = 32;
+/// Leaves read threads to the lookups that appends wait for, and bounds the memory of scans.
+const MAX_ACTIVE_SCAN_COUNT: usize = 2;
+const MAX_WAITING_SCAN_COUNT: usize = 256;
 /// A read of damaged data waits this many times for a repair or an index rebuild before it fails.
 const MAX_RETRY_COUNT: u32 = 40;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) enum Request {
     Keys(KeyRead),
+    Scan(ScanRead),
     Records { from_offset: u64, limits: ReadLimits, result: Option<RecordCollector> },
     Entries { first_index: LogIndex, max_bytes: usize, result: Option<Vec<Entry>> },
 }
@@ -46,6 +50,9 @@ pub(super) struct ReadQueue {
     /// Reads that are evaluated at the next `poll_event`.
     ready: VecDeque<PendingRead>,
     delayed: Vec<PendingRead>,
+    /// Pages of scans that have not started. They hold no data.
+    waiting_scans: VecDeque<PendingRead>,
+    active_scan_count: usize,
     pub retry_timer: Timer,
     /// The groups that have cached keys, in the order of eviction. A group whose replica was replaced can repeat.
     pub cached_group_ids: VecDeque<GroupId>,
@@ -54,6 +61,15 @@ pub(super) struct ReadQueue {
 impl ReadQueue {
     pub fn has_results(&self) -> bool {
         !self.ready.is_empty()
+    }
+
+    fn activate_scans(&mut self) {
+        while self.active_scan_count < MAX_ACTIVE_SCAN_COUNT
+            && let Some(read) = self.waiting_scans.pop_front()
+        {
+            self.active_scan_count += 1;
+            self.ready.push_back(read);
+        }
     }
 }
 
@@ -115,10 +131,7 @@ impl Storage {
         limits: ReadLimits,
     ) -> Result<Option<Vec<Record>>, StorageError> {
         let log = self.replicas.get_log(group_id)?;
-        let (mut start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
-        if offset < log.memtable.get_start().offset {
-            start_offset = start_offset.max(log.get_compacted_offset());
-        }
+        let (start_offset, end_offset) = (log.get_readable_offset(offset), log.get_state().get_next_offset());
         if !(start_offset..=end_offset).contains(&offset) {
             return Err(StorageError::OffsetOutOfRange { group_id, offset, start_offset, end_offset });
         }
@@ -127,29 +140,45 @@ impl Storage {
     }
 
     pub(super) fn defer_read<T>(&mut self, group_id: GroupId, request: Request) -> Result<Lookup<T>, StorageError> {
+        let read = self.create_pending_read(group_id, request)?;
+        let ticket = read.ticket;
+        self.queue_disk_read(read);
+        Ok(Lookup::Pending(ticket))
+    }
+
+    pub(super) fn defer_scan(&mut self, group_id: GroupId, request: Request) -> Result<Ticket, StorageError> {
+        if self.reads.waiting_scans.len() >= MAX_WAITING_SCAN_COUNT {
+            return Err(StorageError::TooManyScans(MAX_WAITING_SCAN_COUNT));
+        }
+        let read = self.create_pending_read(group_id, request)?;
+        let ticket = read.ticket;
+        self.reads.waiting_scans.push_back(read);
+        self.reads.activate_scans();
+        Ok(ticket)
+    }
+
+    fn create_pending_read(&mut self, group_id: GroupId, request: Request) -> Result<PendingRead, StorageError> {
         if self.reads.pending_count >= MAX_PENDING_READ_COUNT {
             return Err(StorageError::TooManyReads(MAX_PENDING_READ_COUNT));
         }
         self.reads.pending_count += 1;
         self.reads.last_ticket += 1;
-        let ticket = Ticket(self.reads.last_ticket);
-        self.queue_disk_read(PendingRead {
-            ticket,
+        Ok(PendingRead {
+            ticket: Ticket(self.reads.last_ticket),
             group_id,
             request,
             incarnation: WriteSequence(0),
             is_repeated: false,
             retry_count: 0,
             failure: None,
-        });
-        Ok(Lookup::Pending(ticket))
+        })
     }
 
     fn queue_disk_read(&mut self, mut read: PendingRead) {
         self.needs_poll = true;
         read.incarnation = self.get_log(read.group_id).map_or(read.incarnation, |log| log.incarnation);
         match self.get_log(read.group_id).map(|log| log.stored.layout.clone()) {
-            Some(layout) if layout.is_indexed() || !matches!(read.request, Request::Keys(_)) => {
+            Some(layout) if layout.is_indexed() || !read.request.needs_key_index() => {
                 // A checkpoint voids the result of a key read. If a repeated read waited behind a queue that is longer
                 // than the time between checkpoints, no read would ever complete.
                 if std::mem::replace(&mut read.is_repeated, true) {
@@ -226,6 +255,12 @@ impl Storage {
                 let result = status.and_then(|()| self.read_memory_keys(group_id, keys)).transpose()?;
                 Some(keys.create_event(ticket, result))
             }
+            Request::Scan(scan) => {
+                let result = status.and_then(|()| self.advance_scan(group_id, scan, is_same_replica)).transpose()?;
+                self.reads.active_scan_count -= 1;
+                self.reads.activate_scans();
+                Some(Event::KeysScanned { ticket, result })
+            }
             Request::Records { from_offset, limits, result } => {
                 let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {
                     Some(mut collector) => {
@@ -252,10 +287,31 @@ impl Storage {
     }
 }
 
+impl GroupLog {
+    /// Returns the lowest offset from which every record can be read, as far as it matters to a read at `offset`.
+    pub(super) fn get_readable_offset(&self, offset: u64) -> u64 {
+        let start_offset = self.get_state().get_start_offset();
+        if offset < self.memtable.get_start().offset {
+            start_offset.max(self.get_compacted_offset())
+        } else {
+            start_offset
+        }
+    }
+}
+
 impl Request {
+    fn needs_key_index(&self) -> bool {
+        match self {
+            Self::Keys(_) => true,
+            Self::Scan(read) => read.needs_key_index(),
+            Self::Records { .. } | Self::Entries { .. } => false,
+        }
+    }
+
     fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
         match self {
             Self::Keys(read) => read.read_disk(disk, layout)?,
+            Self::Scan(read) => read.read_disk(disk, layout)?,
             Self::Records { from_offset, limits, result } => {
                 let mut collector = RecordCollector::new(*from_offset, *limits);
                 layout.read_records(disk, &mut collector)?;

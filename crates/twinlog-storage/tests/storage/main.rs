@@ -7,4 +7,5 @@ mod model;
 mod node;
 mod random_faults;
 mod reads;
+mod scans;
 mod trim;

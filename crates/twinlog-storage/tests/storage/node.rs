@@ -13,11 +13,12 @@ use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
-    Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery,
-    SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+    Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery, ScanPage,
+    ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
 };
 
 use crate::model::ModelLog;
+use crate::scans::ModelScan;
 
 pub const GROUP: GroupId = GroupId(0);
 pub const OTHER_GROUP: GroupId = GroupId(1);
@@ -168,6 +169,14 @@ impl TestNode {
         })
     }
 
+    pub fn scan_keys(&mut self, group_id: GroupId, query: ScanQuery) -> Result<ScanPage, StorageError> {
+        let ticket = self.storage.scan_keys(group_id, query)?;
+        self.wait_for_read(Lookup::Pending(ticket), |event| match event {
+            Event::KeysScanned { ticket: event_ticket, result } if *event_ticket == ticket => Some(result.clone()),
+            _ => None,
+        })
+    }
+
     /// Checks everything that the replica serves against the same prefix of `model`.
     pub fn verify_group(&mut self, group_id: GroupId, model: &ModelLog) {
         self.verify_group_from(group_id, model, 0);
@@ -195,6 +204,9 @@ impl TestNode {
         for (result, expected) in results.iter().zip(&expected_results) {
             assert_latest_record(result.as_ref(), expected.as_ref(), trim_offset);
         }
+
+        let scan = ModelScan::new("", ReadLimits { max_records: 50, max_bytes: 5000 });
+        assert_eq!(scan.run_to_end(self, group_id, model).unwrap(), expected.state.get_next_offset());
 
         for producer_id in expected.expired_producers {
             assert!(self.read_index(group_id, IndexKey::ExpiredProducer(producer_id)).unwrap().is_some());

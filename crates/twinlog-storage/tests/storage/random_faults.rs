@@ -15,6 +15,7 @@ use twinlog_storage::{
 
 use crate::model::{ModelLog, create_header, create_result};
 use crate::node::{ALL_VALUES, TestNode, assert_latest_record, format_key};
+use crate::scans::ModelScan;
 
 const GROUP_COUNT: usize = 3;
 const KEY_COUNT: u64 = 40;
@@ -34,6 +35,7 @@ enum Read {
     Keys(Vec<Vec<u8>>, KeyDetail),
     Records(u64),
     Entries(LogIndex),
+    Scan(ModelScan),
 }
 
 struct Member {
@@ -55,6 +57,8 @@ struct Simulation {
     /// The entries that are committed for good: they are durable on the leader.
     committed: [ModelLog; GROUP_COUNT],
     is_transferring: [bool; GROUP_COUNT],
+    /// The scans between two pages. The next page can go to either member.
+    scans: [Option<ModelScan>; GROUP_COUNT],
     /// Supplies terms, boot IDs, producer IDs and values.
     counter: u64,
     coverage: BTreeMap<&'static str, u64>,
@@ -131,7 +135,7 @@ impl Simulation {
             let result = member.node.storage.create_replica(get_group_id(group), Bytes::new());
             return member.record_write(result);
         }
-        match self.random.random_range(0..1000) {
+        match self.random.random_range(0..1040) {
             0..180 => self.append_on_leader(group),
             180..190 => self.truncate_on_leader(group),
             190..260 => self.commit_on_leader(group),
@@ -140,6 +144,7 @@ impl Simulation {
             290..330 => self.start_read(member, group),
             330..380 => self.advance_time(),
             380..384 if has_faults => self.inject_fault(member, group),
+            1000.. => self.request_scan_page(member, group),
             _ => self.run_member(member),
         }
         if self.members[member].disk.is_operation_limit_reached() {
@@ -280,6 +285,27 @@ impl Simulation {
         }
     }
 
+    fn request_scan_page(&mut self, member_index: usize, group: usize) {
+        let member = &mut self.members[member_index];
+        let is_scanning =
+            member.reads.values().any(|read| matches!(read, (scanned, Read::Scan(_)) if *scanned == group));
+        // Only a leader serves a page, so it has applied everything that an earlier page has seen.
+        if is_scanning || member.get_applied_index(group) < self.committed[group].get_last_index() {
+            return;
+        }
+        let scan = self.scans[group].take().unwrap_or_else(|| {
+            let max_records = *[1, 10, 100].choose(&mut self.random).unwrap();
+            ModelScan::new(["", "key-1"].choose(&mut self.random).unwrap(), ReadLimits { max_records, max_bytes: 1000 })
+        });
+        match member.node.storage.scan_keys(get_group_id(group), scan.get_query()) {
+            Ok(ticket) => drop(member.reads.insert(ticket, (group, Read::Scan(scan)))),
+            Err(error) => {
+                let event = Event::KeysScanned { ticket: Ticket(0), result: Err(error) };
+                self.check_read(member_index, group, Read::Scan(scan), event);
+            }
+        }
+    }
+
     fn check_read(&mut self, member: usize, group: usize, read: Read, event: Event) {
         let member = &self.members[member];
         let log = &member.model[group].as_ref().unwrap().log;
@@ -311,11 +337,24 @@ impl Simulation {
                 let trim_offset = member.get_early_trim_offset(group, &self.committed[group]);
                 assert!(offset < expected.state.get_start_offset().max(trim_offset));
             }
+            (Read::Scan(mut scan), Event::KeysScanned { result: Ok(page), .. }) => {
+                if scan.apply_page(page, log) {
+                    let name = if scan.has_caught_up() { "scans during writes" } else { "scans" };
+                    *self.coverage.entry(name).or_default() += 1;
+                } else {
+                    self.scans[group] = Some(scan);
+                }
+            }
+            (Read::Scan(scan), Event::KeysScanned { result: Err(StorageError::ScanTrimmed { .. }), .. }) => {
+                let committed = self.committed[group].compute_state(self.committed[group].get_last_index());
+                assert!(scan.get_first_end_offset() < committed.state.get_start_offset());
+            }
             (Read::Entries(_), Event::EntriesRead { result: Err(StorageError::IndexOutOfRange { .. }), .. }) => {}
             (
                 _,
                 Event::KeysRead { result: Err(error), .. }
                 | Event::RecordsRead { result: Err(error), .. }
+                | Event::KeysScanned { result: Err(error), .. }
                 | Event::EntriesRead { result: Err(error), .. },
             ) => {
                 assert!(
@@ -396,7 +435,10 @@ impl Simulation {
             Event::Durable(sequence) => {
                 drop(member.history.drain(..member.history.partition_point(|(written, _)| *written <= sequence) - 1))
             }
-            Event::KeysRead { ticket, .. } | Event::RecordsRead { ticket, .. } | Event::EntriesRead { ticket, .. } => {
+            Event::KeysRead { ticket, .. }
+            | Event::RecordsRead { ticket, .. }
+            | Event::EntriesRead { ticket, .. }
+            | Event::KeysScanned { ticket, .. } => {
                 if let Some((group, read)) = member.reads.remove(&ticket) {
                     self.check_read(member_index, group, read, event);
                 }
@@ -548,6 +590,7 @@ fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
         members: [Member::new(LEADER), Member::new(FOLLOWER)],
         committed: Default::default(),
         is_transferring: Default::default(),
+        scans: Default::default(),
         counter: 1,
         coverage: BTreeMap::new(),
     };
@@ -572,6 +615,7 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
         counts.into_iter().for_each(|(name, count)| *coverage.entry(name).or_default() += count);
     }
     println!("{coverage:?}");
+    assert!(coverage.contains_key("scans during writes"), "{coverage:?}");
     assert!(coverage.values().all(|count| *count > 0), "{coverage:?}");
 }
 

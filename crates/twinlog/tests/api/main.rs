@@ -10,6 +10,7 @@ mod request_limits;
 mod retention;
 mod retention_changes;
 mod retries;
+mod scans;
 mod shell;
 mod subscriptions;
 #[path = "../support/mod.rs"]

@@ -3,17 +3,22 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
+use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
+use twinlog_client::{Client, Record, ReplyHeader};
 
 use super::CommonArguments;
 use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
 use super::record_format::write_json_line;
+use super::scan_reader::ScanReader;
 use crate::output::{convert_incomplete_output_error, open_buffered_stdout, print_json, print_line, sync_stdout};
 
 /// Write a group, or a range of its offsets, as JSON Lines
 ///
+/// Without --from it starts with the latest records of the keys whose history is trimmed, so it holds every live key.
 /// A key or value that is not UTF-8 is written as `key_base64` or `value_base64`.
 /// `twinlog append --records-file` reads this format.
 #[derive(clap::Args)]
@@ -34,14 +39,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let output_file = arguments.output_file.as_deref().filter(|path| *path != Path::new("-"));
     let output_file = output_file.map(|path| OutputFile::create(path, arguments.force)).transpose()?;
     arguments.common.run_with_client(async |client| {
-        let mut reader = RangeReader::start(client, &arguments.range).await?;
         let Some(file) = output_file else {
-            write_records(&mut reader, &mut open_buffered_stdout(), convert_incomplete_output_error).await?;
+            write_export(client, arguments.range, &mut open_buffered_stdout(), convert_incomplete_output_error).await?;
             return sync_stdout().map_err(convert_incomplete_output_error);
         };
-        let record_count = write_records(&mut reader, &mut file.create_writer(), |error| file.convert_error(error)).await?;
+        let (record_count, generation) = write_export(client, arguments.range, &mut file.create_writer(), |error| file.convert_error(error)).await?;
         let path = file.finish()?;
-        let (group, generation) = (arguments.range.group, reader.get_generation());
+        let group = arguments.range.group;
         if arguments.common.output.json {
             print_json(&json!({ "group": group, "generation": generation, "record_count": record_count, "output": path.to_string_lossy() }))
         } else {
@@ -50,23 +54,69 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Returns the number of records. The progress bar is drawn only if standard error is a terminal.
-async fn write_records(
-    reader: &mut RangeReader,
+/// Returns the number of records and their generation. The progress bar is drawn only if standard error is a terminal.
+async fn write_export(
+    client: Client,
+    mut range: RangeArguments,
     writer: &mut impl Write,
     convert_error: impl Fn(io::Error) -> anyhow::Error,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<(u64, u64)> {
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} records, {per_sec}, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
     let mut record_count = 0;
-    while let Some(page) = reader.read_page().await? {
-        let header = page.header.unwrap_or_default();
-        page.records.iter().try_for_each(|record| write_json_line(writer, &header, record)).map_err(&convert_error)?;
-        record_count += page.records.len() as u64;
-        progress.set_length(record_count + reader.get_remaining_count());
+    let mut write_page = |header: Option<ReplyHeader>, records: &[Record], remaining_count: u64| {
+        let header = header.unwrap_or_default();
+        records.iter().try_for_each(|record| write_json_line(writer, &header, record)).map_err(&convert_error)?;
+        record_count += records.len() as u64;
+        progress.set_length(record_count + remaining_count);
         progress.set_position(record_count);
+        Ok(())
+    };
+    if range.from.is_none() {
+        range = write_trimmed_keys(&client, range, &mut write_page).await?;
+    }
+    let mut reader = RangeReader::start(client, &range).await?;
+    while let Some(page) = reader.read_page().await? {
+        write_page(page.header, &page.records, reader.get_remaining_count())?;
     }
     progress.finish_and_clear();
     writer.flush().map_err(convert_error)?;
-    Ok(record_count)
+    Ok((record_count, reader.get_generation()))
+}
+
+/// Writes the latest records of keys that are below the trim point, and returns the rest of `range`.
+///
+/// The end of that rest is fixed afterwards, so it has each record that has superseded a key meanwhile.
+async fn write_trimmed_keys(
+    client: &Client,
+    mut range: RangeArguments,
+    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], u64) -> anyhow::Result<()>,
+) -> anyhow::Result<RangeArguments> {
+    let offsets = client.get_offset_range(range.group).await?;
+    range.from = Some(offsets.start);
+    range.check_bounds(offsets.clone())?;
+    if offsets.start == 0 {
+        return Ok(range);
+    }
+    let mut reader = ScanReader::start(client.clone(), range.group, Bytes::new());
+    while let Some(mut page) = reader.read_page().await? {
+        let generation = page.header.unwrap_or_default().generation;
+        let expected_generation = range.generation.filter(|generation| *generation != 0).unwrap_or(generation);
+        ensure!(
+            generation == expected_generation,
+            "group {} is in generation {generation}, expected {expected_generation}",
+            range.group
+        );
+        page.records.retain(|record| record.offset < page.start_offset);
+        if let Some(count) = &mut range.count {
+            page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
+            *count -= page.records.len() as u64;
+        }
+        write_page(page.header, &page.records, offsets.end - offsets.start)?;
+        (range.from, range.generation) = (Some(page.start_offset), Some(generation));
+        if range.count == Some(0) || page.next_cursor.is_none_or(|cursor| cursor.next_offset >= page.start_offset) {
+            break;
+        }
+    }
+    Ok(range)
 }

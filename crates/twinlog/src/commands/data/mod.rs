@@ -9,6 +9,8 @@ mod output_file;
 mod range_reader;
 pub mod read;
 mod record_format;
+pub mod scan;
+mod scan_reader;
 pub mod tail;
 pub mod trim;
 

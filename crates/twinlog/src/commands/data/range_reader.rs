@@ -27,15 +27,23 @@ pub struct RangeArguments {
     pub generation: Option<u64>,
 }
 
+impl RangeArguments {
+    /// Fails if `to` is outside `offsets`, which go from the first offset to the end of the log.
+    pub fn check_bounds(&self, Range { start, end }: Range<u64>) -> anyhow::Result<()> {
+        let Some(to) = self.to else { return Ok(()) };
+        ensure!(start <= to, "--to is {to}, which is below the first offset {start}");
+        ensure!(to <= end, "--to is {to}, but the log of group {} ends at offset {end}", self.group);
+        Ok(())
+    }
+}
+
 /// Returns the pages of a range, all of one generation. It fetches one page ahead.
 pub struct RangeReader {
     client: Client,
-    group: u32,
+    arguments: RangeArguments,
     generation: u64,
     /// The offsets that have not been returned. The first page limits the end to that of the log.
     remaining: Range<u64>,
-    /// The offset that the log must have reached, or 0.
-    required_end_offset: u64,
     next_page: Option<JoinHandle<Result<ReadReply, Error>>>,
 }
 
@@ -46,12 +54,10 @@ impl RangeReader {
             None => client.get_offset_range(arguments.group).await?.start,
         };
         let to = arguments.to.unwrap_or(u64::MAX);
-        ensure!(start <= to, "--to is {to}, which is below the first offset {start}");
+        arguments.check_bounds(start..u64::MAX)?;
         let remaining = start..to.min(start.saturating_add(arguments.count.unwrap_or(u64::MAX)));
         let generation = arguments.generation.unwrap_or(0);
-        let required_end_offset = arguments.to.unwrap_or(0);
-        let mut reader =
-            Self { client, group: arguments.group, generation, remaining, required_end_offset, next_page: None };
+        let mut reader = Self { client, arguments: *arguments, generation, remaining, next_page: None };
         reader.request_page();
         Ok(reader)
     }
@@ -70,13 +76,7 @@ impl RangeReader {
     pub async fn read_page(&mut self) -> anyhow::Result<Option<ReadReply>> {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let mut page = request.await??;
-        ensure!(
-            self.required_end_offset <= page.end_offset,
-            "--to is {}, but the log of group {} ends at offset {}",
-            self.required_end_offset,
-            self.group,
-            page.end_offset
-        );
+        self.arguments.check_bounds(self.remaining.start..page.end_offset)?;
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);
         page.records.retain(|record| record.offset < self.remaining.end);
@@ -91,7 +91,7 @@ impl RangeReader {
 
     fn request_page(&mut self) {
         let request = ReadRequest {
-            group: self.group,
+            group: self.arguments.group,
             from_offset: self.remaining.start,
             max_records: self.get_remaining_count().clamp(1, MAX_READ_RECORDS as u64) as u32,
             max_bytes: MAX_REPLY_BYTES as u32,

@@ -25,13 +25,30 @@ struct JsonRecord {
     tombstone: bool,
 }
 
+/// The line that follows the records of a group in the output of `scan`.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScanSummary {
+    pub group: u32,
+    pub generation: u64,
+    pub end_offset: u64,
+    pub two_copy_offset: u64,
+    pub key_count: u64,
+}
+
 /// Parses one line of an export.
 pub fn parse_json_record(line: &[u8]) -> anyhow::Result<NewRecord> {
     ensure!(line.starts_with(b"{"), "expected a JSON object in UTF-8");
-    let JsonRecord { key, key_base64, value, value_base64, tombstone, .. } = serde_json::from_slice(line)?;
+    let JsonRecord { key, key_base64, value, value_base64, tombstone, .. } =
+        serde_json::from_slice(line).map_err(describe_json_error)?;
     ensure!(value.is_some() || value_base64.is_some() || tombstone, "it has none of value, value_base64 and tombstone");
     let (key, value) = (decode_field("key", key, key_base64)?, decode_field("value", value, value_base64)?);
     Ok(NewRecord { key, value, tombstone, ..Default::default() })
+}
+
+/// The parser has seen one line only, so its line number would mislead.
+fn describe_json_error(error: serde_json::Error) -> anyhow::Error {
+    anyhow::Error::msg(error.to_string().replace(" at line 1 column ", " at column "))
 }
 
 fn decode_field(name: &str, text: Option<String>, base64: Option<String>) -> anyhow::Result<Bytes> {

@@ -9,7 +9,7 @@ use twinlog_client::NewRecord;
 use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::commands::data::record_format::parse_json_record;
+use crate::commands::data::record_format::{ScanSummary, parse_json_record};
 
 /// Holds the largest value even if JSON escapes each of its bytes as `\u0000`.
 const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
@@ -130,7 +130,10 @@ fn parse_line(text: &[u8]) -> anyhow::Result<Option<NewRecord>> {
     if text.is_empty() {
         return Ok(None);
     }
-    let record = parse_json_record(text)?;
+    let record = match parse_json_record(text) {
+        Err(_) if serde_json::from_slice::<ScanSummary>(text).is_ok() => return Ok(None),
+        result => result?,
+    };
     let sizes = [("key", record.key.len(), MAX_KEY_BYTES), ("value", record.value.len(), MAX_VALUE_BYTES)];
     for (name, size, limit) in sizes {
         ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");

@@ -1,0 +1,37 @@
+//! Reads the pages of a scan, for `scan` and `export`.
+
+use tokio::task::JoinHandle;
+use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
+use twinlog_client::{Client, Error, ScanCursor, ScanReply, ScanRequest};
+
+/// Returns the pages of one scan. It fetches one page ahead.
+pub struct ScanReader {
+    client: Client,
+    request: ScanRequest,
+    next_page: Option<JoinHandle<Result<ScanReply, Error>>>,
+}
+
+impl ScanReader {
+    pub fn start(client: Client, group: u32, prefix: bytes::Bytes) -> Self {
+        let (max_records, max_bytes) = (MAX_READ_RECORDS as u32, MAX_REPLY_BYTES as u32);
+        let request = ScanRequest { group, prefix, max_records, max_bytes, ..ScanRequest::default() };
+        let mut reader = Self { client, request, next_page: None };
+        reader.request_page(None);
+        reader
+    }
+
+    /// Returns the next page. There is always a first one, which may have no records.
+    pub async fn read_page(&mut self) -> anyhow::Result<Option<ScanReply>> {
+        let Some(request) = self.next_page.take() else { return Ok(None) };
+        let page = request.await??;
+        if page.next_cursor.is_some() {
+            self.request_page(page.next_cursor);
+        }
+        Ok(Some(page))
+    }
+
+    fn request_page(&mut self, cursor: Option<ScanCursor>) {
+        let (client, request) = (self.client.clone(), ScanRequest { cursor, ..self.request.clone() });
+        self.next_page = Some(tokio::spawn(async move { client.scan(request).await }));
+    }
+}
