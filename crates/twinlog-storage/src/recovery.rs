@@ -71,6 +71,12 @@ pub(crate) fn recover_directory(
         handle.evict_cache(0, file.size);
         reader.read_file(file.number, &contents.into());
     }
+    let first_number = reader.get_last_file_number().unwrap_or(wal_start.file_number);
+    // The first file is created before the node joins a cluster. A marker shows by itself whether writes are missing.
+    let has_marker = marker.is_some_and(|marker| marker.storage_id == identity.storage_id);
+    if !has_marker && node_file.get_cluster_id().is_some() && lacks_wal_file(&wal_files, first_number) {
+        reader.record_missing_file();
+    }
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
     let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
     for group_id in damaged_group_ids {
@@ -102,6 +108,14 @@ pub(crate) fn recover_directory(
         has_damage,
         has_gap,
     })
+}
+
+/// Returns whether a file from `first_number` on is missing or empty. The numbers are consecutive, and only the last
+/// file can be one whose creation was interrupted.
+fn lacks_wal_file(files: &[WalFileInfo], first_number: u64) -> bool {
+    let last_number = files.last().map_or(0, |file| file.number);
+    let is_present = |number| files.iter().any(|file| file.number == number && file.size > 0);
+    !is_present(first_number) || !(first_number..last_number).all(is_present)
 }
 
 /// Applies the items of the WAL to the replicas of the manifest.

@@ -7,10 +7,22 @@ use bytes::BufMut;
 
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::file_system::AlignedBuffer;
-use crate::{FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
+use crate::{File, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
 
 const MAGIC: [u8; 8] = *b"twinlog\0";
 pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// The magic number, the version and the length of the payload.
+const HEADER_BYTES: usize = 20;
+
+/// Whether a file still has its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileCondition {
+    Missing,
+    /// Neither copy is whole and has a matching checksum.
+    Unreadable,
+    Readable,
+}
 
 /// Replaces the file `name` atomically and durably, and returns its size. `before_write` gets the size of each write.
 pub(super) fn write_atomic_file(
@@ -51,8 +63,10 @@ pub(super) fn read_atomic_file<T>(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let copy_length = file.get_size()? / 2;
-    let read_copy = |position| {
+    let size = file.get_size()?;
+    // The first copy survives a truncation of the second, so its end does not follow from the size.
+    let first_length = read_copy_length(&*file)?.map_or(size / 2, |length| length.min(size));
+    let read_copy = |position, copy_length: u64| {
         let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
         let mut copy = vec![0; copy_length as usize];
         file.read_at(&mut copy, position)?;
@@ -61,12 +75,43 @@ pub(super) fn read_atomic_file<T>(
             .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
         decode_payload(version, payload).map(Some).map_err(describe_damage)
     };
-    match read_copy(0) {
+    match read_copy(0, first_length) {
         result @ (Ok(_) | Err(OpenError::UnsupportedVersion { .. })) => result,
         Err(error) => {
-            read_copy(copy_length).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
+            read_copy(size / 2, size / 2).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
         }
     }
+}
+
+/// Verifies the file `name` without decoding its value.
+pub(super) fn inspect_file(file_system: &dyn FileSystem, name: &str) -> Result<FileCondition, OpenError> {
+    match read_atomic_file(file_system, name, |_, _| Ok(())) {
+        Ok(Some(())) => Ok(FileCondition::Readable),
+        Ok(None) => Ok(FileCondition::Missing),
+        Err(OpenError::Damaged { .. }) => Ok(FileCondition::Unreadable),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns whether the file `name` exists and has the size that its header implies.
+pub(crate) fn has_complete_size(file_system: &dyn FileSystem, name: &str) -> io::Result<bool> {
+    let file = match file_system.open_file(name, OpenMode::Read) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        result => result?,
+    };
+    Ok(read_copy_length(&*file)?.and_then(|length| length.checked_mul(2)) == Some(file.get_size()?))
+}
+
+/// Returns the padded length of the first copy according to its header, which this does not verify.
+fn read_copy_length(file: &dyn File) -> io::Result<Option<u64>> {
+    let mut header = [0; HEADER_BYTES];
+    match file.read_at(&mut header, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        result => result?,
+    }
+    let payload_length = u64::from_le_bytes(*header.last_chunk().expect("the header ends with the length"));
+    let length = payload_length.checked_add((HEADER_BYTES + size_of::<u32>()) as u64);
+    Ok(length.and_then(|length| length.checked_next_multiple_of(PAGE_BYTES as u64)))
 }
 
 fn parse_copy(copy: &[u8]) -> Result<(u32, &[u8]), DecodeError> {

@@ -130,7 +130,11 @@ impl Manifest {
         let mut pacer = Pacer::new(Pace::Compaction);
         // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
         let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
-        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &self.encode(version), |byte_count| {
+        let mut payload = Vec::from(self.encode(version));
+        if version >= FormatVersion::V2 {
+            payload.extend(disk.node_file.encode_backup());
+        }
+        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, |byte_count| {
             pacer.reserve_bytes(disk, byte_count)
         })?;
         disk.written_bytes.fetch_add(size, Relaxed);

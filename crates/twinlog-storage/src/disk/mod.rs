@@ -1,12 +1,13 @@
 //! The files of a data directory other than the WAL. Everything here blocks on I/O, so it runs in jobs.
 
-mod atomic_file;
+pub(crate) mod atomic_file;
 pub(crate) mod damage;
 pub(crate) mod data_file;
 pub(crate) mod key_run;
 pub(crate) mod layout;
 pub(crate) mod manifest;
 pub(crate) mod node_file;
+pub(crate) mod orphans;
 pub(crate) mod pacer;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
@@ -19,6 +20,9 @@ use std::{
 use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
 use data_file::Extent;
 use key_run::KeyHasher;
+
+/// The file of zeros that holds free space for compaction.
+pub(crate) const RESERVE_FILE_NAME: &str = "reserve";
 
 /// What all jobs of a node share.
 pub(crate) struct Disk {

@@ -8,14 +8,16 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
-use super::atomic_file::{TEMPORARY_SUFFIX, read_atomic_file, write_atomic_file};
+use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, write_atomic_file};
+use super::{manifest, orphans};
 use crate::codec::{decode_value, encode_value};
 use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
-const FILE_NAME: &str = "node";
+pub(super) const FILE_NAME: &str = "node";
 
 /// The values that are fixed when a directory is formatted.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +36,13 @@ struct Contents {
     identity: Identity,
     /// The cluster ID and the cached metadata.
     cluster: Option<(u64, Bytes)>,
+}
+
+/// A copy of [`Contents`] without the metadata. A manifest of format version 2 ends with it, as one more field.
+#[derive(Message)]
+struct IdentityBackup {
+    #[prost(bytes = "bytes", tag = "100")]
+    contents: Bytes,
 }
 
 /// The identity and the format version of the data directory, and the cached cluster metadata. Clones share the file.
@@ -65,7 +74,11 @@ impl NodeFile {
             return Ok((node_file, false));
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
-        if let Some(file_name) = file_names.find(|name| name.strip_suffix(TEMPORARY_SUFFIX) != Some(FILE_NAME)) {
+        let is_leftover = |name: &str| {
+            orphans::is_orphan(name)
+                || matches!(name.strip_suffix(TEMPORARY_SUFFIX), Some(FILE_NAME | manifest::FILE_NAME))
+        };
+        if let Some(file_name) = file_names.find(|name| !is_leftover(name)) {
             return Err(OpenError::NotEmpty { file_name });
         }
         // Hashing gives distinct values even if the seed is one repeated or mostly zero number.
@@ -88,6 +101,45 @@ impl NodeFile {
         Ok(stored.map(|(version, contents)| Self::new(file_system, version, contents)))
     }
 
+    /// Writes the file from the copy in the manifest. Returns false if the manifest has none.
+    pub(super) fn restore_from_manifest(
+        file_system: &SharedFileSystem,
+        options: &OpenOptions,
+    ) -> Result<bool, OpenError> {
+        let decode_backup = |version, bytes: &[u8]| {
+            let backup = if version >= FormatVersion::V2 { IdentityBackup::decode(bytes).ok() } else { None };
+            Ok((version, backup.and_then(|backup| decode_value::<Contents>(&backup.contents).ok())))
+        };
+        let Some((version, Some(contents))) = read_atomic_file(&**file_system, manifest::FILE_NAME, decode_backup)?
+        else {
+            return Ok(false);
+        };
+        let stored_node_id = contents.identity.node_id;
+        if stored_node_id != options.node_id {
+            return Err(OpenError::WrongNode { stored_node_id, node_id: options.node_id });
+        }
+        tracing::error!("the node file is missing or unreadable, and is restored from the manifest");
+        let cluster = contents.cluster.clone();
+        Self::new(file_system.clone(), version, contents).write_file(cluster)?;
+        Ok(true)
+    }
+
+    /// Returns the field that a manifest of format version 2 ends with.
+    pub(super) fn encode_backup(&self) -> Vec<u8> {
+        let cluster = self.get_cluster_id().map(|cluster_id| (cluster_id, Bytes::new()));
+        IdentityBackup { contents: encode_value(&Contents { identity: self.0.identity, cluster }) }.encode_to_vec()
+    }
+
+    /// Writes the file again if it is missing or too short. Blocks on I/O.
+    pub(crate) fn restore_if_incomplete(&self) -> io::Result<()> {
+        if has_complete_size(&*self.0.file_system, FILE_NAME)? {
+            return Ok(());
+        }
+        tracing::error!("the node file is missing or too short, and is written again");
+        let cluster = self.lock_cluster();
+        self.write_file(cluster.clone())
+    }
+
     fn new(file_system: SharedFileSystem, version: FormatVersion, contents: Contents) -> Self {
         Self(Arc::new(SharedState {
             file_system,
@@ -107,9 +159,9 @@ impl NodeFile {
         self.lock_cluster().as_ref().map(|(cluster_id, _)| *cluster_id)
     }
 
-    /// Returns the bytes of the latest `save_metadata`.
+    /// Returns the bytes of the latest `save_metadata`, unless the file was lost since.
     pub fn get_metadata(&self) -> Option<Bytes> {
-        self.lock_cluster().as_ref().map(|(_, metadata)| metadata.clone())
+        self.lock_cluster().as_ref().map(|(_, metadata)| metadata.clone()).filter(|metadata| !metadata.is_empty())
     }
 
     /// Replaces the metadata atomically and durably. Blocks on I/O. The first call binds the directory to `cluster_id`.

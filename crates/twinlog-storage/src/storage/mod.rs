@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod file_check;
 mod key_reads;
 mod key_scan;
 mod metrics;
@@ -47,6 +48,7 @@ pub struct Storage {
     reads: reads::ReadQueue,
     compaction: compaction::CompactionState,
     scrub: scrub::ScrubState,
+    file_check: file_check::FileCheck,
     transfers: transfer::Transfers,
     counters: metrics::Counters,
     events: VecDeque<Event>,
@@ -70,6 +72,9 @@ impl Storage {
             tracing::info!(%version, "raising the format version");
             self.format_version = version;
             self.disk.node_file.raise_format_version(version);
+            // From version 2 on, the manifest can restore the node file.
+            self.publisher.is_dirty = true;
+            self.needs_poll = true;
         }
     }
 
@@ -157,6 +162,7 @@ impl Storage {
             self.poll_transfers();
             self.poll_compaction();
             self.poll_scrub();
+            self.poll_file_check();
             self.poll_publisher();
         }
         if !self.replicas.garbage.is_empty() {
@@ -192,6 +198,7 @@ impl Storage {
             &self.compaction.retry_timer,
             &self.compaction.sparse_files.timer,
             &self.scrub.timer,
+            self.file_check.get_timer(),
             &self.publisher.rewrite_timer,
             &self.publisher.interval_timer,
             &self.space.timer,

@@ -6,7 +6,7 @@ use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::space::SpaceMonitor;
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
-use crate::disk::{node_file::Identity, pacer::Pace};
+use crate::disk::{node_file::Identity, orphans, pacer::Pace};
 use crate::recovery::{RecoveredDirectory, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
@@ -26,6 +26,7 @@ impl Storage {
         config.validate()?;
         // The previous process may have died between a rename and its flush.
         file_system.sync_directory()?;
+        orphans::rename_unrecoverable_files(&file_system, &options)?;
         let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options)?;
         let identity = node_file.get_identity();
         let marker = RestartMarker::decode(&file_system.read_restart_marker()?);
@@ -60,6 +61,7 @@ impl Storage {
             identity,
             format_version: node_file.get_format_version(),
             replicas: directory.replicas,
+            file_check: Default::default(),
             reads: Default::default(),
             compaction: Default::default(),
             counters: Default::default(),
@@ -70,6 +72,7 @@ impl Storage {
             has_failed: false,
         };
         storage.update_full_state();
+        storage.check_files_now()?;
         if marker_status != DiskStatus::Intact && last_sequence > WriteSequence(0) {
             storage.write_record(GroupId(0), &WalRecord::Empty);
         }

@@ -57,7 +57,8 @@ impl ScrubState {
 impl Storage {
     /// Returns whether the replica has data that it cannot read until a repair or an index rebuild ends.
     pub fn is_damaged(&self, group_id: GroupId) -> bool {
-        self.scrub.damaged_extents.contains_key(&group_id)
+        self.is_wal_damaged()
+            || self.scrub.damaged_extents.contains_key(&group_id)
             || self.get_log(group_id).is_some_and(|log| !log.stored.layout.is_indexed())
     }
 

@@ -48,6 +48,8 @@ pub(super) struct WalQueue {
     inherited_files: VecDeque<WalFileInfo>,
     prepared_file: Option<WalFile>,
     is_preparing: bool,
+    /// The highest number of a file that was found missing or too short while recovery needed it.
+    lost_file_number: Option<u64>,
     pub prepare_retry_timer: Timer,
 }
 
@@ -73,6 +75,7 @@ impl WalQueue {
             inherited_files: files.filter(|file| file.number > current_file.number).collect(),
             prepared_file: None,
             is_preparing: false,
+            lost_file_number: None,
             prepare_retry_timer: Timer::Stopped,
         }
     }
@@ -92,9 +95,18 @@ impl WalQueue {
 
     /// Returns the size of all WAL files.
     pub fn get_file_bytes(&self) -> u64 {
+        self.iterate_files().map(|file| file.size).sum()
+    }
+
+    /// Iterates over the files that exist, as far as is known.
+    pub fn iterate_files(&self) -> impl Iterator<Item = WalFileInfo> {
         let prepared = self.prepared_file.iter().map(|file| &file.info);
-        let files = self.full_files.iter().chain(&self.inherited_files).chain(prepared);
-        self.current_file.size + files.map(|file| file.size).sum::<u64>()
+        let files = self.full_files.iter().chain([&self.current_file]).chain(prepared).chain(&self.inherited_files);
+        files.copied()
+    }
+
+    fn is_current_file_lost(&self) -> bool {
+        self.lost_file_number == Some(self.current_file.number)
     }
 }
 
@@ -129,12 +141,50 @@ impl Storage {
         self.wal.last_sequence
     }
 
+    /// Returns whether writes since the last checkpoint are only in memory, because their file is missing or too short.
+    pub(super) fn is_wal_damaged(&self) -> bool {
+        self.wal.lost_file_number >= Some(self.publisher.get_first_needed_wal_file())
+    }
+
+    /// Stops using a file that is missing or too short. Memory has all that it held, so a checkpoint replaces it.
+    pub(super) fn replace_wal_file(&mut self, number: u64) {
+        let wal = &mut self.wal;
+        // The file may have been recycled since it was checked.
+        if wal.iterate_files().all(|file| file.number != number) {
+            return;
+        }
+        if number > wal.current_file.number {
+            // The numbers must stay consecutive, so the later files are prepared again too.
+            wal.prepared_file.take_if(|file| file.info.number == number);
+            wal.inherited_files.retain(|file| file.number < number);
+            return;
+        }
+        wal.full_files.retain(|file| file.number != number);
+        if number >= self.publisher.get_first_needed_wal_file() && wal.lost_file_number < Some(number) {
+            tracing::error!(number, "a WAL file is missing or too short, and a checkpoint replaces it");
+            wal.lost_file_number = Some(number);
+            if wal.is_current_file_lost() {
+                // A process prepares no file before its first flush.
+                self.write_record(GroupId(0), &WalRecord::Empty);
+            } else {
+                self.request_checkpoint();
+            }
+            for group_id in self.replicas.list_group_ids() {
+                self.events.push_back(Event::RepairNeeded { group_id });
+            }
+        }
+    }
+
     pub(super) fn poll_wal(&mut self) {
         if let Some(start_time) = self.wal.finished_flush_start_time.take() {
             self.transfers.rate.record_flush(self.now.duration_since(start_time));
         }
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
+        }
+        if self.wal.is_current_file_lost() && self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
+            // The flush of this record leaves the lost file.
+            self.write_record(GroupId(0), &WalRecord::Empty);
         }
         let has_work = self.wal.is_waiting_for_space || !self.wal.records.is_empty();
         if self.wal.retry_timer.poll_ready(self.now)
@@ -168,10 +218,18 @@ impl Storage {
             wal.submitted_sequence = batch.last_sequence;
             wal.flush = Some((self.now, batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
-            if let Some(file) = wal.prepared_file.take_if(|_| !writer.has_space(batch)) {
-                wal.full_files.push_back(writer.get_file_info());
+            let is_lost = wal.is_current_file_lost();
+            if (is_lost || !writer.has_space(batch))
+                && let Some(file) = wal.prepared_file.take()
+            {
+                if !is_lost {
+                    wal.full_files.push_back(writer.get_file_info());
+                }
                 wal.current_file = file.info;
                 previous_file = Some(writer.switch_file(file));
+                if is_lost {
+                    self.request_checkpoint();
+                }
             }
         }
         let flush = move |disk: &Disk| {
@@ -211,7 +269,10 @@ impl Storage {
             // Dropping the writer guarantees that nothing is flushed again.
             Err(FlushError::Fatal(error)) => return self.stop_after_failure("a flush of the WAL", &error),
         }
-        wal.current_file = writer.get_file_info();
+        if !wal.is_waiting_for_space {
+            // Otherwise the size would include a frame that is not written.
+            wal.current_file = writer.get_file_info();
+        }
         wal.writer = Some(writer);
         if wal.is_waiting_for_space {
             self.report_full_disk();

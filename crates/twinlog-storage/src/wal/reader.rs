@@ -62,13 +62,14 @@ pub(crate) struct WalReader<F> {
     last_sequence: WriteSequence,
     last_frame: Option<Frame>,
     defective_frame: Option<Frame>,
+    is_file_missing: bool,
     visit: F,
 }
 
 impl<F: FnMut(WalItem)> WalReader<F> {
     /// Returns a reader that reports the writes after `last_sequence` to `visit`.
     pub fn new(magic: [u8; 8], last_sequence: WriteSequence, visit: F) -> Self {
-        Self { magic, last_sequence, last_frame: None, defective_frame: None, visit }
+        Self { magic, last_sequence, last_frame: None, defective_frame: None, is_file_missing: false, visit }
     }
 
     pub fn read_file(&mut self, file_number: u64, file: &Bytes) {
@@ -129,6 +130,16 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         }
     }
 
+    /// Returns the number of the file with the last frame so far.
+    pub fn get_last_file_number(&self) -> Option<u64> {
+        self.defective_frame.as_ref().or(self.last_frame.as_ref()).map(|frame| frame.header.file_number)
+    }
+
+    /// Records that a file after the last frame is missing, which may have held further ones.
+    pub fn record_missing_file(&mut self) {
+        self.is_file_missing = true;
+    }
+
     /// Returns the last write and the last frame. The manifest proves that `durable_sequence` was durable.
     pub fn finish(
         mut self,
@@ -144,6 +155,9 @@ impl<F: FnMut(WalItem)> WalReader<F> {
             self.accept_frame(frame);
         }
         self.report_gap(durable_sequence);
+        if self.is_file_missing {
+            self.report_gap(WriteSequence(self.last_sequence.0 + 1));
+        }
         let tail = self.last_frame.map(|frame| {
             let (position, end_position) = (frame.position / PAGE_BYTES * PAGE_BYTES, frame.get_end_position());
             let mut bytes = frame.file[position..end_position.min(frame.file.len())].to_vec();

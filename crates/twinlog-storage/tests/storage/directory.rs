@@ -111,13 +111,14 @@ fn directory_belongs_to_one_process_node_and_cluster() {
 }
 
 #[test]
-fn directory_with_unknown_or_missing_files_is_refused() {
+fn directory_with_a_foreign_file_is_refused_and_left_alone() {
     for (removed_file, expected_error) in
         [("node", "no file named node"), ("manifest", "manifest is damaged (it is missing)")]
     {
         let directory = tempfile::tempdir().unwrap();
         open_real_node(directory.path(), 0).unwrap();
         fs::remove_file(directory.path().join("data").join(removed_file)).unwrap();
+        fs::write(directory.path().join("data/notes.txt"), "").unwrap();
         assert!(get_open_error(directory.path(), 0).contains(expected_error));
     }
 }
@@ -168,8 +169,8 @@ fn manifest_survives_damage_to_one_of_its_copies() {
     disk.flip_bit("manifest", 30);
     TestNode::open(&disk).verify_group(GROUP, &log);
     disk.flip_bit("manifest", disk.save_image().0["manifest"].len() / 2 + 30);
-    let result = TestNode::try_open(Arc::new(disk), StorageConfig::default(), 0, 0);
-    assert!(matches!(result, Err(OpenError::Damaged { file_name, .. }) if file_name == "manifest"));
+    let node = TestNode::open(&disk);
+    assert!(node.recovery.replicas.is_empty() && node.storage.has_orphaned_files());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod catch_up;
 mod directory;
 mod disk_faults;
+mod missing_files;
 mod model;
 mod node;
 mod random_faults;

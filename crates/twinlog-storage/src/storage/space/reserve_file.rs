@@ -11,7 +11,7 @@ use crate::disk::pacer::{Pace, Pacer};
 use crate::file_system::AlignedBuffer;
 use crate::{OpenMode, PAGE_BYTES, StorageConfig};
 
-pub(super) const FILE_NAME: &str = "reserve";
+pub(super) const FILE_NAME: &str = crate::disk::RESERVE_FILE_NAME;
 
 /// Returns the space for one step of a compaction, two manifests, and small writes to the WAL and the node file.
 pub(super) fn compute_size(config: &StorageConfig, data_bytes: u64, manifest_bytes: u64) -> u64 {

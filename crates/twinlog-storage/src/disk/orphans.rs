@@ -1,0 +1,94 @@
+//! The files of a directory that has lost its manifest or its node file.
+//!
+//! Nothing else says what they hold, so the node starts as on a new disk and its peers rebuild it. The files are only
+//! renamed: if they hold a group's only copy, an operator may still find the missing file.
+
+use std::io;
+
+use twinlog_consensus::BootId;
+
+use super::atomic_file::{self, FileCondition, TEMPORARY_SUFFIX};
+use super::node_file::{self, NodeFile};
+use super::pacer::{Pace, Pacer};
+use super::{Disk, RESERVE_FILE_NAME, data_file, manifest, parse_file_number};
+use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
+
+const SUFFIX: &str = ".orphan";
+const FIXED_NAMES: [&str; 3] = [manifest::FILE_NAME, node_file::FILE_NAME, RESERVE_FILE_NAME];
+
+pub(crate) fn is_orphan(name: &str) -> bool {
+    name.ends_with(SUFFIX)
+}
+
+/// Renames every file if the directory was in use and cannot be recovered. A directory with foreign files is left alone.
+pub(crate) fn rename_unrecoverable_files(
+    file_system: &SharedFileSystem,
+    options: &OpenOptions,
+) -> Result<(), OpenError> {
+    let mut names: Vec<String> = file_system.list_files()?.into_iter().map(|(name, _)| name).collect();
+    let is_temporary = |name: &str| name.strip_suffix(TEMPORARY_SUFFIX).is_some_and(|name| FIXED_NAMES.contains(&name));
+    names.retain(|name| !is_orphan(name) && !is_temporary(name));
+    let Some(lost_name) = find_lost_file(file_system, &names, options)? else { return Ok(()) };
+    if !names.iter().all(|name| is_numbered(name) || FIXED_NAMES.contains(&name.as_str())) {
+        return Ok(());
+    }
+    let BootId(boot_id) = options.boot_id;
+    let suffix = format!(".{boot_id:016x}{SUFFIX}");
+    tracing::error!(
+        file_name = lost_name,
+        suffix,
+        "a file of the data directory is missing or unreadable, so the node starts empty and its peers rebuild it; \
+         the other files are kept under a suffix until each of its groups has a leader"
+    );
+    // The node file goes last, so that a crash cannot leave what looks like a new directory with old files.
+    let (last_names, first_names): (Vec<_>, Vec<_>) = names.iter().partition(|name| *name == node_file::FILE_NAME);
+    for names in [first_names, last_names] {
+        for name in names {
+            file_system.rename_file(name, &format!("{name}{suffix}"))?;
+        }
+        file_system.sync_directory()?;
+    }
+    Ok(())
+}
+
+fn is_numbered(name: &str) -> bool {
+    [data_file::FILE_EXTENSION, wal::FILE_EXTENSION]
+        .iter()
+        .any(|extension| parse_file_number(name, extension).is_some())
+}
+
+/// Returns the name of a file without which the directory of `names` cannot be recovered.
+fn find_lost_file(
+    file_system: &SharedFileSystem,
+    names: &[String],
+    options: &OpenOptions,
+) -> Result<Option<&'static str>, OpenError> {
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let manifest_condition = atomic_file::inspect_file(&**file_system, manifest::FILE_NAME)?;
+    if atomic_file::inspect_file(&**file_system, node_file::FILE_NAME)? != FileCondition::Readable {
+        let is_restored =
+            manifest_condition == FileCondition::Readable && NodeFile::restore_from_manifest(file_system, options)?;
+        return Ok((!is_restored).then_some(node_file::FILE_NAME));
+    }
+    let (node_file, _) = NodeFile::open_or_format(file_system.clone(), options)?;
+    let is_manifest_lost = match manifest_condition {
+        FileCondition::Readable => false,
+        FileCondition::Unreadable => true,
+        // Otherwise formatting was interrupted.
+        FileCondition::Missing => node_file.get_cluster_id().is_some() || names.len() > 1,
+    };
+    Ok(is_manifest_lost.then_some(manifest::FILE_NAME))
+}
+
+pub(crate) fn delete_orphans(disk: &Disk) -> io::Result<()> {
+    let mut pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
+    for (name, _) in disk.file_system.list_files()?.into_iter().filter(|(name, _)| is_orphan(name)) {
+        match pacer.remove_file(disk, &name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}

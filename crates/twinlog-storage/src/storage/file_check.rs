@@ -1,0 +1,154 @@
+//! Finds files that are missing or too short, at the start and then in a loop, and starts their repair.
+//!
+//! The check only lists the directory, so it runs far more often than the scrub, which reads every byte.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use twinlog_consensus::GroupId;
+
+use super::Storage;
+use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
+use crate::timer::Timer;
+use crate::wal::{self, writer::WalFileInfo};
+use crate::{DecodeError, Lane};
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Added to the interval for each file, so that the check of a large directory takes about 1% of a CPU.
+const INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub(super) struct FileCheck {
+    /// Stopped while a check runs.
+    timer: Timer,
+    has_orphans: bool,
+}
+
+/// The files that storage relied on when a check started.
+struct ExpectedFiles {
+    layouts: Vec<(GroupId, Arc<Layout>)>,
+    wal_files: Vec<WalFileInfo>,
+}
+
+#[derive(Default)]
+struct Findings {
+    file_count: u32,
+    /// A file that a rewrite has replaced since the check started can be among them.
+    unreadable_extents: Vec<(GroupId, ReadError)>,
+    defective_wal_numbers: Vec<u64>,
+    is_manifest_defective: bool,
+    has_orphans: bool,
+}
+
+impl FileCheck {
+    pub fn get_timer(&self) -> &Timer {
+        &self.timer
+    }
+}
+
+impl Storage {
+    /// Runs the first check. Blocks on I/O.
+    pub(super) fn check_files_now(&mut self) -> io::Result<()> {
+        let findings = self.list_expected_files().check(&self.disk)?;
+        self.handle_findings(findings);
+        Ok(())
+    }
+
+    pub(super) fn poll_file_check(&mut self) {
+        if !self.file_check.timer.poll_expiry(self.now) {
+            return;
+        }
+        let expected_files = self.list_expected_files();
+        let check = move |disk: &Disk| expected_files.check(disk);
+        self.start_job(Lane::Background, "check files", check, |storage, result| match result {
+            Ok(findings) => storage.handle_findings(findings),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                storage.stop_after_failure("listing the data directory", &error);
+            }
+            Err(error) => {
+                storage.file_check.timer.ensure_started(MIN_CHECK_INTERVAL);
+                storage.report_write_error("the check of the data directory", &error);
+            }
+        });
+    }
+
+    /// Returns whether the directory holds the files of an earlier one that had lost its manifest or its node file.
+    pub fn has_orphaned_files(&self) -> bool {
+        self.file_check.has_orphans
+    }
+
+    /// Deletes those files. After a failure, the next check finds them again.
+    pub fn delete_orphaned_files(&mut self) {
+        self.file_check.has_orphans = false;
+        self.needs_poll = true;
+        self.start_job(Lane::Background, "delete orphaned files", orphans::delete_orphans, |storage, result| {
+            if let Err(error) = result {
+                storage.report_write_error("the deletion of orphaned files", &error);
+            }
+        });
+    }
+
+    fn list_expected_files(&self) -> ExpectedFiles {
+        let mut layouts = Vec::new();
+        for log in self.replicas.get_logs() {
+            layouts.push((log.get_group_id(), log.stored.layout.clone()));
+            if let Some(staged) = &log.stored.staged {
+                layouts.push((log.get_group_id(), Arc::new(staged.layout.clone())));
+            }
+        }
+        ExpectedFiles { layouts, wal_files: self.wal.iterate_files().collect() }
+    }
+
+    fn handle_findings(&mut self, findings: Findings) {
+        self.file_check.timer.ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
+        self.file_check.has_orphans = findings.has_orphans;
+        for (group_id, error) in &findings.unreadable_extents {
+            self.report_read_error(*group_id, error);
+        }
+        for number in findings.defective_wal_numbers {
+            self.replace_wal_file(number);
+        }
+        if findings.is_manifest_defective {
+            tracing::error!("the manifest is missing or too short, and is written again");
+            self.publisher.is_dirty = true;
+            self.publisher.has_new_repair = true;
+        }
+    }
+}
+
+impl ExpectedFiles {
+    fn check(self, disk: &Disk) -> io::Result<Findings> {
+        let files = disk.file_system.list_files()?;
+        let collect_sizes = |extension| -> BTreeMap<u64, u64> {
+            files.iter().filter_map(|(name, size)| Some((parse_file_number(name, extension)?, *size))).collect()
+        };
+        let data_sizes = collect_sizes(data_file::FILE_EXTENSION);
+        let wal_sizes = collect_sizes(wal::FILE_EXTENSION);
+        let mut findings = Findings {
+            file_count: files.len() as u32,
+            has_orphans: files.iter().any(|(name, _)| orphans::is_orphan(name)),
+            ..Findings::default()
+        };
+        for (group_id, layout) in &self.layouts {
+            for extent in layout.get_extents() {
+                let cause = match data_sizes.get(&extent.file_id) {
+                    None => "the file is missing",
+                    Some(size) if *size < extent.position + extent.length => "the file is too short",
+                    Some(_) => continue,
+                };
+                findings.unreadable_extents.push((*group_id, extent.describe_damage(DecodeError(cause))));
+            }
+        }
+        for file in self.wal_files {
+            if wal_sizes.get(&file.number).is_none_or(|size| *size < file.size) {
+                findings.defective_wal_numbers.push(file.number);
+            }
+        }
+        // A replaced manifest is emptied, so a handle that was opened just before the rename can show a short file.
+        let is_manifest_complete = || atomic_file::has_complete_size(&*disk.file_system, manifest::FILE_NAME);
+        findings.is_manifest_defective = !is_manifest_complete()? && !is_manifest_complete()?;
+        if let Err(error) = disk.node_file.restore_if_incomplete() {
+            tracing::warn!(%error, "the check or the repair of the node file failed and will be tried again");
+        }
+        Ok(findings)
+    }
+}
