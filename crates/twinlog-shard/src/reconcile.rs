@@ -202,13 +202,8 @@ impl Group {
     /// Starts a solo subterm if the peer has failed, or would hold up commits while it catches up (R1, R3).
     fn fence_failed_peer(&mut self, host: &mut Host) {
         let needs_space = self.full_peer_fence.take_request();
-        match self.replica.get_commit_mode() {
-            Some(CommitMode::Paired | CommitMode::Moving) => {}
-            Some(CommitMode::Solo) => {
-                self.record_successful_fence();
-                return;
-            }
-            Some(CommitMode::Fencing) | None => return,
+        if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
+            return;
         }
         let threshold = if self.calls.is_empty() { Suspicion::FenceIdle } else { Suspicion::FenceBusy };
         let cause = match self.replica.get_peer() {
@@ -248,8 +243,11 @@ impl Group {
         {
             return false;
         }
-        if host.peers.is_disk_full(follower) && !self.may_pair_with_full_follower(host) {
-            return false;
+        if host.peers.is_disk_full(follower) {
+            if !self.may_pair_with_full_follower(host) {
+                return false;
+            }
+            self.record_pairing_with_full_follower(host);
         }
         let is_rejoin_allowed = host.peers.nodes.get(&follower.node_id).is_some_and(|peer| {
             peer.detector.is_rejoin_allowed(host.now.monotonic, &host.config) && !peer.detector.get_report().is_stopping

@@ -8,7 +8,7 @@
 //! | The leader | is retried on the follower, to which the leadership moves. |
 //! | Both | is refused. |
 
-use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, ReplicaId};
+use twinlog_consensus::{CommitMode, MonotonicTime, ReplicaId};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use crate::group::Group;
@@ -21,6 +21,8 @@ pub(crate) struct FullPeerFence {
     is_requested: bool,
     /// A fence that has not succeeded by then is given up, so that reads and trims continue without the witness.
     deadline: MonotonicTime,
+    /// Until then, appends are refused instead of starting another fence.
+    retry_at: MonotonicTime,
 }
 
 impl FullPeerFence {
@@ -62,9 +64,7 @@ impl Group {
         min_copies: u32,
     ) -> Result<(), api::Error> {
         let (now, fence) = (host.now.monotonic, &mut self.full_peer_fence);
-        let has_recently_failed = fence.deadline != MonotonicTime::default()
-            && (fence.deadline..fence.deadline + host.config.leader_return_delay).contains(&now);
-        if min_copies == 2 || has_recently_failed {
+        if min_copies == 2 || now < fence.retry_at {
             let obstacle = if min_copies == 2 { "min_copies is 2" } else { "the witness has not answered a fence" };
             let message =
                 format!("node {} has less free disk space than min_free_disk_mb, and {obstacle}", peer.node_id);
@@ -85,7 +85,7 @@ impl Group {
         let is_peer_staying = [placement.primary_node_id, placement.secondary_node_id].contains(&peer.node_id.0);
         host.storage.get_pressure().is_disk_full
             && is_peer_staying
-            && self.replica.get_status().group_state == GroupState::Paired
+            && self.replica.get_commit_mode() == Some(CommitMode::Paired)
             && host.peers.get_healthy_replica(peer.node_id) == Some(peer)
             && !host.peers.is_disk_full(peer)
     }
@@ -96,9 +96,11 @@ impl Group {
         host.storage.get_pressure().is_disk_full || (is_fencing && host.now.monotonic >= self.full_peer_fence.deadline)
     }
 
-    /// Ends the pause after a fence that was given up, once a fence has succeeded.
-    pub fn record_successful_fence(&mut self) {
-        self.full_peer_fence.deadline = MonotonicTime::default();
+    /// Records that the leader is about to pair with a full follower. If that gives up a fence, the next one waits.
+    pub fn record_pairing_with_full_follower(&mut self, host: &Host) {
+        if !host.storage.get_pressure().is_disk_full {
+            self.full_peer_fence.retry_at = host.now.monotonic + host.config.leader_return_delay;
+        }
     }
 
     /// Logs a trim that this replica has acted on without having it in its log. A forced recovery has lost that entry.

@@ -3,11 +3,14 @@
 //! Groups are captured and released a few at a time, so that no poll takes long. Each capture has its
 //! own sequence, and recovery skips the group's WAL records up to it.
 
-use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{io, time::Duration};
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::{RETRY_DELAY, Storage};
+use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
@@ -50,6 +53,8 @@ pub(super) struct CheckpointState {
     pub delay_timer: Timer,
     pub retry_timer: Timer,
     is_requested: bool,
+    /// The payload bytes of the memtable that are in segments already.
+    pub written_bytes: Arc<AtomicU64>,
     /// Set while files of this checkpoint may exist that no layout refers to.
     pub first_file_id: Option<u64>,
 }
@@ -168,8 +173,9 @@ impl Storage {
         }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
+        let written_bytes = self.checkpoint.written_bytes.clone();
         let write = move |disk: &Disk| {
-            let result = write_captures(disk, &mut captures);
+            let result = write_captures(disk, &mut captures, &written_bytes);
             (captures, result)
         };
         self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
@@ -177,6 +183,7 @@ impl Storage {
                 Ok(extensions) => Phase::Releasing(captures.into_iter().zip(extensions).collect()),
                 Err(error) => {
                     storage.report_write_error("a checkpoint", &error);
+                    storage.checkpoint.written_bytes = Arc::default();
                     storage.checkpoint.retry_timer.ensure_started(4 * RETRY_DELAY);
                     storage.checkpoint.first_file_id = None;
                     Phase::Capturing { group_ids: Vec::new(), captures }
@@ -187,10 +194,14 @@ impl Storage {
     }
 
     fn release_groups(&mut self, mut results: Vec<(Capture, LayoutExtension)>) -> Phase {
+        let mut unreleased_bytes = self.checkpoint.written_bytes.load(Relaxed);
         for (capture, extension) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
             self.compaction.add_candidates([capture.group_id]);
+            unreleased_bytes = unreleased_bytes.saturating_sub(capture.byte_count);
             self.replicas.release_capture(capture, extension);
         }
+        // A check of the free space that is running keeps the counter that belongs to its size of the memtable.
+        self.checkpoint.written_bytes = Arc::new(unreleased_bytes.into());
         self.needs_poll = true;
         if !results.is_empty() {
             return Phase::Releasing(results);
@@ -203,12 +214,18 @@ impl Storage {
     }
 }
 
-fn write_captures(disk: &Disk, captures: &mut [Capture]) -> io::Result<Vec<LayoutExtension>> {
+fn write_captures(
+    disk: &Disk,
+    captures: &mut [Capture],
+    written_bytes: &AtomicU64,
+) -> io::Result<Vec<LayoutExtension>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
     let mut writer = LayoutWriter::new(disk, Pace::Checkpoint, OpenMode::CreateCached);
     let write_capture = |capture: &Capture| {
-        let entries = capture.slots.iter().map(|slot| &slot.entry);
+        let entries = capture.slots.iter().map(|slot| &slot.entry).inspect(|entry| {
+            written_bytes.fetch_add(get_payload_bytes(entry) as u64, Relaxed);
+        });
         writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index())
     };
     let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;

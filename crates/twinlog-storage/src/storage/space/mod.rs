@@ -6,7 +6,7 @@
 mod file_selection;
 mod reserve_file;
 
-use std::{io, time::Duration};
+use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 pub(super) use self::file_selection::select_files_to_move;
 use super::Storage;
@@ -179,11 +179,13 @@ impl Storage {
         let space = &mut self.space;
         let spare_bytes = space.get_spare_bytes_after(0);
         // Checks become more frequent toward the limit, so that a fast writer is stopped there and not before.
-        let is_estimate_coarse = !space.is_full && clamp_to_signed(space.get_unmeasured_bytes()) > spare_bytes / 4;
+        let is_estimate_coarse =
+            !space.is_full && clamp_to_signed(space.get_unmeasured_bytes()) > spare_bytes.max(0) / 4;
         if space.timer.poll_expiry(self.now) || is_estimate_coarse {
             space.request_check();
         }
-        if spare_bytes < 0 {
+        // The estimate is an upper bound, so only a large deficit does not wait for the check.
+        if spare_bytes < -clamp_to_signed(space.min_free_bytes / 4) {
             self.enter_full_state();
         }
         if self.space.is_check_requested && !self.space.is_checking {
@@ -200,7 +202,7 @@ impl Storage {
 
     pub(super) fn update_full_state(&mut self) {
         let space = &mut self.space;
-        if !space.has_spare_bytes(0) {
+        if space.get_spare_bytes_after(0).saturating_add_unsigned(space.get_unmeasured_bytes()) < 0 {
             self.enter_full_state();
         } else if space.is_full && space.can_store_bytes(0, 0) {
             tracing::info!(available_bytes = space.get_available_bytes(), "the disk has free space again");
@@ -232,7 +234,12 @@ impl Storage {
         space.is_checking = true;
         space.is_check_requested = false;
         let (memtable_bytes, consumed_bytes) = (self.replicas.memtable_bytes, space.consumed_bytes);
-        self.start_job(Lane::Background, "check free space", reserve_file::measure_space, move |storage, result| {
+        let checkpointed_bytes = self.checkpoint.written_bytes.clone();
+        let measure = move |disk: &Disk| {
+            let unwritten_memtable_bytes = memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed));
+            (unwritten_memtable_bytes, reserve_file::measure_space(disk))
+        };
+        self.start_job(Lane::Background, "check free space", measure, move |storage, (memtable_bytes, result)| {
             let space = &mut storage.space;
             space.is_checking = false;
             space.timer.ensure_started(CHECK_INTERVAL);
