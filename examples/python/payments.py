@@ -1,15 +1,16 @@
-"""Uses twinlog through generated gRPC stubs: appends, retries, balances, reads and a subscription.
+"""Payments through generated gRPC stubs.
 
-Any node accepts any call, so this client needs no routing. It only has to retry correctly.
+A payment is one append with an idempotency key. It has one result, whichever process repeats it on whichever node, so
+the client keeps no state: it repeats the request until it has that result.
 """
 
 import argparse
-import itertools
 import os
 import sys
 import time
 import uuid
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TypeVar
 
 import grpc
@@ -18,27 +19,39 @@ from twinlog.v1 import log_pb2, log_pb2_grpc
 
 ATTEMPT_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.1
+MAX_AMOUNT = 2**63 - 1
 TRANSIENT_CODES = {
-    log_pb2.ERROR_CODE_NOT_LEADER,
     log_pb2.ERROR_CODE_UNAVAILABLE,
     log_pb2.ERROR_CODE_OVERLOADED,
     log_pb2.ERROR_CODE_DEADLINE_EXCEEDED,
+    log_pb2.ERROR_CODE_INSUFFICIENT_COPIES,
 }
+DECLINE_CODES = {log_pb2.ERROR_CODE_OVERDRAFT, log_pb2.ERROR_CODE_BALANCE_OVERFLOW, log_pb2.ERROR_CODE_NOT_A_BALANCE}
 
 Reply = TypeVar("Reply")
 
 
 class CallError(Exception):
-    """A failed call. `error.outcome` covers all of its attempts."""
+    """A call without a result. An earlier attempt may have applied a payment, so repeat it with the same ID."""
 
     def __init__(self, error: log_pb2.Error) -> None:
-        outcome = "not applied" if error.outcome == log_pb2.OUTCOME_NOT_APPLIED else "outcome unknown"
-        super().__init__(f"{outcome}: {error.message}")
+        super().__init__(error.message)
         self.error = error
 
 
+@dataclass(frozen=True)
+class Applied:
+    first_offset: int
+    balances: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Declined:
+    reason: str
+
+
 def decode_error(failure: grpc.RpcError) -> log_pb2.Error:
-    """Returns the error in the trailer. A failure without one comes from the transport, and is unknown."""
+    """Returns the error in the trailer. A failure without one comes from the transport."""
     for trailer in failure.trailing_metadata() or ():
         if trailer.key == "twinlog-error-bin":
             return log_pb2.Error.FromString(trailer.value)
@@ -46,102 +59,108 @@ def decode_error(failure: grpc.RpcError) -> log_pb2.Error:
 
 
 class GroupClient:
-    """Makes one call at a time to one group, and moves to the next endpoint after a transient error."""
+    """Calls one group through any node. Threads can share it."""
 
     def __init__(self, endpoints: list[str], group: int, timeout_s: float) -> None:
         self.group = group
         self.timeout_s = timeout_s
-        self.stubs = itertools.cycle([log_pb2_grpc.LogStub(grpc.insecure_channel(address)) for address in endpoints])
-        self.stub = next(self.stubs)
-        self.producer_id = str(uuid.uuid4())
-        self.last_sequence = 0
-        self.generation = self.get_records(b"generation").header.generation
+        self.stubs = [log_pb2_grpc.LogStub(grpc.insecure_channel(address)) for address in endpoints]
+        self.stub_index = 0
 
-    def call_with_retries(self, send_attempt: Callable[[], Reply], is_write: bool) -> Reply:
+    def call_with_retries(self, send_attempt: Callable[[log_pb2_grpc.LogStub], Reply]) -> Reply:
+        """Repeats `send_attempt` on the next node after each transient error, for `timeout_s`."""
         deadline = time.monotonic() + self.timeout_s
-        has_unknown_attempt = False
         while True:
+            stub_index = self.stub_index
             try:
-                return send_attempt()
+                return send_attempt(self.stubs[stub_index])
             except grpc.RpcError as failure:
                 error = decode_error(failure)
-            has_unknown_attempt |= is_write and error.outcome == log_pb2.OUTCOME_UNKNOWN
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
-                # Only a logged refusal proves that an earlier unknown attempt was not applied.
-                is_unknown = has_unknown_attempt and not error.logged
-                error.outcome = log_pb2.OUTCOME_UNKNOWN if is_unknown else log_pb2.OUTCOME_NOT_APPLIED
                 raise CallError(error)
-            self.stub = next(self.stubs)
+            self.stub_index = (stub_index + 1) % len(self.stubs)
             time.sleep(RETRY_INTERVAL_S)
 
-    def append_records(self, *records: log_pb2.NewRecord, absent_key: bytes | None = None) -> log_pb2.AppendReply:
-        """Appends atomically and at most once: every attempt has the same producer ID, sequence and generation."""
-        self.last_sequence += 1
-        request = log_pb2.AppendRequest(
-            group=self.group,
-            records=records,
-            conditions=[log_pb2.Condition(key_absent=absent_key)] if absent_key else [],
-            producer_id=self.producer_id,
-            sequence=self.last_sequence,
-            confirmed_sequence=self.last_sequence - 1,
-            generation=self.generation,
-        )
-        return self.call_with_retries(lambda: self.stub.Append(request, timeout=ATTEMPT_TIMEOUT_S), is_write=True)
 
-    def get_records(self, *keys: bytes) -> log_pb2.GetReply:
-        request = log_pb2.GetRequest(group=self.group, keys=keys)
-        return self.call_with_retries(lambda: self.stub.Get(request, timeout=ATTEMPT_TIMEOUT_S), is_write=False)
-
-    def read_records(self, from_offset: int) -> log_pb2.ReadReply:
-        request = log_pb2.ReadRequest(group=self.group, from_offset=from_offset, generation=self.generation)
-        return self.call_with_retries(lambda: self.stub.Read(request, timeout=ATTEMPT_TIMEOUT_S), is_write=False)
-
-    def receive_records(self, from_offset: int, record_count: int) -> list[log_pb2.Record]:
-        """Subscribes until `record_count` records have arrived. A retry resumes after the last record."""
-        records: list[log_pb2.Record] = []
-
-        def subscribe() -> list[log_pb2.Record]:
-            request = log_pb2.SubscribeRequest(
-                group=self.group, from_offset=from_offset + len(records), generation=self.generation
-            )
-            replies = self.stub.Subscribe(request, timeout=self.timeout_s)
-            while len(records) < record_count:
-                records.extend(next(replies).records)
-            replies.cancel()
-            return records[:record_count]
-
-        return self.call_with_retries(subscribe, is_write=False)
-
-
-def transfer_money(client: GroupClient, transfer_id: bytes, source: bytes, destination: bytes, amount: int) -> str:
-    """Moves money in one round trip. The record under `transfer_id` makes it idempotent across restarts."""
+def append_payment(client: GroupClient, payment_id: bytes, *records: log_pb2.NewRecord) -> Applied | Declined:
+    """Returns the one result of `payment_id`. Raises ValueError if that ID belongs to another payment."""
+    if not payment_id:
+        # An empty idempotency key is no key, so each retry would pay again.
+        raise ValueError("payment_id is empty")
+    request = log_pb2.AppendRequest(group=client.group, idempotency_key=payment_id, records=records)
     try:
-        reply = client.append_records(
-            log_pb2.NewRecord(key=source, add=log_pb2.BalanceChange(delta=-amount, minimum=0)),
-            log_pb2.NewRecord(key=destination, add=log_pb2.BalanceChange(delta=amount)),
-            log_pb2.NewRecord(key=transfer_id, value=b"completed"),
-            absent_key=transfer_id,
-        )
+        reply = client.call_with_retries(lambda stub: stub.Append(request, timeout=ATTEMPT_TIMEOUT_S))
     except CallError as failure:
-        if failure.error.code == log_pb2.ERROR_CODE_CONDITION_FAILED:
-            return "already applied"
-        if failure.error.code == log_pb2.ERROR_CODE_OVERDRAFT:
-            return "insufficient funds"
+        if failure.error.code == log_pb2.ERROR_CODE_IDEMPOTENCY_MISMATCH:
+            raise ValueError(f"payment_id {payment_id!r} was used for another payment") from failure
+        if failure.error.code in DECLINE_CODES:
+            return Declined(log_pb2.ErrorCode.Name(failure.error.code).removeprefix("ERROR_CODE_"))
         raise
-    return f"new balances {list(reply.balances)}"
+    return Applied(reply.first_offset, tuple(reply.balances))
+
+
+def check_amount(amount: int) -> None:
+    if type(amount) is not int or not 0 < amount <= MAX_AMOUNT:
+        raise ValueError(f"amount is {amount!r}, but must be an integer from 1 to {MAX_AMOUNT}, in minor units")
+
+
+def deposit_money(client: GroupClient, deposit_id: bytes, account: bytes, amount: int) -> Applied | Declined:
+    check_amount(amount)
+    return append_payment(client, deposit_id, log_pb2.NewRecord(key=account, add=log_pb2.BalanceChange(delta=amount)))
+
+
+def transfer_money(
+    client: GroupClient, transfer_id: bytes, source: bytes, destination: bytes, amount: int
+) -> Applied | Declined:
+    """Moves money between two accounts of the client's group, atomically."""
+    check_amount(amount)
+    debit = log_pb2.NewRecord(key=source, add=log_pb2.BalanceChange(delta=-amount, minimum=0))
+    credit = log_pb2.NewRecord(key=destination, add=log_pb2.BalanceChange(delta=amount))
+    return append_payment(client, transfer_id, debit, credit)
+
+
+def get_balances(client: GroupClient, *accounts: bytes) -> list[int]:
+    """Returns the balances at one point in time. An account that was never used has 0."""
+    request = log_pb2.GetRequest(group=client.group, keys=accounts)
+    reply = client.call_with_retries(lambda stub: stub.Get(request, timeout=ATTEMPT_TIMEOUT_S))
+    return [int(result.record.value) if result.HasField("record") else 0 for result in reply.results]
+
+
+def receive_records(client: GroupClient, from_offset: int, record_count: int) -> list[log_pb2.Record]:
+    """Subscribes until `record_count` records have arrived. A retry resumes after the last one, in its generation."""
+    records: list[log_pb2.Record] = []
+    request = log_pb2.SubscribeRequest(group=client.group, from_offset=from_offset)
+
+    def subscribe(stub: log_pb2_grpc.LogStub) -> None:
+        replies = stub.Subscribe(request, timeout=client.timeout_s)
+        for reply in replies:
+            records.extend(reply.records)
+            request.from_offset += len(reply.records)
+            request.generation = reply.header.generation
+            if len(records) >= record_count:
+                break
+        replies.cancel()
+
+    client.call_with_retries(subscribe)
+    return records[:record_count]
+
+
+def describe_result(result: Applied | Declined) -> str:
+    return f"new balances {list(result.balances)}" if isinstance(result, Applied) else f"declined, {result.reason}"
 
 
 def run_payments(client: GroupClient) -> None:
-    prefix = client.producer_id.encode() + b"/"
+    # An application takes each ID from its order, and stores it before the first attempt. This prefix separates runs.
+    prefix = f"{uuid.uuid4()}/".encode()
     alice, bob = prefix + b"alice", prefix + b"bob"
-    deposit = client.append_records(log_pb2.NewRecord(key=alice, add=log_pb2.BalanceChange(delta=100)))
-    print(f"deposit: balance {deposit.balances[0]}")
+    deposit = deposit_money(client, prefix + b"d1", alice, 100)
+    print(f"deposit: {describe_result(deposit)}")
     for transfer_id, amount in [("t1", 30), ("t1", 30), ("t2", 500)]:
         result = transfer_money(client, prefix + transfer_id.encode(), alice, bob, amount)
-        print(f"transfer {transfer_id} of {amount}: {result}")
-    print("get:", [int(result.record.value) for result in client.get_records(alice, bob).results])
-    print("read:", [record.value for record in client.read_records(deposit.first_offset).records])
-    print("subscribe:", [record.value for record in client.receive_records(deposit.first_offset, 4)])
+        print(f"transfer {transfer_id} of {amount}: {describe_result(result)}")
+    print("get:", get_balances(client, alice, bob))
+    if isinstance(deposit, Applied):
+        print("subscribe:", [record.delta for record in receive_records(client, deposit.first_offset, 3)])
 
 
 def main() -> None:
@@ -155,7 +174,7 @@ def main() -> None:
     try:
         run_payments(GroupClient(arguments.endpoints.split(","), arguments.group, arguments.timeout))
     except CallError as failure:
-        sys.exit(f"error: {failure}")
+        sys.exit(f"error: outcome unknown: {failure}")
 
 
 if __name__ == "__main__":

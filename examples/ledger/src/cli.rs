@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use twinlog_client::{Client, ClientConfig, Network, TlsOptions};
 
-use crate::{Ledger, Transfer, TransferState};
+use crate::{Ledger, Transfer, TransferResult};
 
 /// An example ledger on twinlog. Deposit money with a transfer from the account `external`
 #[derive(clap::Parser)]
@@ -37,8 +37,8 @@ impl CommandLine {
         let ledger = Ledger::new(Client::connect(&self.endpoints, config).await?);
         match self.command {
             Command::Transfer(transfer) => {
-                let state = ledger.execute_transfer(&transfer).await?;
-                ensure!(state == TransferState::Completed, "rejected: {} had insufficient funds", transfer.from);
+                let result = ledger.execute_transfer(&transfer).await?;
+                ensure!(result == TransferResult::Completed, "rejected: {} had insufficient funds", transfer.from);
                 Ok("completed".to_owned())
             }
             Command::Balance { account } => Ok(ledger.get_balance(&account).await?.to_string()),

@@ -1,24 +1,23 @@
 //! An example ledger on twinlog.
 //!
-//! An account is a balance key, and the key's hash selects its group. A transfer has a record in
-//! the group of its source account. Every append that moves money also creates a record under the
-//! condition that its key is absent, so the money moves once, however often and from however many
-//! processes the transfer is executed. Unlike a producer ID, such a key never expires.
+//! An account is a balance key, and the key's hash selects its group. A transfer starts with one append in the group of
+//! its source account. Its idempotency key gives it one result, however often and from however many processes it runs.
 //!
 //! | Accounts | Appends |
 //! |---|---|
-//! | In one group | Debit, credit and the transfer record (`Completed`), atomically. |
-//! | In two groups | 1. Debit and the transfer record (`Debited`). 2. Credit and a credit record. 3. `Completed`. |
+//! | In one group | Debit and credit, atomically. |
+//! | In two groups | 1. Debit, and a pending record. 2. Credit, and a credit record. 3. Deletion of the pending record. |
 //!
-//! After a crash between those steps, executing the transfer again or [`Ledger::recover_transfers`]
-//! completes it.
+//! Steps 1 and 2 need two copies before the next one starts. Otherwise a lost disk could undo a step and leave its
+//! successor, which creates or destroys money. After a crash between the steps, executing the transfer again or
+//! [`Ledger::recover_transfers`] completes it.
 
 mod audit;
 mod cli;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, NewRecord, Record};
+use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, NewRecord};
 
 pub use audit::Audit;
 pub use cli::CommandLine;
@@ -27,8 +26,10 @@ pub use cli::CommandLine;
 pub const EXTERNAL_ACCOUNT: &str = "external";
 
 const ACCOUNT_PREFIX: &str = "account/";
-const TRANSFER_PREFIX: &str = "transfer/";
+const PENDING_PREFIX: &str = "pending/";
 const CREDIT_PREFIX: &str = "credit/";
+/// An account name, an ID and an offset fit in an idempotency key.
+const MAX_NAME_BYTES: usize = 48;
 
 /// An order to move money.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -43,36 +44,30 @@ pub struct Transfer {
     #[arg(long)]
     pub to: String,
     /// The amount in minor units, such as cents
-    #[arg(long)]
+    #[arg(long, allow_negative_numbers = true)]
     pub amount: i64,
 }
 
-/// The state of a transfer. `Completed` and `Rejected` are final.
+/// The final result of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TransferState {
-    /// The source account has paid, and the destination account may not have been credited.
-    Debited,
+pub enum TransferResult {
     /// Both balances have changed.
     Completed,
     /// The source account had insufficient funds. Nothing has changed.
     Rejected,
 }
 
-/// The value of a transfer record.
-#[derive(Serialize, Deserialize)]
-struct TransferRecord {
+/// A transfer across groups whose source account has paid.
+#[derive(Debug)]
+struct PendingTransfer {
     transfer: Transfer,
-    state: TransferState,
+    /// The offset of the pending record.
+    offset: u64,
 }
 
 impl Transfer {
     fn format_key(&self, prefix: &str) -> String {
         format!("{prefix}{}/{}", self.from, self.id)
-    }
-
-    fn create_record(&self, state: TransferState) -> anyhow::Result<NewRecord> {
-        let value = serde_json::to_vec(&TransferRecord { transfer: self.clone(), state })?;
-        Ok(NewRecord::put(self.format_key(TRANSFER_PREFIX), value))
     }
 
     fn create_debit(&self) -> NewRecord {
@@ -86,8 +81,21 @@ impl Transfer {
     }
 }
 
+impl PendingTransfer {
+    /// The offset tells two debits apart that used one ID more than an idempotency window apart.
+    fn format_credit_key(&self) -> String {
+        format!("{}/{}", self.transfer.format_key(CREDIT_PREFIX), self.offset)
+    }
+}
+
 fn format_account_key(account: &str) -> String {
     format!("{ACCOUNT_PREFIX}{account}")
+}
+
+fn check_name(kind: &str, name: &str) -> anyhow::Result<()> {
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains('/');
+    ensure!(is_valid, "{kind} {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no '/'");
+    Ok(())
 }
 
 /// A ledger in one cluster. It keeps no state of its own.
@@ -104,84 +112,74 @@ impl Ledger {
 
     /// Returns the group that holds `account`.
     pub fn find_account_group(&self, account: &str) -> anyhow::Result<u32> {
-        let is_valid = (1..=200).contains(&account.len()) && !account.contains('/');
-        ensure!(is_valid, "account name {account:?} must have 1 to 200 bytes and no '/'");
+        check_name("account name", account)?;
         let group = self.client.get_metadata().find_group(format_account_key(account).as_bytes());
         group.context("the cluster metadata has no hash ranges")
     }
 
     /// Returns the balance of `account`, which is 0 for an account that was never used.
     pub async fn get_balance(&self, account: &str) -> anyhow::Result<i64> {
-        match self.get_record(self.find_account_group(account)?, format_account_key(account)).await? {
+        let group = Some(self.find_account_group(account)?);
+        let reply = self.client.get(GetRequest { group, ..GetRequest::new([format_account_key(account)]) }).await?;
+        match &reply.results[0].record {
             Some(record) => record.parse_balance().with_context(|| format!("account {account} holds no balance")),
             None => Ok(0),
         }
     }
 
-    /// Executes `transfer` at most once, and returns its final state. After an error, call this again.
-    pub async fn execute_transfer(&self, transfer: &Transfer) -> anyhow::Result<TransferState> {
+    /// Executes `transfer` at most once, and returns its result. After an error, call this again.
+    pub async fn execute_transfer(&self, transfer: &Transfer) -> anyhow::Result<TransferResult> {
         ensure!(transfer.amount > 0, "amount is {}, but must be positive", transfer.amount);
-        ensure!((1..=200).contains(&transfer.id.len()), "id must have 1 to 200 bytes, not {}", transfer.id.len());
+        check_name("id", &transfer.id)?;
         let source_group = self.find_account_group(&transfer.from)?;
-        let destination_group = self.find_account_group(&transfer.to)?;
-        let state = self.start_transfer(transfer, source_group, source_group == destination_group).await?;
-        if state != TransferState::Debited {
-            return Ok(state);
-        }
-        let credit_record = NewRecord::put(transfer.format_key(CREDIT_PREFIX), transfer.amount.to_string());
-        self.append_once(destination_group, credit_record, vec![transfer.create_credit()]).await?;
-        let completion = AppendRequest::new([transfer.create_record(TransferState::Completed)?]);
-        self.client.append(AppendRequest { group: Some(source_group), ..completion }).await?;
-        Ok(TransferState::Completed)
-    }
-
-    /// Creates the transfer record, or returns the state of the one that an earlier execution created.
-    async fn start_transfer(&self, transfer: &Transfer, group: u32, is_local: bool) -> anyhow::Result<TransferState> {
-        let (mut state, changes) = match is_local {
-            true => (TransferState::Completed, vec![transfer.create_debit(), transfer.create_credit()]),
-            false => (TransferState::Debited, vec![transfer.create_debit()]),
+        let is_local = source_group == self.find_account_group(&transfer.to)?;
+        let mut request = AppendRequest {
+            group: Some(source_group),
+            idempotency_key: transfer.format_key("transfer/").into(),
+            ..AppendRequest::new([transfer.create_debit()])
         };
-        let is_created = match self.append_once(group, transfer.create_record(state)?, changes).await {
-            // The rejection is recorded too, so that a retry after a deposit gets the same answer.
-            Err(error) if matches!(error.code(), ErrorCode::Overdraft | ErrorCode::BalanceOverflow) => {
-                state = TransferState::Rejected;
-                self.append_once(group, transfer.create_record(state)?, Vec::new()).await?
-            }
-            result => result?,
+        if is_local {
+            request.records.push(transfer.create_credit());
+        } else {
+            let pending_key = transfer.format_key(PENDING_PREFIX);
+            request.conditions.push(Condition::require_absent(pending_key.clone()));
+            request.records.push(NewRecord::put(pending_key, serde_json::to_vec(transfer)?));
+            request.min_copies = 2;
+        }
+        let reply = match self.client.append(request).await {
+            Ok(reply) => reply,
+            Err(error) => match error.code() {
+                ErrorCode::Overdraft | ErrorCode::BalanceOverflow => return Ok(TransferResult::Rejected),
+                ErrorCode::IdempotencyMismatch => bail!("id {:?} was used for another transfer", transfer.id),
+                ErrorCode::ConditionFailed => bail!("id {:?} has an old pending transfer: run recover", transfer.id),
+                _ => return Err(error.into()),
+            },
         };
-        if is_created {
-            return Ok(state);
+        if !is_local {
+            let pending = PendingTransfer { transfer: transfer.clone(), offset: reply.first_offset + 1 };
+            let result = self.complete_transfer(&pending).await;
+            result.context("the source account has paid, so repeat the transfer or run recover")?;
         }
-        let record = self.get_record(group, transfer.format_key(TRANSFER_PREFIX)).await?;
-        let stored: TransferRecord = serde_json::from_slice(&record.context("the transfer record was deleted")?.value)?;
-        ensure!(
-            stored.transfer == *transfer,
-            "id {:?} was used for another transfer: {:?}",
-            transfer.id,
-            stored.transfer
-        );
-        Ok(stored.state)
+        Ok(TransferResult::Completed)
     }
 
-    /// Atomically appends `changes` and `marker`, unless the key of `marker` exists. Returns false if it does.
-    async fn append_once(
-        &self,
-        group: u32,
-        marker: NewRecord,
-        mut changes: Vec<NewRecord>,
-    ) -> Result<bool, twinlog_client::Error> {
-        let conditions = vec![Condition::require_absent(marker.key.clone())];
-        changes.push(marker);
-        match self.client.append(AppendRequest { group: Some(group), conditions, ..AppendRequest::new(changes) }).await
-        {
-            Ok(_) => Ok(true),
-            Err(error) if error.code() == ErrorCode::ConditionFailed => Ok(false),
-            Err(error) => Err(error),
+    /// Runs steps 2 and 3 of a transfer whose debit has two copies.
+    async fn complete_transfer(&self, pending: &PendingTransfer) -> anyhow::Result<()> {
+        let (transfer, credit_key) = (&pending.transfer, pending.format_credit_key());
+        // A recovery can come after the idempotency window. The credit record then prevents a second credit.
+        let credit = AppendRequest {
+            group: Some(self.find_account_group(&transfer.to)?),
+            idempotency_key: credit_key.clone().into(),
+            conditions: vec![Condition::require_absent(credit_key.clone())],
+            min_copies: 2,
+            ..AppendRequest::new([transfer.create_credit(), NewRecord::put(credit_key, transfer.amount.to_string())])
+        };
+        match self.client.append(credit).await {
+            Err(error) if error.code() != ErrorCode::ConditionFailed => return Err(error.into()),
+            _ => {}
         }
-    }
-
-    async fn get_record(&self, group: u32, key: String) -> anyhow::Result<Option<Record>> {
-        let mut reply = self.client.get(GetRequest { group: Some(group), ..GetRequest::new([key]) }).await?;
-        Ok(reply.results.pop().and_then(|result| result.record))
+        let deletion = AppendRequest::new([NewRecord::delete(transfer.format_key(PENDING_PREFIX))]);
+        self.client.append(AppendRequest { group: Some(self.find_account_group(&transfer.from)?), ..deletion }).await?;
+        Ok(())
     }
 }

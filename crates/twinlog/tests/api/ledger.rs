@@ -8,7 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-use twinlog_ledger::{CommandLine, EXTERNAL_ACCOUNT, Ledger, Transfer, TransferState};
+use twinlog_ledger::{CommandLine, EXTERNAL_ACCOUNT, Ledger, Transfer, TransferResult};
 
 use crate::*;
 
@@ -26,19 +26,36 @@ fn create_transfer(index: u64) -> Transfer {
     Transfer { id: index.to_string(), from, to, amount: random.random_range(1..=100) }
 }
 
-/// The body of a worker process: executes transfers in order until it is killed, and prints each result.
+/// The body of a worker process: executes transfers in order until it is killed, and prints each result. A
+/// transfer across groups has none while one of them is on one copy.
 #[tokio::test]
 #[ignore = "started as a child process by money_is_conserved_and_each_transfer_applies_once"]
 async fn run_worker() {
     let Ok(first_index) = std::env::var(FIRST_INDEX_VARIABLE) else { return };
     let endpoints = std::env::var("TWINLOG_ENDPOINTS").unwrap();
-    let config = ClientConfig { timeout: CONDITION_TIMEOUT, ..Default::default() };
-    let ledger = Ledger::new(Client::connect(&endpoints.split(',').collect::<Vec<_>>(), config).await.unwrap());
-    let execute_transfer = async |index| (index, ledger.execute_transfer(&create_transfer(index)).await.unwrap());
-    let mut results = stream::iter(first_index.parse::<u64>().unwrap()..).map(execute_transfer).buffered(CONCURRENCY);
+    let client = Client::connect(&endpoints.split(',').collect::<Vec<_>>(), ClientConfig::default()).await.unwrap();
+    let ledger = Ledger::new(client);
+    let execute_transfer = async |index| match ledger.execute_transfer(&create_transfer(index)).await {
+        Ok(result) => (index, Some(result)),
+        Err(error) => {
+            let code = error.downcast_ref::<Error>().map(Error::code);
+            let transient_codes = [ErrorCode::InsufficientCopies, ErrorCode::DeadlineExceeded, ErrorCode::Overloaded];
+            assert!(code.is_some_and(|code| transient_codes.contains(&code)), "{error:#}");
+            (index, None)
+        }
+    };
+    let indexes = stream::iter(first_index.parse::<u64>().unwrap()..);
+    let mut results = indexes.map(execute_transfer).buffer_unordered(CONCURRENCY);
     while let Some(result) = results.next().await {
         println!("\nresult {}", serde_json::to_string(&result).unwrap());
     }
+}
+
+/// What the workers have printed.
+#[derive(Default)]
+struct Reports {
+    results: BTreeMap<u64, TransferResult>,
+    max_index: u64,
 }
 
 struct Worker {
@@ -59,12 +76,16 @@ impl Worker {
         Self { lines: BufReader::new(process.stdout.take().unwrap()).lines(), process }
     }
 
-    /// Adds the next result to `states`, where it must match any earlier one. Returns false after the last.
-    async fn receive_result(&mut self, states: &mut BTreeMap<u64, TransferState>) -> bool {
+    /// Adds the next result to `reports`, where it must match any earlier one. Returns false after the last.
+    async fn receive_result(&mut self, reports: &mut Reports) -> bool {
         while let Some(line) = self.lines.next_line().await.unwrap() {
             if let Some(json) = line.strip_prefix("result ") {
-                let (index, state) = serde_json::from_str(json).unwrap();
-                assert_eq!(*states.entry(index).or_insert(state), state, "transfer {index} has two results");
+                let (index, result): (u64, Option<TransferResult>) = serde_json::from_str(json).unwrap();
+                reports.max_index = reports.max_index.max(index);
+                if let Some(result) = result {
+                    let first_result = *reports.results.entry(index).or_insert(result);
+                    assert_eq!(first_result, result, "transfer {index} has two results");
+                }
                 return true;
             }
         }
@@ -75,21 +96,21 @@ impl Worker {
 #[tokio::test]
 async fn money_is_conserved_and_each_transfer_applies_once() {
     let cluster = TestCluster::start(4, GROUP_COUNT).await;
-    let mut reported_states = BTreeMap::new();
+    let mut reports = Reports::default();
     for fault in
         ["kill --target node:0", "cut --from rack-a --to rack-b", "kill --target rack-b", "pause --target node:2"]
     {
         // Both workers run the same transfers, starting with some that their killed predecessors finished.
-        let first_index = (reported_states.len() as u64).saturating_sub(20);
+        let first_index = reports.max_index.saturating_sub(20);
         let mut workers = [(); 2].map(|()| Worker::start(&cluster, first_index));
         for is_fault_active in [false, true] {
             if is_fault_active {
                 cluster.inject(fault).await;
             }
-            let expected_count = reported_states.len() + if is_fault_active { 1000 } else { 100 };
-            while reported_states.len() < expected_count {
+            let expected_count = reports.results.len() + if is_fault_active { 1000 } else { 100 };
+            while reports.results.len() < expected_count {
                 for worker in &mut workers {
-                    assert!(worker.receive_result(&mut reported_states).await, "a worker has exited");
+                    assert!(worker.receive_result(&mut reports).await, "a worker has exited");
                 }
             }
         }
@@ -97,7 +118,7 @@ async fn money_is_conserved_and_each_transfer_applies_once() {
             worker.process.start_kill().unwrap();
         }
         for worker in &mut workers {
-            while worker.receive_result(&mut reported_states).await {}
+            while worker.receive_result(&mut reports).await {}
         }
         cluster.heal_faults().await.unwrap();
         cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
@@ -107,25 +128,20 @@ async fn money_is_conserved_and_each_transfer_applies_once() {
     let ledger = Ledger::new(client.clone());
     assert_eq!(ledger.run_audit().await.unwrap().compute_total(), 0);
     ledger.recover_transfers().await.unwrap();
+    assert_eq!(ledger.run_audit().await.unwrap().amount_in_transit, 0);
 
-    // The balances must be the sum of the completed transfers, each counted once.
-    let logs: Vec<Vec<Record>> = stream::iter(0..GROUP_COUNT).then(|group| read_log(&client, group)).collect().await;
-    let mut logged_states = BTreeMap::new();
-    for record in logs.iter().flatten().filter(|record| record.key.starts_with(b"transfer/")) {
-        let value: serde_json::Value = serde_json::from_slice(&record.value).unwrap();
-        let index: u64 = value["transfer"]["id"].as_str().unwrap().parse().unwrap();
-        logged_states.insert(index, serde_json::from_value::<TransferState>(value["state"].clone()).unwrap());
-    }
-    for (index, state) in &reported_states {
-        assert_eq!(logged_states.get(index), Some(state), "transfer {index}");
-    }
+    // Every transfer that a worker may have started runs once more. The balances must count each completed one once.
     let (mut expected_balances, mut counts) = (BTreeMap::<String, i64>::new(), [0; 3]);
-    for (&index, &state) in &logged_states {
-        assert_ne!(state, TransferState::Debited, "transfer {index} was not recovered");
+    let execute_transfer = async |index| (index, ledger.execute_transfer(&create_transfer(index)).await.unwrap());
+    let indexes = stream::iter(0..=reports.max_index + 2 * CONCURRENCY as u64);
+    for (index, result) in indexes.map(execute_transfer).buffer_unordered(4 * CONCURRENCY).collect::<Vec<_>>().await {
         let Transfer { from, to, amount, .. } = create_transfer(index);
-        let is_local = ledger.find_account_group(&from).unwrap() == ledger.find_account_group(&to).unwrap();
-        counts[if state == TransferState::Rejected { 2 } else { usize::from(is_local) }] += 1;
-        if state == TransferState::Completed {
+        if let Some(reported_result) = reports.results.get(&index) {
+            assert_eq!(result, *reported_result, "transfer {index}");
+            let is_local = ledger.find_account_group(&from).unwrap() == ledger.find_account_group(&to).unwrap();
+            counts[if result == TransferResult::Rejected { 2 } else { usize::from(is_local) }] += 1;
+        }
+        if result == TransferResult::Completed {
             *expected_balances.entry(from).or_default() -= amount;
             *expected_balances.entry(to).or_default() += amount;
         }
@@ -136,36 +152,114 @@ async fn money_is_conserved_and_each_transfer_applies_once() {
     assert!(expected_balances.iter().all(|(account, &balance)| balance >= 0 || account == EXTERNAL_ACCOUNT));
 }
 
+/// Runs the ledger's command line on `cluster`, and returns its output or error.
+async fn run_ledger(cluster: &TestCluster, arguments: &str) -> String {
+    let line = format!("ledger --endpoints {} {arguments}", cluster.get_layout().endpoints.join(","));
+    CommandLine::parse_from(line.split(' ')).run().await.unwrap_or_else(|error| format!("{error:#}"))
+}
+
+/// Returns the first account from `user-{first_number}` whose group satisfies `is_expected_group`.
+fn find_account(ledger: &Ledger, first_number: u32, is_expected_group: impl Fn(u32) -> bool) -> String {
+    let mut accounts = (first_number..).map(|number| format!("user-{number}"));
+    accounts.find(|account| is_expected_group(ledger.find_account_group(account).unwrap())).unwrap()
+}
+
+/// Appends the first step of a transfer of 5 across groups, as a client that crashes afterwards.
+async fn append_interrupted_debit(client: &Client, from: &str, to: &str) -> u64 {
+    let transfer = Transfer { id: "crash".to_owned(), from: from.to_owned(), to: to.to_owned(), amount: 5 };
+    let records = [
+        NewRecord::add_to_balance(format!("account/{from}"), -5, None),
+        NewRecord::put(format!("pending/{from}/crash"), serde_json::to_vec(&transfer).unwrap()),
+    ];
+    let group = client.get_metadata().find_group(format!("account/{from}").as_bytes());
+    client.append(AppendRequest { group, ..AppendRequest::new(records) }).await.unwrap().first_offset
+}
+
 #[tokio::test]
-async fn commands_are_idempotent_and_recover_an_interrupted_transfer() {
+async fn each_id_has_one_result_within_a_group_and_across_groups() {
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
-    let run_ledger = async |arguments: &str| {
-        let line = format!("ledger --endpoints {} {arguments}", cluster.get_layout().endpoints[0]);
-        CommandLine::parse_from(line.split(' ')).run().await.unwrap_or_else(|error| error.to_string())
-    };
-    for (arguments, expected_text) in [
-        ("transfer --id early --from alice --to bob --amount 30", "rejected"),
-        ("transfer --id deposit --from external --to alice --amount 100", "completed"),
-        ("transfer --id early --from alice --to bob --amount 30", "rejected"),
-        ("transfer --id order --from alice --to bob --amount 30", "completed"),
-        ("transfer --id order --from alice --to bob --amount 30", "completed"),
-        ("transfer --id order --from alice --to bob --amount 31", "was used for another transfer"),
-        ("transfer --id zero --from alice --to bob --amount 0", "must be positive"),
-        ("balance alice", "70"),
-    ] {
-        let output = run_ledger(arguments).await;
-        assert!(output.contains(expected_text), "{arguments}: {output}");
+    let ledger = Ledger::new(cluster.connect_client().await);
+    for (payer_number, is_local) in [(1000, true), (2000, false)] {
+        let payer = find_account(&ledger, payer_number, |group| group == 0);
+        let payee = find_account(&ledger, payer_number + 500, |group| (group == 0) == is_local);
+        for (arguments, expected_text) in [
+            ("transfer --id early --from PAYER --to PAYEE --amount 30", "rejected"),
+            ("transfer --id PAYER --from external --to PAYER --amount 100", "completed"),
+            ("transfer --id early --from PAYER --to PAYEE --amount 30", "rejected"),
+            ("transfer --id order --from PAYER --to PAYEE --amount 30", "completed"),
+            ("transfer --id order --from PAYER --to PAYEE --amount 30", "completed"),
+            ("transfer --id order --from PAYER --to PAYEE --amount 31", "was used for another transfer"),
+            ("transfer --id order --from PAYER --to carol --amount 30", "was used for another transfer"),
+            ("transfer --id zero --from PAYER --to PAYEE --amount 0", "must be positive"),
+            ("transfer --id negative --from PAYER --to PAYEE --amount -30", "must be positive"),
+            ("transfer --id= --from PAYER --to PAYEE --amount 30", "must have 1 to 48 bytes"),
+        ] {
+            let output = run_ledger(&cluster, &arguments.replace("PAYER", &payer).replace("PAYEE", &payee)).await;
+            assert!(output.contains(expected_text), "{arguments}: {output}");
+        }
+        assert_eq!(run_ledger(&cluster, &format!("balance {payer}")).await, "70");
+        assert_eq!(run_ledger(&cluster, &format!("balance {payee}")).await, "30");
+    }
+}
+
+#[tokio::test]
+async fn audit_and_recovery_work_on_trimmed_groups() {
+    let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    let client = cluster.connect_client().await;
+    let ledger = Ledger::new(client.clone());
+    let [payer, credited_payer, payee] = [0, 1, 2].map(|expected| find_account(&ledger, 0, |group| group == expected));
+    append_interrupted_debit(&client, &payer, &payee).await;
+    // This transfer was interrupted after its credit, whose idempotency key has expired since.
+    let offset = append_interrupted_debit(&client, &credited_payer, &payee).await + 1;
+    let records = [
+        NewRecord::add_to_balance(format!("account/{payee}"), 5, None),
+        NewRecord::put(format!("credit/{credited_payer}/crash/{offset}"), "5"),
+    ];
+    client.append(AppendRequest { group: Some(2), ..AppendRequest::new(records) }).await.unwrap();
+    for group in 0..3 {
+        client.trim(TrimRequest { group, before_offset: 2, ..Default::default() }).await.unwrap();
     }
 
-    // This is the first append of a transfer across groups, whose client then crashed.
-    let client = cluster.connect_client().await;
-    let value = r#"{"transfer":{"id":"crash","from":"alice","to":"bob","amount":5},"state":"Debited"}"#;
-    let records = [NewRecord::add_to_balance("account/alice", -5, None), NewRecord::put("transfer/alice/crash", value)];
-    let group = client.get_metadata().find_group(b"account/alice");
-    client.append(AppendRequest { group, ..AppendRequest::new(records) }).await.unwrap();
-    assert_eq!(run_ledger("audit").await, "3 accounts, 5 in transit, total 0");
-    assert_eq!(run_ledger("recover").await, "completed 1 transfers");
-    assert_eq!(run_ledger("balance bob").await, "35");
+    assert_eq!(run_ledger(&cluster, "audit").await, "3 accounts, 5 in transit, total 0");
+    assert_eq!(run_ledger(&cluster, "recover").await, "completed 2 transfers");
+    assert_eq!(run_ledger(&cluster, "recover").await, "completed 0 transfers");
+    assert_eq!(ledger.get_balance(&payee).await.unwrap(), 10);
     client.append(AppendRequest::new([NewRecord::add_to_balance("account/bob", 1, None)])).await.unwrap();
-    assert!(run_ledger("audit").await.contains("sum to 1"));
+    assert!(run_ledger(&cluster, "audit").await.contains("sum to 1"));
+}
+
+#[tokio::test]
+async fn no_step_follows_one_that_has_a_single_copy() {
+    let cluster = TestCluster::start(4, GROUP_COUNT).await;
+    let client = cluster.connect_client().await;
+    let (ledger, metadata) = (Ledger::new(client.clone()), client.get_metadata());
+    let uses_node_0 = |group: u32| metadata.groups[group as usize].list_node_ids().any(|node_id| node_id == 0);
+    let solo_account = find_account(&ledger, 0, uses_node_0);
+    let paired_account = find_account(&ledger, 0, |group| !uses_node_0(group));
+    let create_transfer =
+        |from: &str, to: &str, amount| Transfer { id: to.into(), from: from.into(), to: to.into(), amount };
+    for account in [&solo_account, &paired_account] {
+        ledger.execute_transfer(&create_transfer(EXTERNAL_ACCOUNT, account, 100)).await.unwrap();
+    }
+    cluster.inject("kill --target node:0").await;
+    append_interrupted_debit(&client, &solo_account, &paired_account).await;
+
+    let transfers =
+        [create_transfer(&solo_account, &paired_account, 10), create_transfer(&paired_account, &solo_account, 20)];
+    for transfer in &transfers {
+        let error = ledger.execute_transfer(transfer).await.unwrap_err();
+        assert!(format!("{error:#}").contains("INSUFFICIENT_COPIES"), "{error:#}");
+    }
+    assert!(ledger.recover_transfers().await.unwrap_err().to_string().contains("its debit has one copy"));
+    let audit = ledger.run_audit().await.unwrap();
+    assert_eq!((audit.balances[&solo_account], audit.balances[&paired_account], audit.amount_in_transit), (95, 80, 25));
+
+    cluster.heal_faults().await.unwrap();
+    cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    assert_eq!(ledger.recover_transfers().await.unwrap(), 2);
+    for transfer in &transfers {
+        assert_eq!(ledger.execute_transfer(transfer).await.unwrap(), TransferResult::Completed);
+    }
+    let audit = ledger.run_audit().await.unwrap();
+    assert_eq!((audit.balances[&solo_account], audit.balances[&paired_account], audit.amount_in_transit), (105, 95, 0));
 }
