@@ -6,6 +6,7 @@
 
 mod call;
 mod congestion;
+mod format_gate;
 mod group;
 mod hedging;
 mod link;
@@ -15,7 +16,7 @@ mod sorted_deque;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ enum Timer {
     Deadline(CallId),
     /// The `wait_ms` of a read and the hedge delay have passed.
     ReadOverdue(CallId),
+    /// The deadline of a call that waits for a refresh of the metadata.
+    HeldCall(CallId),
     Retry {
         group: u32,
     },
@@ -82,6 +85,7 @@ pub struct Dispatcher {
     initial_producer_id: u128,
     next_call_id: u64,
     calls: HashMap<CallId, Box<PendingCall>>,
+    held_calls: VecDeque<format_gate::HeldCall>,
     /// Indexed by group ID.
     groups: Vec<Group>,
     /// By node ID.
@@ -107,6 +111,7 @@ impl Dispatcher {
             random,
             next_call_id: 1,
             calls: HashMap::default(),
+            held_calls: VecDeque::new(),
             groups: Vec::new(),
             links: HashMap::default(),
             timers: BTreeSet::new(),
@@ -223,6 +228,7 @@ impl Dispatcher {
 
     /// Completes every call with an error.
     pub fn fail_all_calls(&mut self) {
+        self.finish_refresh(self.begin_refresh());
         let call_ids: Vec<CallId> = self.calls.keys().copied().collect();
         for call_id in call_ids {
             let error = Error::not_applied(ErrorCode::Unavailable, "the client was dropped");
@@ -245,6 +251,7 @@ impl Dispatcher {
             match timer {
                 Timer::Deadline(call_id) => self.expire_call(call_id),
                 Timer::ReadOverdue(call_id) => self.handle_overdue_read(call_id),
+                Timer::HeldCall(call_id) => self.expire_held_call(call_id),
                 Timer::Retry { group } => self.send_waiting_calls(group),
                 Timer::Hedge { group } => self.handle_hedge_timer(group, time_ms),
             }

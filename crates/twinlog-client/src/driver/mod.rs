@@ -51,7 +51,7 @@ impl Driver {
     /// Submits a call. The permits return to `capacity` when it completes.
     pub fn submit(self: &Arc<Self>, submission: Submission, permit: SemaphorePermit<'_>) {
         permit.forget();
-        self.update_dispatcher(|dispatcher| dispatcher.submit(submission));
+        self.update_dispatcher(|dispatcher| dispatcher.submit_after_format_check(submission));
     }
 
     /// Ends the tasks and fails the pending calls.

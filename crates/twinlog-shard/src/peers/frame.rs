@@ -100,16 +100,16 @@ impl<'a> Frame<'a> {
     /// Removes the first item. Its commands are verified, so storage accepts whatever consensus accepts.
     pub fn decode_item(&mut self) -> Result<Item, FrameError> {
         let (item, remaining): (Item, _) = postcard::take_from_bytes(self.items)?;
-        let item_version = item.get_format_version();
-        if item_version > self.version {
-            return Err(FrameError::ItemTooNew { frame_version: self.version, item_version });
-        }
+        let mut item_version = item.get_format_version();
         if let Item::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. } = &item {
             for entry in &append.entries {
                 if let EntryPayload::Command(command) = &entry.payload {
-                    Command::verify(command)?;
+                    item_version = item_version.max(Command::verify(command)?.get_format_version());
                 }
             }
+        }
+        if item_version > self.version {
+            return Err(FrameError::ItemTooNew { frame_version: self.version, item_version });
         }
         self.items = remaining;
         Ok(item)
@@ -225,6 +225,14 @@ mod tests {
     fn malformed_command_is_refused_before_consensus_sees_it() {
         let frame = create_frame(&[create_append_item(b"not a command".as_slice().into())], FormatVersion::NEWEST);
         assert!(matches!(verify_frame(&frame), Err(FrameError::MalformedCommand(_))));
+    }
+
+    #[test]
+    fn command_of_a_newer_version_than_its_frame_is_refused() {
+        let command = twinlog_state_machine::CommandEncoder::default().encode_idempotency_key_expiry(LogIndex(1));
+        let items = [create_append_item(command)];
+        assert!(verify_frame(&create_frame(&items, FormatVersion::V2)).is_ok());
+        assert!(matches!(verify_frame(&create_frame(&items, FormatVersion::V1)), Err(FrameError::ItemTooNew { .. })));
     }
 
     proptest! {

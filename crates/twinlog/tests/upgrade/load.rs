@@ -103,7 +103,7 @@ impl Ledger {
     }
 
     /// Appends a put or a tombstone, and an addition to a balance. Some keys are never written again.
-    async fn append_records(&self, group: u32) {
+    pub async fn append_records(&self, group: u32) {
         let offset = self.lock_log(group).records.len() as u64;
         let number = offset / 2;
         let key = format!("key-{}", if number.is_multiple_of(50) { KEY_COUNT + number } else { number % KEY_COUNT });

@@ -18,14 +18,15 @@ use producers::Producers;
 use rustix::process::Signal;
 use support::{CONDITION_TIMEOUT, TestCluster};
 use twinlog_harness::wait::wait_until;
-use twinlog_proto::v1::ClusterMetadata;
+use twinlog_proto::v1::{AppendRequest, ClusterMetadata, ErrorCode, NewRecord};
 
+const GROUP_COUNT: u32 = 7;
 const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
 
 /// Starts a cluster of the previous release, which the command line of `init_release` initializes.
 async fn start_cluster(node_count: usize, init_release: Release, settings: &[&str]) -> (MixedCluster, Arc<Ledger>) {
     let cluster = MixedCluster::start(node_count, settings).await;
-    cluster.require_success(init_release, "cluster init --groups 7 --node-timeout 2m").await;
+    cluster.require_success(init_release, &format!("cluster init --groups {GROUP_COUNT} --node-timeout 2m")).await;
     assert_eq!(cluster.wait_until_paired("").await["format_version"], 1);
     let ledger = Ledger::connect(&cluster.list_endpoints()).await;
     (cluster, ledger)
@@ -124,6 +125,26 @@ async fn each_release_catches_up_from_the_segments_of_the_other() {
     cluster.assert_no_decoding_failure();
 }
 
+/// With large files and no trim there is no checkpoint, so every record since the creation of the replicas is replayed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of the previous release"]
+async fn previous_release_replays_the_whole_wal_of_the_current_one() {
+    let (mut cluster, ledger) = start_cluster(2, Previous, &["storage.small_files=false"]).await;
+    for (is_wiped, release) in [(true, Current), (false, Current), (false, Previous)] {
+        cluster.stop_node(0, Signal::KILL).await;
+        if is_wiped {
+            fs::remove_dir_all(&cluster.nodes[0].data_directory).unwrap();
+        }
+        cluster.start_node(0, release).await;
+        cluster.restart_node(1, release).await;
+        for group in 1..GROUP_COUNT {
+            ledger.append_records(group).await;
+        }
+        ledger.verify_cluster().await;
+    }
+    cluster.assert_no_decoding_failure();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn finalization_needs_every_node_and_disturbs_no_link() {
@@ -131,6 +152,14 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     let settings = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=30s"));
     let (mut cluster, ledger) = start_cluster(2, Current, &settings.each_ref().map(String::as_str)).await;
     let load = ledger.start_load();
+    // The previous release would ignore the key, and append each repeat again.
+    let payment = AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("key", "value")]) };
+    let append_payment = async || ledger.client.append(payment.clone().with_idempotency_key("payment")).await;
+    let refusal = append_payment().await.unwrap_err();
+    assert!(
+        refusal.code() == ErrorCode::UpgradeNotFinalized && refusal.message.contains(FINALIZE_COMMAND),
+        "{refusal}"
+    );
     cluster.restart_node(0, Current).await;
     let status = cluster.wait_until_paired("").await;
     assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.1.0"]);
@@ -149,6 +178,8 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     let expected_counts = count_disturbances().await;
     assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 1 to 2"));
     assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 2"));
+    assert_eq!(append_payment().await.unwrap().first_offset, 0);
+    assert!(append_payment().await.unwrap().deduplicated);
     ledger.wait_for_trims().await;
     assert_eq!(count_disturbances().await, expected_counts);
     load.stop().await;

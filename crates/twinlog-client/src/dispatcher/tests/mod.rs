@@ -1,5 +1,6 @@
 //! Drives the dispatcher on virtual time, with the test in the role of the nodes.
 
+mod format_gate;
 mod overload;
 mod random_faults;
 mod retries;
@@ -131,7 +132,13 @@ impl TestClient {
         results.lock().unwrap().push(None);
         let callback = Box::new(move |result| results.lock().unwrap()[index] = Some(result));
         let timeout = Duration::from_millis(timeout_ms);
-        self.dispatcher.submit(Submission { node_id, request, timeout, reserved_bytes: 1, callback });
+        self.dispatcher.submit_after_format_check(Submission {
+            node_id,
+            request,
+            timeout,
+            reserved_bytes: 1,
+            callback,
+        });
         self.perform_effects();
         index
     }
