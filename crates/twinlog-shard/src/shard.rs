@@ -13,7 +13,7 @@ use crate::host::Host;
 use crate::maintenance::MaintenanceState;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::shutdown::Lifecycle;
-use crate::{Input, Now, Output};
+use crate::{Input, MAX_FRAME_BYTES, Now, Output};
 
 /// All replicas of one node.
 ///
@@ -214,6 +214,10 @@ impl Shard {
                 Event::RecordsRead { ticket, result } => self.handle_records_read(ticket, result),
                 Event::KeysScanned { ticket, result } => self.handle_keys_scanned(ticket, result),
                 Event::EntriesRead { ticket, result } => self.handle_entries_read(ticket, result),
+                Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {
+                    // The peer would close the connection, and with it the transfers of other groups.
+                    tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
+                }
                 Event::SendTransferMessage { peer, message } => {
                     if let Some(link_id) = self.host.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
                         self.host.outputs.push(Output::SendFrame { link_id, frame: message });

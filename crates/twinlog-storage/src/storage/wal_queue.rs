@@ -200,7 +200,7 @@ impl Storage {
             self.start_file_preparation();
         }
         if self.space.is_full() {
-            self.delete_unused_file();
+            self.delete_unused_wal_files();
         }
     }
 
@@ -279,13 +279,17 @@ impl Storage {
         }
     }
 
-    /// Deletes a file that recovery no longer needs, unless it is the only one that is left for reuse.
-    fn delete_unused_file(&mut self) {
+    /// Deletes the files that recovery no longer needs, except for one to reuse.
+    pub(super) fn delete_unused_wal_files(&mut self) {
         let first_needed_number = self.publisher.get_first_needed_wal_file();
-        if self.wal.full_files.get(1).is_none_or(|file| file.number >= first_needed_number) {
-            return;
+        while self.wal.full_files.get(1).is_some_and(|file| file.number < first_needed_number)
+            && let Some(file) = self.wal.full_files.pop_front()
+        {
+            self.delete_wal_file(file);
         }
-        let Some(file) = self.wal.full_files.pop_front() else { return };
+    }
+
+    fn delete_wal_file(&mut self, file: WalFileInfo) {
         let delete = move |disk: &Disk| disk.file_system.remove_file(&format_file_name(file.number));
         self.start_job(Lane::Background, "delete WAL file", delete, |storage, result| {
             storage.space.request_check();

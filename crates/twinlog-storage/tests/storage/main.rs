@@ -9,4 +9,5 @@ mod node;
 mod random_faults;
 mod reads;
 mod scans;
+mod space;
 mod trim;

@@ -116,7 +116,8 @@ impl Storage {
         // A download would keep the segments that it continues, and would compete with the compaction for space.
         let can_compact = self.can_compact_group(log, self.get_known_trim_offset(log));
         let is_admitted = !can_compact && self.can_stage_bytes(log, staged, missing_bytes, missing_bytes);
-        if log.get_applied_index() > log.get_checkpoint_index() {
+        if self.replicas.get_applied_memtable_bytes() > 0 {
+            // That lets compaction reach the latest records, and frees the WAL.
             self.request_checkpoint();
         }
         if !is_admitted {
@@ -180,5 +181,6 @@ impl Storage {
             self.discard_snapshot(group_id);
         }
         self.compaction.add_candidates([group_id]);
+        self.delete_unused_wal_files();
     }
 }

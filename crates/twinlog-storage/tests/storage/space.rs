@@ -1,0 +1,109 @@
+//! Disks of a limited size, and transfers that cannot advance.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_consensus::{GroupId, NodeId};
+use twinlog_state_machine::CommandEncoder;
+use twinlog_storage::{Event, FileSystem, SimulatedFileSystem, StorageConfig, TransferOutcome};
+
+use crate::node::{GROUP, TestNode};
+
+const MIN_FREE_BYTES: u64 = 128 << 10;
+
+fn open_node(disk: &SimulatedFileSystem) -> TestNode {
+    let config = StorageConfig { min_free_disk_bytes: MIN_FREE_BYTES, ..StorageConfig::new_for_simulation() };
+    TestNode::open_with_config(disk, config, 0)
+}
+
+fn set_free_bytes(disk: &SimulatedFileSystem, free_bytes: u64) {
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+}
+
+#[test]
+fn full_disk_needs_a_margin_to_have_space_again() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    node.create_group(GROUP);
+    node.run_checkpoint();
+    let steps = [(MIN_FREE_BYTES + 4096, false), (0, true), (MIN_FREE_BYTES + 4096, true), (2 * MIN_FREE_BYTES, false)];
+    for (free_bytes, is_full) in steps {
+        // The second round follows the deletion of files that a full disk causes.
+        for _ in 0..2 {
+            set_free_bytes(&disk, free_bytes);
+            node.run_for(Duration::from_secs(5));
+            assert_eq!(node.storage.get_pressure().is_disk_full, is_full, "{free_bytes} free bytes");
+        }
+    }
+    assert!(disk.list_files().unwrap().iter().any(|(name, size)| name == "reserve" && *size > 0));
+}
+
+#[test]
+fn trim_frees_shared_files_whose_live_records_exceed_the_free_space() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig {
+        min_free_disk_bytes: MIN_FREE_BYTES,
+        // Each checkpoint writes one file for all groups, and no merge separates them.
+        checkpoint_bytes: 64 << 10,
+        segment_bytes: 64 << 10,
+        segment_merge_count: 1024,
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut logs: Vec<_> = (0..16).map(|group| node.create_group(GroupId(group))).collect();
+    for round in 0..60 {
+        for (group, log) in (0..).zip(&mut logs) {
+            // Two of five records stay the latest of their keys.
+            node.put_keys(GroupId(group), log, [0, 0, 0, 2 * round + 1, 2 * round + 2]);
+        }
+    }
+    node.run_checkpoint();
+    set_free_bytes(&disk, 0);
+    node.run_for(Duration::from_secs(1));
+    assert!(node.storage.get_pressure().is_disk_full);
+
+    for (group, log) in (0..).zip(&mut logs) {
+        let trim = CommandEncoder::default().encode_trim(log.get_next_offset());
+        node.commit_entry(GroupId(group), log.push_command(trim));
+    }
+    node.run_for(Duration::from_secs(60));
+    assert!(!node.storage.get_pressure().is_disk_full);
+    (0..).zip(&logs).for_each(|(group, log)| node.verify_group(GroupId(group), log));
+}
+
+#[test]
+fn transfer_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction() {
+    let mut sender = TestNode::open(&SimulatedFileSystem::default());
+    let mut log = sender.create_group(GROUP);
+    sender.put_keys(GROUP, &mut log, [1; 1000]);
+    sender.run_checkpoint();
+    let receiver_disk = SimulatedFileSystem::default();
+    let mut receiver = TestNode::open_with_config(&receiver_disk, StorageConfig::new_for_simulation(), 1);
+    receiver.storage.create_replica(GROUP, Bytes::new()).unwrap();
+    sender.storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
+    let end_offset = log.get_next_offset();
+    sender.trim_group(GROUP, &mut log, end_offset);
+
+    let mut outcomes = Vec::new();
+    for _ in 0..800 {
+        sender.run_for(Duration::from_millis(100));
+        for event in std::mem::take(&mut sender.events) {
+            match event {
+                Event::SendTransferMessage { message, .. } => {
+                    receiver.storage.handle_transfer_message(NodeId(0), message).unwrap()
+                }
+                Event::TransferEnded { outcome, .. } => outcomes.push(outcome),
+                _ => {}
+            }
+        }
+        // The receiver's jobs never run.
+        receiver.storage.poll_jobs(sender.now, &mut receiver.jobs);
+        while let Some(event) = receiver.storage.poll_event() {
+            if let Event::SendTransferMessage { message, .. } = event {
+                sender.storage.handle_transfer_message(NodeId(1), message).unwrap();
+            }
+        }
+    }
+    assert_eq!(outcomes, [TransferOutcome::Failed]);
+    assert!(sender.get_metric("segment_bytes") < 1000);
+}
