@@ -25,7 +25,11 @@ async fn append_get_read_and_trim_print_text_and_json() {
 
     assert_eq!(shell.get_text("get --group 1 k b"), "tab\\there\n-7\n");
     shell.assert_fails("get --group 1 k gone", "key gone is not in group 1");
-    let record = json!({ "group": 1, "generation": 1, "offset": 2, "key": "b", "value": "-7" });
+    let timestamp = read_log(&shell.cluster.connect_client().await, 1).await[2].timestamp;
+    let record = json!({
+        "group": 1, "generation": 1, "offset": 2, "key": "b", "value": "-7",
+        "timestamp": timestamp, "delta": -7, "last_in_append": true,
+    });
     assert_eq!(shell.get_json("get --group 1 gone b")["records"], json!([null, record]));
     assert_eq!(shell.get_text("read --group 1 --from 2"), "2\tb\t-7\n3\tgone\t(tombstone)\n4\t\tonce\n");
     let page = shell.get_json("read --group 1 --from 2 --count 1");
@@ -43,12 +47,12 @@ async fn append_get_read_and_trim_print_text_and_json() {
 async fn export_and_import_preserve_binary_records_over_many_pages() {
     let shell = Shell::start().await;
     let value: Vec<u8> = (0..limits::MAX_VALUE_BYTES).map(|index| index as u8).collect();
-    shell.get_bytes("append --group 0 --key binary --value-file -", &value);
+    shell.get_bytes("append --group 0 --key binary --expires --value-file -", &value);
     assert!(shell.get_bytes("get --group 0 binary --raw", b"") == value);
     let lines: String =
         (0..20_000).map(|index| format!("{{\"key\":\"k{index}\",\"value\":\"{index}\"}}\r\n\r\n")).collect();
     shell.get_bytes("append --group 0 --records-file -", format!("\u{feff}{lines}").as_bytes());
-    shell.get_text("append --group 0 --key k0 --tombstone");
+    shell.get_text("append --group 0 --key k0 --tombstone --header reason=closed");
 
     assert_eq!(shell.get_json("export --group 0 --output archive.jsonl")["record_count"], 20_002);
     shell.assert_fails("export --group 0 --output archive.jsonl", "pass --force");
@@ -56,11 +60,14 @@ async fn export_and_import_preserve_binary_records_over_many_pages() {
     assert_eq!(fs::read_dir(&shell.directory).unwrap().count(), 1);
     assert_eq!(shell.get_json("append --group 1 --records-file archive.jsonl")["record_count"], 20_002);
     let client = shell.cluster.connect_client().await;
-    let get_contents = |record: Record| (record.offset, record.key, record.value, record.tombstone);
+    let get_contents =
+        |record: Record| (record.offset, record.key, record.value, record.tombstone, record.expires, record.headers);
     let [exported, imported] = [read_log(&client, 0).await, read_log(&client, 1).await];
+    let timestamp = exported[8].timestamp;
     assert!(exported.into_iter().map(get_contents).eq(imported.into_iter().map(get_contents)));
     assert_eq!(shell.get_json("read --group 1")["records"].as_array().unwrap().len(), 20_002);
-    let expected_line = r#"{"group":0,"generation":1,"offset":8,"key":"k7","value":"7"}"#;
+    let expected_line =
+        format!(r#"{{"group":0,"generation":1,"offset":8,"key":"k7","value":"7","timestamp":{timestamp}}}"#);
     assert_eq!(shell.get_text("export --group 0 --from 8 --to 9"), format!("{expected_line}\n"));
 
     let output = shell.run_with_input("append --group 2 --records-file -", b"{\"value\":\"a\"}\nkey,value\n");

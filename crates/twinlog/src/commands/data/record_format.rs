@@ -9,8 +9,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use twinlog_client::{NewRecord, Record, ReplyHeader};
+use twinlog_proto::v1::Header;
 
-/// What [`write_json_record`] writes. The group, generation and offset are accepted and ignored.
+/// What [`write_json_record`] writes. The fields that a group assigns are accepted and ignored.
 #[derive(Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(dead_code, reason = "the ignored fields must be declared")]
@@ -23,6 +24,21 @@ struct JsonRecord {
     value: Option<String>,
     value_base64: Option<String>,
     tombstone: bool,
+    expires: bool,
+    headers: Vec<JsonHeader>,
+    timestamp: IgnoredAny,
+    writer: IgnoredAny,
+    delta: IgnoredAny,
+    previous_offset: IgnoredAny,
+    last_in_append: IgnoredAny,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonHeader {
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
 }
 
 /// The line that follows the records of a group in the output of `scan`.
@@ -39,11 +55,14 @@ pub struct ScanSummary {
 /// Parses one line of an export.
 pub fn parse_json_record(line: &[u8]) -> anyhow::Result<NewRecord> {
     ensure!(line.starts_with(b"{"), "expected a JSON object in UTF-8");
-    let JsonRecord { key, key_base64, value, value_base64, tombstone, .. } =
+    let JsonRecord { key, key_base64, value, value_base64, tombstone, expires, headers, .. } =
         serde_json::from_slice(line).map_err(describe_json_error)?;
     ensure!(value.is_some() || value_base64.is_some() || tombstone, "it has none of value, value_base64 and tombstone");
     let (key, value) = (decode_field("key", key, key_base64)?, decode_field("value", value, value_base64)?);
-    Ok(NewRecord { key, value, tombstone, ..Default::default() })
+    let headers = headers.into_iter().map(|header| {
+        Ok(Header { key: header.key, value: decode_field("a header's value", header.value, header.value_base64)? })
+    });
+    Ok(NewRecord { key, value, tombstone, expires, headers: headers.collect::<anyhow::Result<_>>()?, add: None })
 }
 
 /// The parser has seen one line only, so its line number would mislead.
@@ -86,10 +105,43 @@ pub fn write_json_record(writer: &mut impl Write, header: &ReplyHeader, record: 
         write_json_field(writer, "key", &record.key)?;
     }
     if record.tombstone {
-        return writer.write_all(br#","tombstone":true}"#);
+        writer.write_all(br#","tombstone":true"#)?;
+    } else {
+        write_json_field(writer, "value", &record.value)?;
     }
-    write_json_field(writer, "value", &record.value)?;
+    write_json_attributes(writer, record)?;
     writer.write_all(b"}")
+}
+
+/// Writes the timestamp, and each other attribute that is set.
+fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result<()> {
+    write!(writer, r#","timestamp":{}"#, record.timestamp)?;
+    if !record.headers.is_empty() {
+        writer.write_all(br#","headers":["#)?;
+        for (index, header) in record.headers.iter().enumerate() {
+            write!(writer, r#"{}{{"key":"#, if index == 0 { "" } else { "," })?;
+            serde_json::to_writer(&mut *writer, &header.key)?;
+            write_json_field(writer, "value", &header.value)?;
+            writer.write_all(b"}")?;
+        }
+        writer.write_all(b"]")?;
+    }
+    if !record.writer.is_empty() {
+        write_json_field(writer, "writer", record.writer.as_bytes())?;
+    }
+    if let Some(delta) = record.delta {
+        write!(writer, r#","delta":{delta}"#)?;
+    }
+    if let Some(offset) = record.previous_offset {
+        write!(writer, r#","previous_offset":{offset}"#)?;
+    }
+    if record.expires {
+        writer.write_all(br#","expires":true"#)?;
+    }
+    if record.last_in_append {
+        writer.write_all(br#","last_in_append":true"#)?;
+    }
+    Ok(())
 }
 
 /// Base64 text needs no escapes, and `serde_json` would spend a third of an export on looking for them.
@@ -138,15 +190,19 @@ mod tests {
             NewRecord::put(vec![0xff, 0], (0..=255).collect::<Vec<u8>>()),
             NewRecord::put("", ""),
             NewRecord::delete("key"),
+            NewRecord::put("key", "").with_expiry().with_header("a\"", "text").with_header("b", vec![0xff]),
         ] {
-            let NewRecord { key, value, tombstone, .. } = expected.clone();
+            let NewRecord { key, value, tombstone, expires, headers, .. } = expected.clone();
+            let attributes = Record {
+                writer: "payments".to_owned(),
+                delta: Some(-1),
+                previous_offset: Some(0),
+                last_in_append: true,
+                ..Record::default()
+            };
+            let record = Record { offset: 9, key, value, tombstone, expires, headers, ..attributes };
             let mut line = Vec::new();
-            write_json_line(
-                &mut line,
-                &ReplyHeader::default(),
-                &Record { offset: 9, key, value, tombstone, ..Default::default() },
-            )
-            .unwrap();
+            write_json_line(&mut line, &ReplyHeader::default(), &record).unwrap();
             assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
             assert_eq!(parse_json_record(&line).unwrap(), expected);
         }

@@ -197,15 +197,17 @@ fn create_producer_id() -> String {
 /// Returns the first offset and the copies of the first consecutive records of `reader` that equal `expected_records`.
 async fn find_records(mut reader: RangeReader, expected_records: &[NewRecord]) -> anyhow::Result<Option<(u64, u32)>> {
     let hasher = RandomState::new();
-    let expected_hashes: VecDeque<u64> =
-        expected_records.iter().map(|record| hasher.hash_one((&record.key, &record.value, record.tombstone))).collect();
+    let expected_hashes: VecDeque<u64> = expected_records
+        .iter()
+        .map(|record| hasher.hash_one((&record.key, &record.value, record.tombstone, &record.headers)))
+        .collect();
     let mut recent_hashes = VecDeque::new();
     while let Some(page) = reader.read_page().await? {
         for record in &page.records {
             if recent_hashes.len() == expected_hashes.len() {
                 recent_hashes.pop_front();
             }
-            recent_hashes.push_back(hasher.hash_one((&record.key, &record.value, record.tombstone)));
+            recent_hashes.push_back(hasher.hash_one((&record.key, &record.value, record.tombstone, &record.headers)));
             if recent_hashes == expected_hashes {
                 let copies = if record.offset < page.two_copy_offset { 2 } else { 1 };
                 return Ok(Some((record.offset + 1 - expected_hashes.len() as u64, copies)));

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Read};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use twinlog_client::NewRecord;
-use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADER_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::commands::data::record_format::{ScanSummary, parse_json_record};
@@ -63,7 +63,7 @@ impl InputReader {
         let (mut records, mut batch_bytes) = (Vec::new(), 0);
         while records.len() < MAX_APPEND_RECORDS && batch_bytes < MAX_APPEND_BYTES / 4 && self.peek_line()? {
             if let Some(record) = self.consume_record()? {
-                batch_bytes += record.key.len() + record.value.len();
+                batch_bytes += record.key.len() + record.value.len() + record.get_header_bytes();
                 records.push(record);
             }
             // A slow pipe must not delay the records that it has delivered.
@@ -134,7 +134,11 @@ fn parse_line(text: &[u8]) -> anyhow::Result<Option<NewRecord>> {
         Err(_) if serde_json::from_slice::<ScanSummary>(text).is_ok() => return Ok(None),
         result => result?,
     };
-    let sizes = [("key", record.key.len(), MAX_KEY_BYTES), ("value", record.value.len(), MAX_VALUE_BYTES)];
+    let sizes = [
+        ("key", record.key.len(), MAX_KEY_BYTES),
+        ("value", record.value.len(), MAX_VALUE_BYTES),
+        ("header", record.get_header_bytes(), MAX_HEADER_BYTES),
+    ];
     for (name, size, limit) in sizes {
         ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");
     }
