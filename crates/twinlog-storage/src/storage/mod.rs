@@ -214,7 +214,7 @@ impl Storage {
         Pressure {
             unflushed_bytes: self.wal.get_unflushed_bytes(),
             is_memory_full: self.is_memtable_full() || self.has_too_many_uncommitted_entries(),
-            is_disk_full: self.space.is_full() || self.wal.is_waiting_for_space,
+            is_disk_full: self.space.is_exhausted() || self.wal.is_waiting_for_space,
         }
     }
 

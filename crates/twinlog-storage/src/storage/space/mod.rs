@@ -84,6 +84,11 @@ impl SpaceMonitor {
         self.is_full
     }
 
+    /// Returns whether the disk is full, or so far into `min_free_disk_bytes` that it must not wait for a check to say so.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.min_free_bytes / 4)
+    }
+
     /// Returns whether half of `min_free_disk_bytes` is used up. The rest is only for work that frees space.
     pub fn is_critical(&self) -> bool {
         self.is_full && !self.can_borrow_bytes(0)
@@ -184,8 +189,7 @@ impl Storage {
         if space.timer.poll_expiry(self.now) || is_estimate_coarse {
             space.request_check();
         }
-        // The estimate is an upper bound, so only a large deficit does not wait for the check.
-        if spare_bytes < -clamp_to_signed(space.min_free_bytes / 4) {
+        if space.is_exhausted() {
             self.enter_full_state();
         }
         if self.space.is_check_requested && !self.space.is_checking {

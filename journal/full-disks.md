@@ -1,0 +1,67 @@
+# Full disks
+
+## The problem
+
+The tests of 0.1.0 ended a full disk by granting space. On a size-limited tmpfs none of the runbook's remedies worked:
+
+- A full peer counted as failed, so it was sent nothing, not even the trim. `add-node` moved only paired groups.
+- A full receiver answered the probes of a transfer and requested nothing, and that transfer held the sender's compaction.
+- The planner counted replicas and not bytes, so a rebuild filled a healthy node.
+- One threshold for both directions, with each change a failure of the node, gave 28,498 elections in one run.
+
+## A full node has not failed
+
+| Option | Result |
+|---|---|
+| Stay paired, and refuse appends while either disk is full | Simplest, and never one copy. But one full disk stops the writes of all its groups, which a dead disk does not. Not built. |
+| Fence at once, as 0.1.0 did | Idle groups lose a copy for nothing, and a trim needs a catch-up to arrive. |
+| Fence only when an append needs it (chosen) | Costs the append path one test of an empty set. |
+
+A full leader hands over instead of being deposed. The client does not retry `DISK_FULL`, so appends during the handover get
+`UNAVAILABLE`. A fence that the witness does not answer is given up, or the trim would wait for the witness too.
+
+## How a follower that is behind gets a trim
+
+The trim is at the end of a log that the follower has no space for.
+
+| Option | Result |
+|---|---|
+| Stage the snapshot in the reserve | Works only if nearly everything was trimmed: 256 MiB against groups of 20 GB. Kept for that case. |
+| Delete the stale replica, and rebuild it | Always fits, but history that had two copies has one until the rebuild ends. Rejected. |
+| Compact the follower's own segments up to the leader's start offset (chosen) | The replica stays a complete copy of its part of the log. |
+
+The offer of a transfer already holds the committed start offset, so no format changed and it works before
+`finalize-upgrade`. The price is a replica that is compacted beyond its own start offset. Reads use the larger of the two,
+an offer counts only within its generation, and a leader after a forced recovery logs the trim again.
+
+The offer has no size. A new message could add one at format version 2, but the receiver needs a running limit anyway, for
+concurrent downloads and other programs. So it stops a download before the disk is full, remembers how far it got as a lower
+bound, and retries such downloads one at a time.
+
+## Space to free space
+
+`min_free_disk_mb` binds only this process, so the file `reserve` holds one compaction step and two manifests. Compaction does
+not wait for the trim's checkpoint, which may not fit. Shared files are emptied a few at a time, because a file is deleted
+only when its last group has left it.
+
+## Wrong guesses
+
+- I counted the memtable and the free space at different instants. A running checkpoint was counted twice, and a node was
+  full for 2 to 50 ms at each checkpoint near the limit. The growing reserve file had the same effect. Both are now read in the
+  job that measures the space.
+- I expected the WAL to be small. After a burst it was about 50 MB of a 200 MiB disk, and it never shrank. Deleting unused
+  files only on a full disk was not enough: in about one run of three, a follower that was not quite full refused a snapshot of
+  47 MB for good, with 45.5 MB to spare.
+- The pause after an abandoned fence was derived from the fence's deadline, so it also followed a fence that the peer's
+  recovery had cancelled.
+
+## The memtable deadlock
+
+A node withheld its peers' window whenever its memtable was full. Only a checkpoint frees memory without further replication,
+and only for applied entries, so the window is now withheld only while those make a checkpoint due. Uncommitted entries are
+bounded at admission instead. A leader could time a closed window, but the follower's own report of a stalled disk needed no
+new state on the link, and already exempts two nodes that stall together.
+
+Other waits that had no end: a commit notice behind a closed window, a transfer whose receiver only answers probes, a bulk
+connection that is dead while the replication connection lives, and a paired stream that paused after a failed read with
+nothing to wake it.
