@@ -1,6 +1,7 @@
 //! Checks, counts and dispatches requests.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -27,12 +28,10 @@ use crate::{
     faults::{ReplyClass, ReplyQueue, ReplySender},
     format::{decode_extended, encode_extended},
     key_value::validate_request,
-    probes::{PING_TIMEOUT, ProbeConfirmer},
-    raft::PeerMessage,
+    probes::ProbeConfirmer,
+    raft::{PeerMessage, Peers},
 };
 
-/// Probes have their own limit, so that other requests cannot crowd them out.
-const MAX_WAITING_PROBES: usize = 1 << 16;
 /// The memory of the requests in progress. A request beyond it is answered as unavailable.
 const REQUEST_BUDGET_BYTES: usize = 128 << 20;
 /// What a request costs beyond its encoded size.
@@ -45,14 +44,13 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Frontend {
     index: u64,
     pub monitor: PeerMonitor,
-    pub probe_confirmer: ProbeConfirmer,
+    probe_confirmer: ProbeConfirmer,
     /// Set once the Raft member runs. Until then the process must already report its log position.
     pub executor: SetOnce<Executor>,
     /// Ends the requests in progress.
     pub stopped: CancellationToken,
     reply_sender: ReplySender,
     request_budget: Arc<Semaphore>,
-    probe_budget: Arc<Semaphore>,
     read_count: AtomicU64,
     cas_count: AtomicU64,
     probe_count: AtomicU64,
@@ -68,7 +66,6 @@ impl Frontend {
             stopped: CancellationToken::new(),
             reply_sender,
             request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
-            probe_budget: Arc::new(Semaphore::new(MAX_WAITING_PROBES)),
             read_count: AtomicU64::new(0),
             cas_count: AtomicU64::new(0),
             probe_count: AtomicU64::new(0),
@@ -81,13 +78,11 @@ impl Frontend {
             |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
         let (class, permit, request) = match check_request(info, request) {
             Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
-            Ok(request @ Request::Probe(_)) => {
-                self.probe_count.fetch_add(1, Ordering::Relaxed);
-                let Ok(permit) = self.probe_budget.clone().try_acquire_owned() else {
-                    let reason = format!("more than {MAX_WAITING_PROBES} probes wait for another process");
-                    return send_reply(ReplyClass::Client, Reply::Unavailable(reason));
-                };
-                (ReplyClass::Client, Some(permit), request)
+            Ok(Request::Probe(_)) => {
+                if let Err(reason) = self.accept_probe(id, replies) {
+                    send_reply(ReplyClass::Client, Reply::Unavailable(reason));
+                }
+                return;
             }
             Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
             Ok(Request::Ping(_)) => return send_reply(ReplyClass::Internal, Reply::Acknowledgement(WitnessEmpty {})),
@@ -119,7 +114,6 @@ impl Frontend {
     async fn execute_request(&self, request: Request) -> Reply {
         let result = async {
             Ok(match request {
-                Request::Probe(_) => self.answer_probe().await,
                 Request::Execute(operations) => match self.wait_for_executor().await?.execute_request(operations).await
                 {
                     Reply::NotLeader(_) => Reply::Unavailable(self.describe_unavailability()),
@@ -129,7 +123,7 @@ impl Frontend {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }
                 Request::Replicate(message) => self.handle_peer_message(&message).await?,
-                Request::GetStatus(_) | Request::Ping(_) => unreachable!("answered without a task"),
+                Request::Probe(_) | Request::GetStatus(_) | Request::Ping(_) => unreachable!("answered without a task"),
             })
         };
         result.await.unwrap_or_else(|error: std::io::Error| Reply::Unavailable(error.to_string()))
@@ -161,14 +155,17 @@ impl Frontend {
         self.executor.get()?.member.get_leader(max_age)
     }
 
-    async fn answer_probe(&self) -> Reply {
+    fn accept_probe(&self, id: u64, replies: &ReplyQueue) -> Result<(), String> {
+        self.probe_count.fetch_add(1, Ordering::Relaxed);
         if self.get_leader(MAJORITY_TIMEOUT).is_none() {
-            return Reply::Unavailable(self.describe_unavailability());
+            return Err(self.describe_unavailability());
         }
-        if !self.probe_confirmer.confirm_probe().await {
-            return Reply::Unavailable(format!("no other process has answered within {PING_TIMEOUT:?}"));
-        }
-        Reply::Acknowledgement(WitnessEmpty {})
+        self.probe_confirmer.add_probe(id, replies)
+    }
+
+    /// Answers the accepted probes, for ever.
+    pub async fn answer_probes(self: Arc<Self>, peers: Peers) -> Infallible {
+        self.probe_confirmer.run(&peers, self.index, &self.reply_sender).await
     }
 
     /// Says why this process is not ready, and what an operator can do about it.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
 
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{Listener, NetError, Network, parse_address};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -116,13 +117,15 @@ impl CasServer {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
         let monitor = PeerMonitor::new(self.index as usize, self.directory, self.log_store.clone(), self.peers.clone());
         let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
+        // A task runs on a worker thread, and so saves each probe the wake-ups of the caller's thread.
+        let probe_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_probes(self.peers.clone())));
         let monitoring = serve_monitoring(self.monitoring_listener.take(), frontend.clone());
         let result = tokio::select! {
             Err(error) = monitoring => Err(error),
             () = accept_connections(listener, &frontend) => Err(ServerError::Stopped("the listener has closed".into())),
             Err(error) = self.run_member(&frontend) => Err(error),
             never = frontend.monitor.run() => match never {},
-            never = frontend.probe_confirmer.run(&self.peers, self.index) => match never {},
+            Err(error) = probe_task => Err(ServerError::Stopped(error.to_string())),
             never = log_problems(&frontend) => match never {},
             () = shutdown => Ok(()),
         };
