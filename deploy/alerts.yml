@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape job "twinlog". docs/runbook.md has the procedures.
+# Prometheus alert rules for the scrape jobs of prometheus.yml. docs/runbook.md has the procedures.
 groups:
   - name: twinlog
     rules:
@@ -29,6 +29,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot use the witness store, so its groups cannot fail over."
+
+      - alert: TwinlogWitnessProcessDown
+        expr: up{job="twinlog-witness"} == 0 or twinlog_cas_ready == 0 or twinlog_cas_absent_peers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, is not ready or misses a peer. One more failure stops every failover."
 
       - alert: TwinlogReplicasBlocked
         expr: twinlog_replicas_blocked > 0

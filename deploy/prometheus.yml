@@ -1,4 +1,4 @@
-# Scrapes the nodes with a read-only certificate, and loads the alert rules.
+# Scrapes the nodes and the CAS service with a read-only certificate, and loads the alert rules.
 rule_files: [alerts.yml]
 
 scrape_configs:
@@ -12,3 +12,14 @@ scrape_configs:
       server_name: node.twinlog.internal
     static_configs:
       - targets: ["node-0.example.net:7402", "node-1.example.net:7402"]
+
+  - job_name: twinlog-witness
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: /etc/prometheus/twinlog/ca.pem
+      cert_file: /etc/prometheus/twinlog/monitor.pem
+      key_file: /etc/prometheus/twinlog/monitor-key.pem
+      server_name: witness.twinlog.internal
+    static_configs:
+      - targets: ["witness-0.example.net:7502", "witness-1.example.net:7502", "witness-2.example.net:7502"]

@@ -20,8 +20,6 @@ committed entry. The regression tests are in `crates/twinlog-model/tests/scripte
 | Code review: with the witness down, a planned move began again right after each timeout, so the group never committed. | A move needs R7's write first. | `planned_move_returns_to_the_old_peer_until_the_witness_is_back` |
 | Simulation (seeds 12770 and 23850): a leader lost power with its fence in flight, was refused as unverified, and never saw the fence land. The model had missed it, because its liveness check dropped abandoned writes. | It reads again while its log has a solo epoch above the register's. The liveness check now lands such writes last, and the scenario `late-fence` fails without the fix. A late R7 write needs no polling: whoever it admits was admitted before. | `rebooted_leader_notices_that_its_fence_has_landed_late` |
 | Walk 519,957: an `Append` of an ended process arrived after its successor's `NotLeading`, and the follower waited for that leader again. A node drops the frames of a replaced link, so only the model can do this. | Only `Synchronize` confirms a leader, and a replica that does not lead corrects the reply to it. | `late_messages_of_an_ended_process_do_not_confirm_it_as_leader` |
-| Simulation (seed 22201): a read waited out a cut of 6 s from the store, and that became the measured round trip. The only eligible replica then yielded to its peer for 33 s. | The wait for a peer that has answered is at most 0.5 to 1 s before its doublings, and that for a vote in the register at most 9 to 18 s. | `outage_of_the_store_does_not_prolong_the_wait_for_a_rival` |
+| Simulation (seed 22201): a read waited out a cut of 6 s from the store, and that became the measured round trip. The only eligible replica then yielded to its peer for 33 s. | The wait for a peer that has answered is at most 0.5 to 1 s before its doublings, and that for a vote in the register at most 9 to 18 s. | `outages_do_not_enter_the_round_trip` |
 
-The last bound treats a symptom. An outage still enters the estimate of the round trip, and so prolongs some timeouts of
-register calls until later replies correct it. With a store that really takes over 3 s, the bound is below three round
-trips, and duels can repeat.
+The bound of 18 s treated a symptom, and is gone since outages stay out of the estimate (`register-scheduler.md`).

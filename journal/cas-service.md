@@ -51,6 +51,37 @@ A process that has data asks too, but waits only 0.5 s, or two processes could n
 a short window after a start: if the process with the longest log then dies before the others have copied it, they elect
 nobody until it returns or the restarted process restarts again.
 
+## Never going back in time
+
+That rule counted an empty answer as a good one, and gave up on a silent process after 0.5 s. So two empty processes copied a
+third that had missed a fence, and an old copy joined a lagging process. On real processes the first gave a double debit.
+
+A process on its intact directory and one on an old copy look the same to themselves and to a lagging peer.
+
+| Option | Verdict |
+|---|---|
+| Every start waits for both others | Safe, but one crash while another process is down for repair would stop all failovers. |
+| A running peer vouches for the starter | It may be the one that lagged. |
+| Two processes record that the third is out, as R3 does | Moves the outage to the case in which one of the two dies and the third returns. |
+| A restart marker, as in R10, and both others without one | Chosen. Only a reboot during another process's outage waits, and an empty replacement ends that wait. |
+
+Details that were wrong on paper or in a test first:
+
+- A marker named after the directory stays valid while the process runs on another directory, and then vouches for the old one.
+  It is named after the process, and a refused start leaves it alone.
+- A counter alone confuses two forks of one directory. Each write has a nonce, and the counter only tells "old" from "unknown".
+- A report of the log in memory could make a process require an entry that a crash then removed everywhere. Reports wait for the flush.
+- Comparing address lists does not find a cloned machine, whose list is the same. Each process polls its peers at its own
+  addresses, and accepts Raft messages only from the boot ID that answers there.
+- Reporting the last boot ID ever seen blocked a start for as long as two other processes were cut from each other
+  (`former_leader_on_an_old_disk_does_not_undo_a_write` timed out). Only a process that answers now is reported.
+- With `initialize` on process 0 only, a wipe of that process during the first start leaves nobody with entry 0. Each process writes it.
+
+Release 0.1.0 ignores bytes after a postcard value and unknown fields of the database, so all of this needed no new protocol version.
+
+Replacing a killed leader, three runs each, by the round trip between the processes: 50 ms, 0.9 to 1.0 s; 100 ms, 1.3 to 1.7 s;
+140 ms, 1.9 to 2.4 s; 180 ms, 2.4 to 3.4 s; 220 ms, 5.4 s once and twice not within 8 s. The documented limit is 100 ms.
+
 ## What failed
 
 - Failing a replaced connection's calls at once failed 2% of the probes to an etcd that was only slow. They now get eight

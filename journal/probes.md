@@ -44,3 +44,31 @@ The first row has four runs, and the others one each.
 The first probe used to open its connection, and was requested only after the fence had succeeded. The connection is now
 opened with the node's first store request, and the probe runs beside the fence. At 50 ms the stall was 399 ms before.
 The two changes were not measured by themselves.
+
+## What may answer a probe
+
+`etcd grpc-proxy` answered the serializable read from its cache after etcd was dead. A CAS process or an etcd member that had
+lost its majority answered from memory for a second or more, and an HTTP cache could keep the 404 of the fixed S3 key.
+
+| Backend | Option | Verdict |
+|---|---|---|
+| CAS | A linearizable read | Every election would fail probes for 0.5 s. Not built. |
+| CAS | A shared ping to both other processes | Chosen. |
+| etcd | A serializable read of a new key | Leaves the window of a cut-off member. Not built. |
+| etcd | A serializable read in a transaction, which the proxy passes on | Built as the health check, and removed: above its quota etcd refuses even that, so solo groups stopped acknowledging. |
+| etcd | A linearizable read | Chosen. |
+| S3 | A new random key for each probe | Chosen. The request is otherwise the same. |
+
+`measure_store --nodes 600`, old and new alternately, three runs each, all on one machine with a load average of 35 to 49 on 32 cores.
+The tails mostly show that load. In ms:
+
+| Store, probes/s | Before: p50 | p99 | After: p50 | p99 |
+|---|---|---|---|---|
+| CAS, 10,000 | 0.21, 0.24, 0.36 | 1.8, 1.9, 4.8 | 0.40, 0.44, 0.45 | 1.4, 4.6, 5.3 |
+| CAS, 100,000 | 0.5, 3.1, 3.3 | 7, 22, 22 | 0.6, 0.6, 1.4 | 3.0, 3.2, 13 |
+| CAS, 100,000, with a task and a timer for each probe | 0.5, 0.7, 6.4 | 11, 12, 41 | 0.8, 8.6, 140 | 4.7, 55, 818 |
+| etcd, 5,000 | 0.5, 0.8, 0.8 | 1.8, 4.0, 7.4 | 1.4, 2.7, 5.9 | 9.9, 15, 28 |
+| etcd, 10,000 | 0.6, 0.9, 1.0 | 7, 12, 15 | 2.5, 5.0, 19 | 18, 39, 108 |
+
+The first CAS version is the third row, and was replaced by one queue. In an earlier series etcd fell behind at 10,000/s in two
+of three runs, with a median above 1 s, so its default budget is now 5,000.

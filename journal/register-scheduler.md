@@ -51,6 +51,20 @@ The wrong guess was that priorities on the node would order the storm. They do s
 and the window has to admit the whole storm before the first measurement, or the late store would drain at a fraction of its
 rate. So the order in the store's queue is decided by the shard's timers.
 
+## Outages and the round trip
+
+A call that waited out a cut of 6 s became the measured round trip, and caps on R6's wait and on the probe spacing hid that.
+
+| Option | Verdict |
+|---|---|
+| Cap each sample | Wrong for a store that really takes 8 s. Not built. |
+| Drop the samples of batches that needed a loss check | Every batch on a slow store needs one. Not built. |
+| Count a high latency only when a call sent after its reply is slow too | Chosen. One outage cannot cover both calls. The second must start within 1 s, or two separate outages would confirm each other. |
+
+Using only that estimate broke three tests of storms: 100 operations/s with 600 nodes drained in 504 s instead of 109 s, and
+40,000 calls at 1,000/s in 53.5 s. The scheduler's own timeouts have to follow a queue from its first reply. They now use the
+larger of the estimate and the last latency of the current busy period, which nothing outside the scheduler sees.
+
 ## A limit
 
 A queue of more than 10 s outlasts `silence_timeout`. At 100 operations/s the model drained in 72 s with 8 nodes and in

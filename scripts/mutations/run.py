@@ -27,6 +27,7 @@ CHECKS = {
     "exhaustive": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "short_scenarios"],
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
+    "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "faults", "--", "--skip", "tools::"],
 }
 CORE_CHECKS = ["unit", "scripted", "exhaustive", "walks"]
@@ -58,6 +59,8 @@ class Mutation:
 
     def list_checks(self) -> list[str]:
         """Returns the checks that run the mutated crate."""
+        if self.file.startswith("twinlog-cas-server/"):
+            return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]

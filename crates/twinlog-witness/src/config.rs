@@ -211,7 +211,7 @@ impl WitnessConfig {
     pub fn get_probe_config(&self) -> ProbeConfig {
         let default_budget = match self.backend {
             Backend::Cas => ProbeConfig::default().probe_budget,
-            Backend::Etcd => 10_000,
+            Backend::Etcd => 5000,
             Backend::S3 => 4000,
         };
         ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), contact_grace: self.contact_grace }
