@@ -89,8 +89,10 @@ pub struct SingleCopyGroup {
     pub group: u32,
     pub leader_node_id: u32,
     pub is_catching_up: bool,
-    /// The Unix time at which the group lost its second copy.
+    /// The Unix time, by the leader's wall clock, at which the group lost its second copy.
     pub since_unix_ms: u64,
+    /// The time since then, which no wall clock affects. A node of release 0.1.0 does not report it.
+    pub duration_ms: Option<u64>,
     pub exposed_bytes: u64,
     /// Set if the second copy may need an operator: the register is lost, a disk is full, or a replica has stopped or is
     /// damaged.
@@ -248,6 +250,7 @@ impl ClusterStatus {
             leader_node_id,
             is_catching_up,
             since_unix_ms: leader.single_copy_since_ms,
+            duration_ms: leader.single_copy_duration_ms,
             exposed_bytes: leader.exposed_bytes,
             remark: remarks.join("; "),
         });

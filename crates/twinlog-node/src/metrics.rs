@@ -1,9 +1,6 @@
 //! The metrics that the node records outside the shard, and the Prometheus encoding of all metrics.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use prometheus_client::{
     encoding::text::encode,
@@ -126,9 +123,7 @@ fn iterate_leaders(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> 
 fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
     let count_replicas =
         |predicate: fn(&&ReplicaStatus) -> bool| status.replicas.iter().filter(predicate).count() as u64;
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let single_copy_start_times = iterate_leaders(status).map(|replica| replica.single_copy_since_ms);
-    let single_copy_ms = single_copy_start_times.filter(|time| *time > 0).min().map(|time| now_ms.saturating_sub(time));
+    let single_copy_ms = iterate_leaders(status).filter_map(|replica| replica.single_copy_duration_ms).max();
     let gauges = [
         ("replicas", status.replicas.len() as u64),
         ("replicas_unverified", count_replicas(|replica| replica.unverified)),

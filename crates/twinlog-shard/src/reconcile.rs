@@ -31,8 +31,8 @@ pub(crate) struct ReconcileState {
     pub is_settled: bool,
     /// Set from a change until the next reconciliation.
     pub has_status_changed: bool,
-    /// The Unix time at which a leader's group ceased to be paired, or 0.
-    pub single_copy_since_ms: u64,
+    /// The time at which a leader's group ceased to be paired.
+    pub single_copy_since: Option<MonotonicTime>,
     /// Set if a node has said that it runs no replica of the group. It may create one later.
     has_unavailable_follower: bool,
     next_retry_at: MonotonicTime,
@@ -49,7 +49,7 @@ impl ReconcileState {
     /// Leaves the successor time until `campaign_at` to win its election.
     pub fn handle_step_down(&mut self, campaign_at: MonotonicTime) {
         self.campaign_at = Some(campaign_at);
-        self.single_copy_since_ms = 0;
+        self.single_copy_since = None;
     }
 
     pub fn is_transferring_leadership(&self) -> bool {
@@ -171,9 +171,9 @@ impl Group {
     /// Returns whether the group is paired as its placement says.
     fn reconcile_leader(&mut self, host: &mut Host, status: &Status, placement: GroupPlacement) -> bool {
         if status.group_state == GroupState::Paired {
-            self.reconcile.single_copy_since_ms = 0;
-        } else if self.reconcile.single_copy_since_ms == 0 {
-            self.reconcile.single_copy_since_ms = host.now.unix_ms;
+            self.reconcile.single_copy_since = None;
+        } else {
+            self.reconcile.single_copy_since.get_or_insert(host.now.monotonic);
         }
         let peer = self.replica.get_peer();
         let is_peer_healthy = peer.is_some_and(|peer| host.peers.get_suspicion(peer) == Suspicion::None);

@@ -82,6 +82,8 @@ impl Group {
         let (commit_index, two_copy_index) = (self.replica.get_commit_index(), self.replica.get_two_copy_index());
         let exposed_bytes = log.get_bytes_after(two_copy_index).saturating_sub(log.get_bytes_after(commit_index));
         let register_problem = status.register_error.map(|error| error.to_string());
+        let single_copy_duration_ms =
+            self.reconcile.single_copy_since.map(|since| host.now.monotonic.duration_since(since).as_millis() as u64);
         api::ReplicaStatus {
             group: self.id.0,
             role: role.into(),
@@ -95,7 +97,8 @@ impl Group {
             end_offset: log.get_state().get_next_offset(),
             two_copy_offset: self.get_two_copy_offset(host),
             pair_node_ids: status.pair.iter().flat_map(|pair| pair.get_members()).map(|id| id.node_id.0).collect(),
-            single_copy_since_ms: self.reconcile.single_copy_since_ms,
+            single_copy_since_ms: single_copy_duration_ms.map_or(0, |age_ms| host.now.unix_ms.saturating_sub(age_ms)),
+            single_copy_duration_ms,
             exposed_bytes: if status.role == Role::Leader { exposed_bytes } else { 0 },
             unverified: status.verification != Verification::Verified,
             old: status.verification == Verification::Old,

@@ -109,7 +109,8 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
 
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
     let single_copy_rows = status.single_copy_groups.iter().map(|group| {
-        let duration = Duration::from_secs(now_ms.saturating_sub(group.since_unix_ms) / 1000);
+        let duration_ms = group.duration_ms.unwrap_or(now_ms.saturating_sub(group.since_unix_ms));
+        let duration = Duration::from_secs(duration_ms / 1000);
         format_single_copy_row([
             &group.group.to_string(),
             if group.is_catching_up { "catching_up" } else { "solo" },
