@@ -44,6 +44,12 @@ in that state finds ages underestimated by less than a tenth, from an hour to 30
 - **The order of the preferences differs for stamps and for ages.** Once marks decide ages, a timestamp that is too
   early costs nothing, while one that is too late is permanent. So among clocks that disagree a node stamps with the
   earliest one that its log does not contradict.
+- **Timestamps of format version 1 reached producers.** The first 1,500 simulated seeds with a wrong clock found two
+  faults, both across the upgrade. A producer kept the highest timestamp of its commands, so one from 2100 outlasted its
+  later, right ones. And one from the past expired the producer at once. Results of version 1 now age by marks alone.
+- **They also reached segments.** One that held a future timestamp of version 1 and also the first mark was covered neither by
+  that mark's index nor by its timestamps, and stayed for ever. A scripted simulation found it. A timestamp of version 2
+  now caps those before it in its segment.
 
 ## What is left
 

@@ -7,6 +7,8 @@ use twinlog_proto::{format::FormatVersion, v1::RetentionPolicy};
 use twinlog_shard::ShardConfig;
 use twinlog_storage::StorageConfig;
 
+use crate::clock::CLOCK_ERRORS_MS;
+
 /// The shape, the settings and the load of a simulated cluster.
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
@@ -19,6 +21,8 @@ pub struct SimulationConfig {
     pub shard: ShardConfig,
     pub storage: StorageConfig,
     pub retention: RetentionPolicy,
+    /// A node, and by how many ms its wall clock is ahead for the whole run.
+    pub wrong_clock: Option<(u32, i64)>,
     pub client_count: usize,
     /// New requests per second, over all clients.
     pub request_rate: f64,
@@ -49,6 +53,7 @@ impl SimulationConfig {
             shard: ShardConfig { bulk_transfer_threshold_bytes: 2 << 10, ..ShardConfig::default() },
             storage: StorageConfig::new_for_simulation(),
             retention: RetentionPolicy::default(),
+            wrong_clock: None,
             client_count: 3,
             request_rate: 100.0,
             library_share: 0.0,
@@ -78,7 +83,10 @@ impl SimulationConfig {
         config.storage.checkpoint_bytes = choose(random, &[2 << 10, 8 << 10]);
         config.storage.transfer_bytes_per_second = choose(random, &[128 << 10, 400 << 20]);
         config.retention.max_bytes = choose(random, &[0, 0, 4 << 10]);
-        config.retention.max_age_ms = choose(random, &[0, 0, 0, 1000]);
+        config.retention.max_age_ms = choose(random, &[0, 0, 1000, 4000]);
+        config.shard.max_clock_offset = Duration::from_millis(choose(random, &[20, 20, 500]));
+        let (node_id, error_ms) = (random.random_range(0..config.node_count), choose(random, &CLOCK_ERRORS_MS));
+        config.wrong_clock = Some((node_id, choose(random, &[0, 0, error_ms])));
         config.client_count = choose(random, &[1, 3, 5]);
         config.request_rate = choose(random, &[5.0, 30.0, 60.0, 150.0]);
         config.max_value_bytes = choose(random, &[20, 200, 600]);

@@ -44,7 +44,8 @@ impl Simulation {
         self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))
-        })
+        })?;
+        self.check_deletions()
     }
 
     /// Runs until every group is paired on its placement, and the status says so.

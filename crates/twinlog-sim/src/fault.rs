@@ -94,6 +94,11 @@ pub enum Fault {
         node_id: u32,
         file_name_part: &'static str,
     },
+    /// Makes the node's wall clock jump, to be ahead of the true time by `error_ms`. The latest such fault counts.
+    WrongClock {
+        node_id: u32,
+        error_ms: i64,
+    },
     /// Register calls are applied at once. Their replies are late, and lost with probability `reply_loss`.
     WitnessDelay {
         delay: Duration,
@@ -133,6 +138,7 @@ impl Fault {
             Self::FullDisk { .. } => "fault_full_disk",
             Self::FlushError { .. } => "fault_flush_error",
             Self::FlipBit { .. } => "fault_flip_bit",
+            Self::WrongClock { .. } => "fault_wrong_clock",
             Self::WitnessDelay { .. } => "fault_witness_delay",
             Self::WitnessLimit { .. } => "fault_witness_limit",
             Self::EmptyStore => "fault_empty_store",

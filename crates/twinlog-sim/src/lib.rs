@@ -6,6 +6,7 @@
 
 mod checker;
 mod client;
+mod clock;
 mod config;
 mod convergence;
 mod disk;

@@ -7,9 +7,9 @@ use std::{
 };
 
 use rand::Rng;
-use twinlog_consensus::{BootId, GroupId, HardState, MonotonicTime, NodeId, ProcessId, ReplicaId, Status, StorageId};
+use twinlog_consensus::{BootId, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
-use twinlog_shard::{Input, Lane, Now, Output, Shard, ShardSetup};
+use twinlog_shard::{Input, Lane, Output, Shard, ShardSetup};
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
@@ -18,7 +18,6 @@ use twinlog_witness::{ProbeConfig, SchedulerConfig};
 use crate::{
     Fault, Simulation, Target, Violation,
     checker::{Attempt, Contact, NodeView, OperationId},
-    config::choose,
     event::{Event, ProcessKey},
     link::ConnectionId,
     store::StoreCall,
@@ -32,7 +31,6 @@ const WAKE_UP_LATENCY: Duration = Duration::from_micros(40);
 const RESTART_DELAY: Duration = Duration::from_millis(150);
 /// A shard that needs more consecutive iterations without any input or any progress of time spins.
 const MAX_IDLE_STEP_COUNT: u32 = 10_000;
-const UNIX_START_MS: u64 = 1_800_000_000_000;
 
 /// A machine. It outlives its processes.
 pub(crate) struct Node {
@@ -99,7 +97,6 @@ pub(crate) struct Process {
     node_file: NodeFile,
     metadata_version: u64,
     start_time: Duration,
-    clock_skew_ms: u64,
     next_step_time: Option<Duration>,
     idle_step_count: u32,
     view: NodeView,
@@ -195,6 +192,7 @@ impl Simulation {
         tracing::info!(time = ?self.now, node_id, ?disk_status, metadata_version, "a process starts");
         node.start_count += 1;
         let process_id = ProcessId { replica_id: ReplicaId { node_id: NodeId(node_id), storage_id }, boot_id };
+        let start_count = node.start_count;
         let setup = ShardSetup {
             config: self.config.shard.clone(),
             scheduler_config: SchedulerConfig::default(),
@@ -206,11 +204,10 @@ impl Simulation {
             replicas,
             disk_status,
         };
-        let clock_skew_ms = choose(&mut self.random, &[0, 20, 300, 300, 7_200_000]);
         Ok(Some(Process {
-            key: ProcessKey { node_id, start_count: node.start_count },
+            key: ProcessKey { node_id, start_count },
             process_id,
-            shard: Shard::new(setup, read_clocks(self.now, self.now, clock_skew_ms)),
+            shard: Shard::new(setup, self.read_clocks(node_id, self.now)),
             peer_ids: Vec::new(),
             connection_ids: BTreeMap::new(),
             pending_dials: BTreeSet::new(),
@@ -221,7 +218,6 @@ impl Simulation {
             node_file,
             metadata_version,
             start_time: self.now,
-            clock_skew_ms,
             next_step_time: None,
             idle_step_count: 0,
             view: NodeView::default(),
@@ -282,8 +278,9 @@ impl Simulation {
     /// Runs one iteration of the shard's loop with up to `input_limit` inputs.
     pub(crate) fn step_process(&mut self, key: ProcessKey, input_limit: usize) -> Result<(), Violation> {
         let _span = tracing::info_span!("step", time = ?self.now, node = key.node_id).entered();
-        let Some(process) = self.nodes[key.node_id as usize].process.as_deref_mut() else { return Ok(()) };
-        let now = read_clocks(self.now, process.start_time, process.clock_skew_ms);
+        let Some(start_time) = self.get_process(key.node_id).map(|process| process.start_time) else { return Ok(()) };
+        let now = self.read_clocks(key.node_id, start_time);
+        let process = self.nodes[key.node_id as usize].process.as_deref_mut().expect("the process was found above");
         let input_count = process.inbox.len().min(input_limit);
         for input in process.inbox.drain(..input_count) {
             match &input {
@@ -326,7 +323,13 @@ impl Simulation {
     fn observe_process(&mut self, key: ProcessKey) -> Result<(), Violation> {
         let node = &mut self.nodes[key.node_id as usize];
         let Some(Process { shard, view, logged_statuses, .. }) = node.process.as_deref_mut() else { return Ok(()) };
-        self.checker.observe_storage(NodeId(key.node_id), view, shard.get_storage(), shard.list_group_ids())?;
+        self.checker.observe_storage(
+            self.now,
+            NodeId(key.node_id),
+            view,
+            shard.get_storage(),
+            shard.list_group_ids(),
+        )?;
         if shard.get_storage().get_durable_sequence() == shard.get_storage().get_last_sequence() {
             node.hard_states.retain(|group_id, _| shard.get_replica(*group_id).is_some());
         }
@@ -423,9 +426,4 @@ impl Simulation {
             self.deliver_input(key, Input::Metadata(Arc::clone(&self.metadata_versions[&version])));
         }
     }
-}
-
-fn read_clocks(time: Duration, process_start_time: Duration, clock_skew_ms: u64) -> Now {
-    let monotonic = MonotonicTime::default() + (time - process_start_time);
-    Now { monotonic, unix_ms: UNIX_START_MS + clock_skew_ms + time.as_millis() as u64 }
 }

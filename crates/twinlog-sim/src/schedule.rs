@@ -11,7 +11,10 @@ use twinlog_consensus::BlockedReason;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{NodeInfo, NodeState};
 
-use crate::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, config::choose, violation::violation};
+use crate::{
+    Fault, Simulation, SimulationConfig, Statistics, Target, Violation, clock::CLOCK_ERRORS_MS, config::choose,
+    violation::violation,
+};
 
 /// The result of a seed without a violation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +42,7 @@ enum Action {
     SlowJobs,
     FullDisk,
     FlushError,
+    WrongClock,
     WitnessDelay,
     WitnessLimit,
     Move,
@@ -50,7 +54,7 @@ enum Action {
 }
 
 /// Each action with the percentage of the seeds that use it.
-const ACTION_PERCENTAGES: [(Action, u32); 21] = [
+const ACTION_PERCENTAGES: [(Action, u32); 22] = [
     (Action::Cut, 80),
     (Action::Flap, 20),
     (Action::Delay, 30),
@@ -64,6 +68,7 @@ const ACTION_PERCENTAGES: [(Action, u32); 21] = [
     (Action::SlowJobs, 40),
     (Action::FullDisk, 15),
     (Action::FlushError, 15),
+    (Action::WrongClock, 50),
     (Action::WitnessDelay, 40),
     (Action::WitnessLimit, 15),
     (Action::Move, 35),
@@ -227,6 +232,14 @@ impl Schedule {
                 Fault::FullDisk { node_id, free_bytes: choose(&mut self.random, &[0, 4 << 10, 24 << 10]) }
             }
             Action::FlushError => Fault::FlushError { node_id },
+            Action::WrongClock => {
+                // Two wrong clocks can confirm each other, so it is always the same node's.
+                let (node_id, _) = self.simulation.config.wrong_clock.expect("a drawn configuration names the node");
+                let error_ms = choose(&mut self.random, &CLOCK_ERRORS_MS);
+                // It lasts long, so that restarts and failovers happen meanwhile.
+                self.simulation.inject_fault(Fault::WrongClock { node_id, error_ms }, duration * 4);
+                return Ok(());
+            }
             Action::WitnessDelay => {
                 Fault::WitnessDelay { delay, reply_loss: choose(&mut self.random, &[0.0, 0.3, 1.0]) }
             }

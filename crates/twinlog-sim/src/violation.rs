@@ -13,6 +13,8 @@ pub enum Property {
     Isolation,
     /// R16: a condition, a balance or the single outcome of a request.
     RequestOutcome,
+    /// Something was deleted before its age.
+    Retention,
     /// A call stayed unanswered, or the cluster did not recover after the faults.
     Liveness,
     /// A process panicked, broke an invariant or exited without an injected cause.

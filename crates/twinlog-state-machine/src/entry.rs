@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use twinlog_codec::DecodeError;
 use twinlog_consensus::{Entry, EntryPayload};
+use twinlog_format::FormatVersion;
 
 use crate::record::iterate_command_records;
 use crate::{Command, CommandEncoder, CommandHeader, Record, RecordRef, TrimPoint};
@@ -18,6 +19,8 @@ pub struct EntrySummary {
     pub record_count: u64,
     /// Set if the entry's age decides when it may be dropped.
     pub timestamp_ms: Option<u64>,
+    /// A timestamp of version 2. It also bounds the earlier entries, whatever a wrong clock stamped them in version 1.
+    pub max_earlier_timestamp_ms: Option<u64>,
     /// The timestamp of an append or a refusal that has an idempotency key.
     pub idempotency_timestamp_ms: Option<u64>,
 }
@@ -62,6 +65,11 @@ pub fn summarize_entry(entry: &Entry) -> EntrySummary {
     if let Some(header) = command.get_header().filter(|header| header.get_idempotency_key().is_some()) {
         summary.idempotency_timestamp_ms = Some(header.timestamp_ms);
     }
+    summary.max_earlier_timestamp_ms = match command {
+        Command::Append { header, .. } if header.format_version >= FormatVersion::V2 => Some(header.timestamp_ms),
+        Command::TimeMark(mark) => Some(mark.timestamp_ms),
+        _ => None,
+    };
     if let Command::Append { header, records } = command {
         summary.offsets = Some(records.get_offsets());
         summary.record_count = records.count() as u64;

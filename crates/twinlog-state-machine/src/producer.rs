@@ -34,7 +34,9 @@ impl Producer {
 
     /// Drops the results that `tag` confirms, and stores that of its request.
     pub(crate) fn record_result(&mut self, timestamp_ms: u64, tag: ProducerTag, result: RequestResult) {
-        self.last_activity_ms = self.last_activity_ms.max(timestamp_ms);
+        // Timestamps of version 2 never decrease, but one of version 1 before them may be from the future.
+        let is_version_2 = result.fingerprint.is_some();
+        self.last_activity_ms = if is_version_2 { timestamp_ms } else { self.last_activity_ms.max(timestamp_ms) };
         self.confirmed_sequence = self.confirmed_sequence.max(tag.confirmed_sequence);
         while let Some(confirmed) = self.results.pop_front_if(|(sequence, _)| *sequence <= self.confirmed_sequence) {
             self.result_bytes -= get_result_bytes(&confirmed);
@@ -73,7 +75,11 @@ impl Producer {
 
     /// Returns whether `limit` covers the producer's latest command, which need not have its highest sequence.
     pub fn is_older_than(&self, limit: AgeLimit) -> bool {
-        self.results.iter().rev().all(|(_, result)| limit.covers_entry(result.index, self.last_activity_ms))
+        self.results.iter().rev().all(|(_, result)| match result.fingerprint {
+            Some(_) => limit.covers_entry(result.index, self.last_activity_ms),
+            // The timestamp of a result of version 1 may be from a wrong clock.
+            None => result.index <= limit.index,
+        })
     }
 
     /// Returns the approximate memory of the producer and its results.

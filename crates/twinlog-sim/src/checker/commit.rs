@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map},
     slice,
+    time::Duration,
 };
 
 use smallvec::SmallVec;
@@ -10,7 +11,7 @@ use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
 use twinlog_proto::v1::{AppendRequest, call::Request};
 use twinlog_storage::{Command, GroupLog, ProducerId, Storage, WriteSequence};
 
-use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
+use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, ages::Origin, read_operation_id};
 use crate::{
     Violation,
     violation::{require, violation},
@@ -32,6 +33,7 @@ impl Checker {
     /// entry then stays unapplied for at least one call, because its commit needs a flush.
     pub fn observe_storage(
         &mut self,
+        now: Duration,
         node_id: NodeId,
         view: &mut NodeView,
         storage: &Storage,
@@ -41,9 +43,10 @@ impl Checker {
         for (group_id, entry_id, _) in view.unflushed_entries.extract_if(.., |(.., bound)| *bound < durable_sequence) {
             self.groups[group_id.0 as usize].mark_durable(entry_id, node_id);
         }
+        let origin = Origin { time: now, format_version: storage.get_format_version() };
         for group_id in group_ids {
             if let Some(log) = storage.get_log(group_id) {
-                self.observe_log(node_id, view, group_id, log).map_err(|Violation { property, message }| {
+                self.observe_log(origin, node_id, view, group_id, log).map_err(|Violation { property, message }| {
                     Violation { property, message: format!("group {group_id} on node {node_id}: {message}") }
                 })?;
             }
@@ -54,6 +57,7 @@ impl Checker {
 
     fn observe_log(
         &mut self,
+        origin: Origin,
         node_id: NodeId,
         view: &mut NodeView,
         group_id: GroupId,
@@ -70,7 +74,7 @@ impl Checker {
                 seen_last_id.filter(|id| find_id(id.index) == Some(*id)).map_or(LogIndex(0), |id| id.index);
             for entry in log.get_unapplied_entries().filter(|entry| entry.index > seen_index) {
                 let entry_id = find_id(entry.index).ok_or_else(|| violation!(Stability, "{entry:?} has no run"))?;
-                group.add_proposal(entry_id, find_id(entry.index.get_previous()), entry)?;
+                group.add_proposal(entry_id, find_id(entry.index.get_previous()), entry, origin)?;
                 match view.previous_sequence {
                     Some(bound) => view.unflushed_entries.push((group_id, entry_id, bound)),
                     None => group.mark_durable(entry_id, node_id),
@@ -95,10 +99,11 @@ impl GroupModel {
         entry_id: EntryId,
         previous_id: Option<EntryId>,
         entry: &Entry,
+        origin: Origin,
     ) -> Result<(), Violation> {
         match self.proposals.entry(entry_id) {
             btree_map::Entry::Vacant(slot) => {
-                slot.insert(Proposal { entry: entry.clone(), previous_id, durable_node_ids: SmallVec::new() });
+                slot.insert(Proposal { entry: entry.clone(), origin, previous_id, durable_node_ids: SmallVec::new() });
             }
             btree_map::Entry::Occupied(slot) => {
                 let known = slot.get();

@@ -4,6 +4,7 @@
 //! `reply` compares each reply with that history. The commit order is known, so no search is needed.
 //! `claims` compares the results of the client library with both.
 
+mod ages;
 mod claims;
 mod commit;
 mod history;
@@ -43,6 +44,7 @@ struct GroupModel {
 
 struct Proposal {
     entry: Entry,
+    origin: ages::Origin,
     previous_id: Option<EntryId>,
     /// The nodes on which the entry is or was durable.
     durable_node_ids: SmallVec<[NodeId; 3]>,

@@ -222,7 +222,8 @@ fn scrub_repairs_a_damaged_segment_from_the_peer() {
     run_script(|simulation| {
         simulation.run_for(SECOND * 3)?;
         simulation.set_request_rate(0.0);
-        for _ in 0..20 {
+        // After a trim, only a tenth of the files' bytes belongs to a segment.
+        for _ in 0..200 {
             simulation.start_fault(Fault::FlipBit { node_id: NODE_B, file_name_part: ".data" });
         }
         wait_until_metric_is_positive(simulation, "storage_repairs")

@@ -112,6 +112,9 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
             segment.timestamps_ms = Some((first.min(timestamp_ms), last.max(timestamp_ms)));
         }
+        if let (Some((first, last)), Some(max_ms)) = (segment.timestamps_ms, summary.max_earlier_timestamp_ms) {
+            segment.timestamps_ms = Some((first.min(max_ms), last.min(max_ms)));
+        }
         if let Some(timestamp_ms) = summary.idempotency_timestamp_ms {
             let keys = &mut segment.idempotency_keys;
             keys.count += 1;

@@ -1,6 +1,7 @@
 //! The public API and the data commands, on clusters of real processes. docs/api.md is the specification.
 
 mod calls;
+mod clocks;
 mod commands;
 mod damage;
 mod exports;

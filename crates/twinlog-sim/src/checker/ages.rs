@@ -1,0 +1,139 @@
+//! Checks by the true time that no committed entry deletes anything before its age, whatever the clocks showed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use twinlog_consensus::LogIndex;
+use twinlog_proto::{format::FormatVersion, v1::call::Request};
+use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, get_command};
+
+use super::{Checker, Proposal};
+use crate::{SimulationConfig, Statistics, Violation, clock::convert_to_unix_ms, violation::require};
+
+/// No simulated node's share of memory for the producers of a group is smaller.
+const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
+
+/// When and how an entry was first appended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub time: Duration,
+    pub format_version: FormatVersion,
+}
+
+/// The time at which a request was logged.
+#[derive(Clone, Copy)]
+struct WriteTime {
+    true_time: Duration,
+    /// How much too early the timestamp of a record of format version 1 is. Version 2 has to believe it.
+    believed_error: Duration,
+}
+
+impl WriteTime {
+    /// Returns the age at the time of the entry that deletes the request's data.
+    fn get_age(self, deletion: Origin) -> Duration {
+        let age = deletion.time.saturating_sub(self.true_time);
+        if deletion.format_version == FormatVersion::V1 { age } else { age + self.believed_error }
+    }
+}
+
+/// Replays one history.
+struct AgeChecker<'a> {
+    config: &'a SimulationConfig,
+    /// The offsets to which clients have asked to trim.
+    requested_trims: &'a [u64],
+    state: AppliedState,
+    /// By first offset.
+    appends: BTreeMap<u64, WriteTime>,
+    producers: BTreeMap<ProducerId, WriteTime>,
+    idempotency_keys: BTreeMap<LogIndex, WriteTime>,
+}
+
+impl Checker {
+    /// Checks every trim by age and every expiry that has been committed.
+    pub fn check_ages(&self, config: &SimulationConfig, statistics: &mut Statistics) -> Result<(), Violation> {
+        let mut requested_trims = vec![Vec::new(); self.groups.len()];
+        for operation in &self.operations {
+            if let Request::Trim(trim) = &operation.request {
+                requested_trims[operation.group].push(trim.before_offset);
+            }
+        }
+        for (group_index, (group, requested_trims)) in self.groups.iter().zip(&requested_trims).enumerate() {
+            for history in group.histories.values() {
+                let (state, appends, producers, idempotency_keys) = Default::default();
+                let mut checker = AgeChecker { config, requested_trims, state, appends, producers, idempotency_keys };
+                for entry_id in &history.entry_ids {
+                    checker.check_entry(&group.proposals[entry_id], statistics).map_err(|violation| Violation {
+                        message: format!("group {group_index}, {entry_id:?}: {}", violation.message),
+                        ..violation
+                    })?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl AgeChecker<'_> {
+    fn check_entry(&mut self, proposal: &Proposal, statistics: &mut Statistics) -> Result<(), Violation> {
+        let (index, origin) = (proposal.entry.index, proposal.origin);
+        let Some(command) = get_command(&proposal.entry) else { return Ok(()) };
+        match command {
+            Command::Append { header, .. } | Command::Refusal { header } => self.record_request(index, &header, origin),
+            Command::Trim { before_offset } if self.is_trim_by_age(before_offset) => {
+                statistics.add_count("trims_by_age", 1);
+                let trimmed_appends =
+                    self.appends.range(self.state.get_start_offset().min(before_offset)..before_offset);
+                let max_age = Duration::from_millis(self.config.retention.max_age_ms);
+                require_age("a record", trimmed_appends.map(|(_, time)| time), origin, max_age)?;
+            }
+            Command::ExpireProducers(producer_ids) if !self.may_evict_producers() => {
+                statistics.add_count("expiries_of_idle_producers", 1);
+                let times = producer_ids.filter_map(|producer_id| self.producers.get(&producer_id));
+                require_age("a producer's last request", times, origin, self.config.shard.producer_idle_timeout)?;
+            }
+            Command::ExpireIdempotencyKeys { before_index } => {
+                let times = self.idempotency_keys.range(..before_index).map(|(_, time)| time);
+                require_age("an idempotency key", times, origin, self.config.retention.get_idempotency_window())?;
+            }
+            _ => {}
+        }
+        self.state.apply(index, &command);
+        Ok(())
+    }
+
+    fn record_request(&mut self, index: LogIndex, header: &CommandHeader, origin: Origin) {
+        let time = WriteTime { true_time: origin.time, believed_error: Duration::ZERO };
+        let mut record_time = time;
+        if header.format_version == FormatVersion::V1 {
+            let error_ms = convert_to_unix_ms(origin.time).saturating_sub(header.timestamp_ms);
+            record_time.believed_error = Duration::from_millis(error_ms);
+        }
+        // A refusal has no offset, and the next append replaces it.
+        self.appends.insert(self.state.get_next_offset(), record_time);
+        self.producers.extend(header.get_producer().map(|tag| (tag.producer_id, time)));
+        self.idempotency_keys.extend(header.get_idempotency_key().map(|_| (index, time)));
+    }
+
+    fn is_trim_by_age(&self, before_offset: u64) -> bool {
+        self.config.retention.max_bytes == 0 && !self.requested_trims.contains(&before_offset)
+    }
+
+    fn may_evict_producers(&self) -> bool {
+        self.state.get_producers().len() >= self.config.shard.max_producers_per_group
+            || self.state.get_producer_bytes() > MIN_PRODUCER_LIMIT_BYTES
+    }
+}
+
+fn require_age<'a>(
+    subject: &str,
+    write_times: impl Iterator<Item = &'a WriteTime>,
+    deletion: Origin,
+    expected_age: Duration,
+) -> Result<(), Violation> {
+    let Some(age) = write_times.map(|time| time.get_age(deletion)).min() else { return Ok(()) };
+    require!(
+        age >= expected_age,
+        Retention,
+        "{subject} is deleted at {deletion:?}, at an age of {age:?}, expected {expected_age:?}"
+    );
+    Ok(())
+}
