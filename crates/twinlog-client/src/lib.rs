@@ -53,7 +53,8 @@
 //!
 //! The successful appends of one client to one group have offsets in submission order, also across
 //! retries. An `async` call is submitted when it is first polled. Appends with their own
-//! `producer_id` are ordered only by their own `after_sequence`.
+//! `producer_id` are ordered only by their own `after_sequence`. Appends with an `idempotency_key` are not
+//! ordered: wait for the result of one before you submit another that must follow it.
 
 #![warn(missing_docs)]
 
@@ -72,6 +73,6 @@ pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
     AppendReply, AppendRequest, BalanceChange, ClusterMetadata, Condition, Error, ErrorCode, GetReply, GetRequest,
-    KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest,
-    SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
+    Header, KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor, ScanReply,
+    ScanRequest, SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
 };

@@ -46,7 +46,8 @@ impl Group {
             self.apply_retention(host);
             self.expire_idempotency_keys(host);
             self.expire_idle_producers(host);
-            self.expire_excess_producers(host, None);
+            let limits = self.get_producer_limits(host);
+            self.expire_excess_producers(host, &limits, None);
         }
     }
 

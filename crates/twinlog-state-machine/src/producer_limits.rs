@@ -1,7 +1,8 @@
 //! Bounds the number and the memory of a group's producers.
 //!
-//! Above the soft limit, a producer that holds more than its share must confirm results before it logs another. That
-//! loses nothing. Producers are expired only above the hard limit, which their first results alone can reach.
+//! From half of the group's limit on, a producer that holds more than its share must confirm results before it logs
+//! another. That loses nothing, and a producer without unconfirmed results is never refused. Producers are expired only
+//! beyond the whole limit, which only such first results can reach.
 
 use std::cmp::Reverse;
 
@@ -17,10 +18,9 @@ const EXPIRED_FRACTION: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProducerLimits {
     pub max_producer_count: usize,
-    /// From this much memory on, the producers share as much again.
-    pub soft_limit_bytes: usize,
-    /// Producers are expired beyond this much memory. At least twice the soft limit.
-    pub hard_limit_bytes: usize,
+    pub max_group_bytes: usize,
+    /// Applies to the unconfirmed results of each producer, whatever the others hold.
+    pub max_producer_bytes: usize,
 }
 
 impl ProducerLimits {
@@ -33,19 +33,22 @@ impl ProducerLimits {
         confirmed_sequence: u64,
     ) -> Result<(), api::Error> {
         let group_bytes = state.get_producer_bytes();
-        if group_bytes < self.soft_limit_bytes && producer.get_result_count() < MAX_UNCONFIRMED_RESULTS {
+        let mut limit_bytes = self.max_producer_bytes;
+        if group_bytes >= self.max_group_bytes / 2 {
+            // A share is a part of the free memory, so producers that arrive one after another never use it up.
+            let free_bytes = self.max_group_bytes.saturating_sub(group_bytes);
+            limit_bytes = limit_bytes.min(free_bytes / (2 * state.get_producers().len()));
+        }
+        if producer.get_memory_bytes() <= limit_bytes && producer.get_result_count() < MAX_UNCONFIRMED_RESULTS {
             return Ok(());
         }
         let (result_count, result_bytes) = producer.measure_results_after(confirmed_sequence);
-        // A share is a part of the free memory, so producers that arrive one after another never use it up.
-        let free_bytes = self.soft_limit_bytes.saturating_mul(2).saturating_sub(group_bytes);
-        let share_bytes = free_bytes / (2 * state.get_producers().len());
         let cause = if result_count >= MAX_UNCONFIRMED_RESULTS {
             format!("the producer has {MAX_UNCONFIRMED_RESULTS} unconfirmed results")
-        } else if group_bytes >= self.soft_limit_bytes && result_bytes > share_bytes {
+        } else if result_bytes > limit_bytes {
             format!(
-                "the producer's {result_count} unconfirmed results take {result_bytes} bytes, and its limit is \
-                 {share_bytes} while the group's producers take {group_bytes} bytes of memory_budget_mb"
+                "the producer's {result_count} unconfirmed results take {result_bytes} bytes, and its share of \
+                 memory_budget_mb is {limit_bytes} bytes now"
             )
         } else {
             return Ok(());
@@ -60,7 +63,7 @@ impl ProducerLimits {
     pub fn select_excess_producers(&self, state: &AppliedState, requester: Option<ProducerId>) -> Vec<ProducerId> {
         let mut producer_count = state.get_producers().len();
         let mut group_bytes = state.get_producer_bytes();
-        if producer_count < self.max_producer_count && group_bytes <= self.hard_limit_bytes {
+        if producer_count < self.max_producer_count && group_bytes <= self.max_group_bytes {
             return Vec::new();
         }
         producer_count += usize::from(requester.is_some_and(|producer_id| state.get_producer(producer_id).is_none()));
@@ -69,7 +72,7 @@ impl ProducerLimits {
             false => value,
         };
         let target_count = compute_target(producer_count, self.max_producer_count);
-        let target_bytes = compute_target(group_bytes, self.hard_limit_bytes);
+        let target_bytes = compute_target(group_bytes, self.max_group_bytes);
         if (target_count, target_bytes) == (producer_count, group_bytes) {
             return Vec::new();
         }

@@ -35,7 +35,7 @@ impl RequestResult {
     /// Returns the reply to a repeat, without its header.
     pub fn restore_reply(&self) -> Result<api::AppendReply, api::Error> {
         let Some(first_offset) = self.first_offset else {
-            return Err(api::Error { logged: true, ..self.decode_refusal() });
+            return Err(api::Error { logged: true, deduplicated: true, ..self.decode_refusal() });
         };
         Ok(api::AppendReply {
             first_offset,

@@ -169,6 +169,15 @@ pub struct Pressure {
     pub is_disk_full: bool,
 }
 
+/// The memory of the producers in the applied states of all replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerMemory {
+    pub used_bytes: u64,
+    /// A third of their share of the memory budget. A leader's state and the last checkpoint hold further copies.
+    pub budget_bytes: u64,
+    pub replica_count: u64,
+}
+
 /// The kind of a metric.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MetricKind {

@@ -144,7 +144,7 @@ impl BatchSession {
             let encoded_bytes = encoded_call.len();
             let mut call = decode_call(encoded_call)?;
             let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
-            match self.caller.admit_call(&self.context, &call, charged_bytes) {
+            match self.caller.admit_call(&self.context, &mut call, charged_bytes) {
                 Ok(kind) => {
                     self.pending_bytes += charged_bytes;
                     let forwardable_copy = copy_for_forwarding(&call).map(Box::new);

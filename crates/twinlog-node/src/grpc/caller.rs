@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::sync::OwnedSemaphorePermit;
-use twinlog_net::{ConnectionInfo, Permission};
-use twinlog_proto::v1::{Call, Error, ErrorCode, call_reply};
+use twinlog_net::{ConnectionInfo, Permission, Role};
+use twinlog_proto::limits::MAX_WRITER_BYTES;
+use twinlog_proto::v1::{AppendRequest, Call, Error, ErrorCode, call::Request, call_reply};
 
 use crate::{
     budget::{Budget, Charge, MAX_LONG_CALLS_PER_CONNECTION, Priority},
@@ -66,8 +67,12 @@ impl Caller {
         result.map_err(|error| Error::not_applied(ErrorCode::Overloaded, error.to_string()))
     }
 
-    /// Checks that `call`, which occupies `call_bytes`, may go to the shard, and returns its kind.
-    pub fn admit_call(&self, context: &NodeContext, call: &Call, call_bytes: usize) -> Result<CallKind, Error> {
+    /// Checks that `call`, which occupies `call_bytes`, may go to the shard, and returns its kind. Sets the writer of
+    /// an append.
+    pub fn admit_call(&self, context: &NodeContext, call: &mut Call, call_bytes: usize) -> Result<CallKind, Error> {
+        if let Some(Request::Append(append)) = &mut call.request {
+            self.set_writer(append);
+        }
         let request = call.request.as_ref();
         let kind = CallKind::from_request(request.ok_or_else(|| Error::invalid_argument("the call has no request"))?);
         let permission = match kind {
@@ -77,6 +82,14 @@ impl Caller {
         };
         let result = self.check_permission(permission).and_then(|()| self.check_budget(Priority::Call, call_bytes));
         result.inspect_err(|error| context.metrics.record_error(kind, error)).map(|()| kind)
+    }
+
+    /// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
+    fn set_writer(&self, append: &mut AppendRequest) {
+        if self.connection.role != Some(Role::Node) {
+            let name = self.connection.certificate_name.as_deref().unwrap_or_default();
+            name[..name.floor_char_boundary(MAX_WRITER_BYTES)].clone_into(&mut append.writer);
+        }
     }
 
     /// Replaces the result of a read with a refusal if the budget has no room for it. The result of a write is

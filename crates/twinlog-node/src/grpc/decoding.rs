@@ -9,8 +9,8 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 use twinlog_proto::{
-    limits::{MAX_APPEND_RECORDS, MAX_BATCH_CALLS, MAX_CONDITIONS, MAX_GET_KEYS},
-    v1::{Call, Condition, Error, NewRecord, call::Request},
+    limits::{MAX_APPEND_RECORDS, MAX_BATCH_CALLS, MAX_CONDITIONS, MAX_GET_KEYS, MAX_HEADERS},
+    v1::{Call, Condition, Error, Header, NewRecord, call::Request},
 };
 
 /// A request with more fields is refused undecoded. Below it, validation names the limit that is exceeded.
@@ -19,8 +19,14 @@ const MAX_REQUEST_FIELDS: usize = 16_384;
 const CALL_OVERHEAD_BYTES: usize = 512;
 /// The field `BatchRequest.calls`.
 const CALLS_FIELD: u32 = 1;
+/// The field `Call.append`.
+const APPEND_FIELD: u32 = 3;
 /// The fields `Call.append` and `Call.get`, whose messages have repeated fields.
-const REQUEST_FIELDS: [u32; 2] = [3, 4];
+const REQUEST_FIELDS: [u32; 2] = [APPEND_FIELD, 4];
+/// The field `AppendRequest.records`.
+const RECORDS_FIELD: u32 = 2;
+/// The field `NewRecord.headers`.
+const HEADERS_FIELD: u32 = 6;
 
 /// Returns the encoded calls of a `BatchRequest`.
 pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
@@ -44,17 +50,27 @@ pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
 /// Decodes one call of a batch.
 pub(super) fn decode_call(message: Bytes) -> Result<Call, Error> {
     if can_exceed_field_limit(&message) {
-        let mut field_count = 0;
+        let (mut field_count, mut header_count) = (0, 0);
         visit_fields(&message, |field, payload| {
+            header_count += if field == APPEND_FIELD { count_headers(payload)? } else { 0 };
             field_count += if REQUEST_FIELDS.contains(&field) { count_fields(payload)? } else { 0 };
             Ok(())
         })?;
         check_field_count(field_count)?;
+        check_header_count(header_count)?;
     }
     Call::decode(message).map_err(create_decode_error)
 }
 
-/// Decodes the request of a unary call.
+/// Decodes the request of a unary call that a `Call` can carry.
+pub(super) fn decode_call_request<T: Message + Default + Into<Request>>(message: Bytes) -> Result<Request, Error> {
+    if can_exceed_field_limit(&message) && matches!(T::default().into(), Request::Append(_)) {
+        check_header_count(count_headers(&message)?)?;
+    }
+    decode_request::<T>(message).map(T::into)
+}
+
+/// Decodes a request without nested repeated fields.
 pub(super) fn decode_request<T: Message + Default>(message: Bytes) -> Result<T, Error> {
     if can_exceed_field_limit(&message) {
         check_field_count(count_fields(&message)?)?;
@@ -66,7 +82,10 @@ pub(super) fn decode_request<T: Message + Default>(message: Bytes) -> Result<T, 
 pub(super) fn estimate_call_bytes(request: Option<&Request>, encoded_bytes: usize) -> usize {
     let element_bytes = match request {
         Some(Request::Append(append)) => {
-            append.records.len() * size_of::<NewRecord>() + append.conditions.len() * size_of::<Condition>()
+            let header_count: usize = append.records.iter().map(|record| record.headers.len()).sum();
+            append.records.len() * size_of::<NewRecord>()
+                + header_count * size_of::<Header>()
+                + append.conditions.len() * size_of::<Condition>()
         }
         Some(Request::Get(get)) => get.keys.len() * size_of::<Bytes>(),
         _ => 0,
@@ -87,6 +106,30 @@ fn check_field_count(field_count: usize) -> Result<(), Error> {
         "the request has {field_count} elements, and the limits are {MAX_APPEND_RECORDS} records, \
          {MAX_CONDITIONS} conditions and {MAX_GET_KEYS} keys"
     )))
+}
+
+fn check_header_count(header_count: usize) -> Result<(), Error> {
+    if header_count <= MAX_APPEND_RECORDS * MAX_HEADERS {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "the request has {header_count} headers, and the limit is {MAX_HEADERS} for each record"
+    )))
+}
+
+/// Returns the number of headers in all records of an encoded `AppendRequest`.
+fn count_headers(append: &[u8]) -> Result<usize, Error> {
+    let mut header_count = 0;
+    visit_fields(append, |field, record| {
+        if field != RECORDS_FIELD {
+            return Ok(());
+        }
+        visit_fields(record, |field, _| {
+            header_count += usize::from(field == HEADERS_FIELD);
+            Ok(())
+        })
+    })?;
+    Ok(header_count)
 }
 
 fn count_fields(message: &[u8]) -> Result<usize, Error> {
@@ -149,6 +192,16 @@ mod tests {
         ];
         for error in errors {
             assert!(error.message.contains("has 20000"), "{error}");
+        }
+    }
+
+    #[test]
+    fn excessive_header_count_is_refused() {
+        let append =
+            AppendRequest::new([NewRecord { headers: vec![Header::default(); 40_000], ..NewRecord::default() }]);
+        let unary_error = decode_call_request::<AppendRequest>(append.encode_to_vec().into()).unwrap_err();
+        for error in [unary_error, decode_batch(vec![create_call(append)]).unwrap_err()] {
+            assert!(error.message.contains("has 40000 headers"), "{error}");
         }
     }
 

@@ -23,7 +23,7 @@ use twinlog_proto::{
 use super::{
     Caller,
     batch::BatchSession,
-    decoding::{decode_request, estimate_call_bytes},
+    decoding::{decode_call_request, decode_request, estimate_call_bytes},
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
     response::{create_streaming_response, create_unary_response},
     subscription::create_subscription,
@@ -113,7 +113,7 @@ impl LogService {
     {
         let message = read_only_message(reader).await?;
         let encoded_bytes = message.len();
-        let request = decode_request::<T>(message)?.into();
+        let request = decode_call_request::<T>(message)?;
         if matches!(&request, call::Request::Read(read) if read.wait_ms > 0) {
             caller.admit_long_call(&self.context)?;
         }
@@ -127,12 +127,12 @@ impl LogService {
 pub(super) async fn execute_call(
     context: &NodeContext,
     caller: &Caller,
-    call: Call,
+    mut call: Call,
     encoded_bytes: usize,
 ) -> call_reply::Result {
     let arrival_time = Instant::now();
     let call_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
-    let kind = match caller.admit_call(context, &call, call_bytes) {
+    let kind = match caller.admit_call(context, &mut call, call_bytes) {
         Ok(kind) => kind,
         Err(error) => return call_reply::Result::Error(error),
     };

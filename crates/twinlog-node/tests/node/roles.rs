@@ -5,8 +5,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::{Code, Status};
 use twinlog_net::{Network, Role, ServerIdentity};
 use twinlog_proto::v1::{
-    BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest, RetireReplicaRequest,
-    TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
+    AppendRequest, BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest,
+    RetireReplicaRequest, TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
 };
 use twinlog_witness::WitnessConfig;
 
@@ -72,4 +72,20 @@ async fn each_role_has_exactly_its_permissions() {
         assert_eq!(actual.join(" "), expected, "{role}");
     }
     assert!(cluster.nodes[0].create_client().read(ReadRequest::default()).await.is_err(), "a client without TLS");
+}
+
+#[tokio::test]
+async fn writer_is_the_name_of_the_certificate_also_through_a_forwarding_node() {
+    let cluster = TestCluster::start(2, true).await;
+    let network = cluster.create_network(Role::Client);
+    for node in &cluster.nodes {
+        let mut log = LogClient::new(node.create_channel(&network));
+        let request = AppendRequest { writer: "somebody".to_owned(), ..create_append("") };
+        log.append(request.clone()).await.unwrap();
+        execute_in_batch(&mut log, request.into()).await.unwrap();
+    }
+    let mut log = LogClient::new(cluster.nodes[0].create_channel(&network));
+    let records = log.read(ReadRequest::default()).await.unwrap().into_inner().records;
+    assert!(records[0].writer.starts_with("client-"), "{records:?}");
+    assert_eq!(records.iter().map(|record| &record.writer).collect::<Vec<_>>(), [&records[0].writer; 4]);
 }

@@ -5,8 +5,8 @@ use twinlog_consensus::{CommitMode, LogIndex};
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::{
-    Append, AppendInputs, AppliedState, CommandHeader, IndexValue, Record, Refusal, RequestResult, SequenceConflict,
-    iterate_records,
+    Append, AppendInputs, AppliedState, CommandHeader, IndexValue, ProducerLimits, Record, Refusal, RequestResult,
+    SequenceConflict, iterate_records,
 };
 use twinlog_storage::{Lookup, ReadLimits, Ticket};
 
@@ -54,9 +54,10 @@ impl Group {
     ) -> Result<(Bytes, Reply), EarlyExit> {
         self.check_generation(host, request.get_required_generation()).map_err(EarlyExit::Refuse)?;
         let append = Append::new(request);
+        let limits = self.get_producer_limits(host);
         let needs_expiry_lookup = append.needs_expiry_lookup(self.get_tail_state());
         if !needs_expiry_lookup {
-            self.check_sequence(host, request, &append, reads)?;
+            self.check_sequence(host, request, &append, &limits, reads)?;
         }
         let inputs = self.look_up_inputs(host, &append, needs_expiry_lookup, reads)?;
         if inputs.is_producer_expired {
@@ -64,7 +65,7 @@ impl Group {
             return Err(self.answer_with_error(host, api::Error::outcome_unknown(ErrorCode::ProducerExpired, message)));
         }
         if needs_expiry_lookup {
-            self.check_sequence(host, request, &append, reads)?;
+            self.check_sequence(host, request, &append, &limits, reads)?;
         }
         if let Some(result) = &inputs.logged_result {
             return Err(self.answer_repeat(host, request, result, &[]));
@@ -81,7 +82,7 @@ impl Group {
             return Err(self.answer_with_error(host, error));
         }
         if let Some(producer_id) = append.get_producer_id() {
-            self.expire_excess_producers(host, Some(producer_id));
+            self.expire_excess_producers(host, &limits, Some(producer_id));
         }
         let command_header = self.prepare_command_header(host);
         let (command, reply) = append.encode_command(&mut host.calls.encoder, command_header, first_offset, evaluation);
@@ -129,9 +130,10 @@ impl Group {
         host: &mut Host,
         request: &api::AppendRequest,
         append: &Append<'_>,
+        limits: &ProducerLimits,
         reads: &mut AppendReads,
     ) -> Result<(), EarlyExit> {
-        let Err(conflict) = append.check_sequence(self.get_tail_state(), &self.get_producer_limits(host)) else {
+        let Err(conflict) = append.check_sequence(self.get_tail_state(), limits) else {
             return Ok(());
         };
         Err(match conflict {

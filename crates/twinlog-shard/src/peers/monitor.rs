@@ -192,7 +192,7 @@ impl Shard {
         let withheld_since = host.peers.window_withheld_since.unwrap_or(host.now.monotonic);
         host.peers.window_withheld_since = is_window_withheld.then_some(withheld_since);
         let format_version = host.get_format_version();
-        let report = LinkReport {
+        let mut report = LinkReport {
             metadata_version: host.metadata.version,
             flush_duration,
             is_disk_full: pressure.is_disk_full,
@@ -200,6 +200,9 @@ impl Shard {
             is_stopped: !host.lifecycle.is_serving(),
             ..LinkReport::default()
         };
+        let producer_limits = host.get_node_producer_limits();
+        report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
+        report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         for (&node_id, peer) in &mut host.peers.nodes {
             let Some(link) = &mut peer.link else { continue };
             if !is_window_withheld {

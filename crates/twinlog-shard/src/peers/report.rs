@@ -48,6 +48,11 @@ pub(crate) struct ReportExtension {
     /// The last `uptime_ms` that the sender has received from the recipient. It bounds the delay of `unix_ms`.
     #[prost(uint64, tag = "3")]
     pub echoed_uptime_ms: u64,
+    /// The limits that the sender's memory sets on all producers of a group, and on one of them.
+    #[prost(uint32, optional, tag = "10")]
+    pub max_group_producer_bytes: Option<u32>,
+    #[prost(uint32, optional, tag = "11")]
+    pub max_producer_bytes: Option<u32>,
 }
 
 impl LinkReport {

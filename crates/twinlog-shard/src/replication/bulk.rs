@@ -142,6 +142,10 @@ impl Group {
             self.mark_ready(host);
             return;
         }
+        if !self.prepare_snapshot_state(host) {
+            self.restart_after_failure(host, follower, &"the producer state of the last checkpoint is too large");
+            return;
+        }
         let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
         match host.storage.start_transfer(self.id, follower.node_id, context) {
             Ok(()) => {

@@ -27,9 +27,10 @@ pub(crate) struct ReplicaTable {
     /// The part of `memtable_bytes` that is applied, and that a checkpoint can therefore free.
     applied_memtable_bytes: u64,
     pub cache_bytes: u64,
+    producer_bytes: u64,
     /// The memory of the entries that were applied since the last checkpoint started.
     pub applied_bytes: u64,
-    /// True if a trim was applied since the last checkpoint started.
+    /// True if a trim or an expiry of idempotency keys was applied since the last checkpoint started.
     pub has_new_trim: bool,
     arena: Arena,
     key_hasher: KeyHasher,
@@ -54,6 +55,7 @@ impl ReplicaTable {
             memtable_bytes: 0,
             applied_memtable_bytes: 0,
             cache_bytes: 0,
+            producer_bytes: 0,
             applied_bytes: 0,
             has_new_trim: false,
             arena: Arena::default(),
@@ -83,6 +85,11 @@ impl ReplicaTable {
         self.applied_memtable_bytes
     }
 
+    /// Returns the memory of the producers in the applied states.
+    pub fn get_producer_bytes(&self) -> u64 {
+        self.producer_bytes
+    }
+
     /// Returns the IDs of all groups in ascending order.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
         let mut group_ids: Vec<_> = self.logs.keys().copied().collect();
@@ -101,7 +108,9 @@ impl ReplicaTable {
             self.dirty_group_ids.push(group_id);
         }
         let previous_bytes = log.get_memtable_bytes();
+        self.producer_bytes -= count_producer_bytes(log);
         let result = change(log, &mut self.arena);
+        self.producer_bytes += count_producer_bytes(log);
         self.memtable_bytes = self.memtable_bytes + log.get_memtable_bytes() - previous_bytes;
         result
     }
@@ -111,6 +120,7 @@ impl ReplicaTable {
         let log = GroupLog::load(stored, &mut self.arena)?;
         let _ = self.remove_replica(log.get_group_id());
         self.memtable_bytes += log.get_memtable_bytes();
+        self.producer_bytes += count_producer_bytes(&log);
         self.logs.insert(log.get_group_id(), Box::new(log));
         Ok(())
     }
@@ -120,6 +130,7 @@ impl ReplicaTable {
         self.memtable_bytes -= log.get_memtable_bytes();
         self.applied_memtable_bytes -= count_applied_bytes(&log);
         self.cache_bytes -= log.get_cache_bytes();
+        self.producer_bytes -= count_producer_bytes(&log);
         self.garbage.push(log);
         Ok(())
     }
@@ -168,13 +179,13 @@ impl ReplicaTable {
         if commit_index <= log.get_applied_index() {
             return Ok(());
         }
-        let (key_hasher, start_offset) = (self.key_hasher, log.get_state().get_start_offset());
-        let (applied_bytes, new_start_offset) = self.change_log(group_id, |log, _| {
-            Ok((log.apply_entries(commit_index, &key_hasher)?, log.get_state().get_start_offset()))
+        let (key_hasher, trim_point) = (self.key_hasher, log.get_state().get_trim_point());
+        let (applied_bytes, new_trim_point) = self.change_log(group_id, |log, _| {
+            Ok((log.apply_entries(commit_index, &key_hasher)?, log.get_state().get_trim_point()))
         })?;
         self.applied_bytes += applied_bytes;
         self.applied_memtable_bytes += applied_bytes;
-        self.has_new_trim |= new_start_offset != start_offset;
+        self.has_new_trim |= new_trim_point != trim_point;
         Ok(())
     }
 
@@ -225,6 +236,10 @@ impl ReplicaTable {
         let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
         Manifest { wal_start, durable_sequence, replicas, archived_replicas: self.archived.clone() }
     }
+}
+
+fn count_producer_bytes(log: &GroupLog) -> u64 {
+    log.get_state().get_producer_bytes() as u64
 }
 
 fn count_applied_bytes(log: &GroupLog) -> u64 {

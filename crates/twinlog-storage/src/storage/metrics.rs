@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Storage;
 use crate::Metric;
 use crate::MetricKind::{Counter, Gauge};
+use crate::ProducerMemory;
 
 #[derive(Default)]
 pub(super) struct Counters {
@@ -24,6 +25,15 @@ pub(super) struct Counters {
 }
 
 impl Storage {
+    /// Returns the memory that producers take and may take.
+    pub fn get_producer_memory(&self) -> ProducerMemory {
+        ProducerMemory {
+            used_bytes: self.replicas.get_producer_bytes(),
+            budget_bytes: self.disk.config.memory_budget_bytes / 16,
+            replica_count: self.replicas.get_logs().len() as u64,
+        }
+    }
+
     /// Returns the current counters and gauges. It visits every replica, so call it rarely.
     pub fn get_metrics(&self) -> Vec<Metric> {
         let (counters, pressure) = (&self.counters, self.get_pressure());
@@ -53,7 +63,8 @@ impl Storage {
             (Gauge, "storage_unflushed_bytes", "Bytes that wait for a WAL flush", pressure.unflushed_bytes),
             (Gauge, "storage_memtable_bytes", "Memory of entries not yet in segments", self.replicas.memtable_bytes),
             (Gauge, "storage_key_cache_bytes", "Memory of the key cache", self.replicas.cache_bytes),
-            (Gauge, "storage_wal_file_bytes", "Size of the WAL files", self.wal.get_file_bytes()),
+            (Gauge, "storage_producer_bytes", "Memory of producers and their results", self.replicas.get_producer_bytes()),
+(Gauge, "storage_wal_file_bytes", "Size of the WAL files", self.wal.get_file_bytes()),
             (Gauge, "storage_segments", "Segments of all replicas", segment_count),
             (Gauge, "storage_segment_bytes", "Size of all segments", segment_bytes),
             (Gauge, "storage_key_index_bytes", "Size of the key index", run_bytes),

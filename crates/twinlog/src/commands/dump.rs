@@ -90,6 +90,9 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         .map_err(convert_stdout_error);
     }
     let mut object = json!({ "index": index, "term": term, "subterm": subterm, "checksum": checksum, "kind": kind });
+    if let Some(key) = command.and_then(|command| command.get_header()?.get_idempotency_key()) {
+        object["idempotency_key_base64"] = BASE64_STANDARD.encode(key).into();
+    }
     if let Some(offsets) = offsets {
         object["first_offset"] = offsets.start.into();
         object["end_offset"] = offsets.end.into();

@@ -1,5 +1,7 @@
 //! The semantics of `Append`, `Get`, `Read` and `Batch`, and forwarding.
 
+mod whole_appends;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! Deduplication (R16).
 
+mod idempotency;
+
 use futures::future::try_join_all;
 use twinlog_client::limits::MAX_UNCONFIRMED_RESULTS;
 use twinlog_harness::wait::wait_until;

@@ -10,8 +10,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde_json::json;
 use twinlog_client::limits::MAX_VALUE_BYTES;
-use twinlog_client::{AppendReply, AppendRequest, Condition, NewRecord};
-use twinlog_proto::v1::Header;
+use twinlog_client::{AppendReply, AppendRequest, Condition, Header, NewRecord};
 
 use super::import::Resumption;
 use super::record_format::create_json_reply;

@@ -7,6 +7,8 @@ use tokio::task::JoinHandle;
 use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
 use twinlog_client::{Client, Error, ReadReply, ReadRequest};
 
+use super::record_format::{warn_of_partial_end, warn_of_partial_start};
+
 /// Selects a range of one group's records.
 #[derive(Clone, Copy, clap::Args)]
 pub struct RangeArguments {
@@ -44,6 +46,8 @@ pub struct RangeReader {
     generation: u64,
     /// The offsets that have not been returned. The first page limits the end to that of the log.
     remaining: Range<u64>,
+    is_first_page: bool,
+    is_incomplete: bool,
     next_page: Option<JoinHandle<Result<ReadReply, Error>>>,
 }
 
@@ -57,7 +61,15 @@ impl RangeReader {
         arguments.check_bounds(start..u64::MAX)?;
         let remaining = start..to.min(start.saturating_add(arguments.count.unwrap_or(u64::MAX)));
         let generation = arguments.generation.unwrap_or(0);
-        let mut reader = Self { client, arguments: *arguments, generation, remaining, next_page: None };
+        let mut reader = Self {
+            client,
+            arguments: *arguments,
+            generation,
+            remaining,
+            is_first_page: true,
+            is_incomplete: false,
+            next_page: None,
+        };
         reader.request_page();
         Ok(reader)
     }
@@ -65,6 +77,11 @@ impl RangeReader {
     /// Returns the generation of the returned pages.
     pub fn get_generation(&self) -> u64 {
         self.generation
+    }
+
+    /// Returns whether the last returned page ends inside an append.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
     }
 
     /// Returns the number of records after the last returned page.
@@ -80,7 +97,15 @@ impl RangeReader {
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);
         page.records.retain(|record| record.offset < self.remaining.end);
+        if page.starts_inside_append && !page.records.is_empty() && self.is_first_page {
+            warn_of_partial_start(self.remaining.start);
+        }
+        self.is_first_page = false;
         self.remaining.start += page.records.len() as u64;
+        self.is_incomplete = page.incomplete && !page.records.is_empty();
+        if self.is_incomplete && self.remaining.is_empty() {
+            warn_of_partial_end(self.remaining.start - 1);
+        }
         if !self.remaining.is_empty() {
             let Range { start, end } = self.remaining;
             ensure!(!page.records.is_empty(), "the node returned no record at offset {start}, below the end {end}");

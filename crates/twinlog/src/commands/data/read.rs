@@ -7,7 +7,7 @@ use twinlog_client::ReadReply;
 
 use super::CommonArguments;
 use super::range_reader::{RangeArguments, RangeReader};
-use super::record_format::{JSON_RECORDS_END, start_json_records, write_json_record, write_text_line};
+use super::record_format::{start_json_records, write_json_record, write_text_line};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of a group from an offset
@@ -34,8 +34,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             result.map_err(convert_stdout_error)?;
             is_first_page = false;
         }
-        let trailer = if is_json { JSON_RECORDS_END } else { b"" };
-        stdout.write_all(trailer).and_then(|()| stdout.flush()).map_err(convert_stdout_error)
+        if is_json {
+            writeln!(stdout, r#"],"incomplete":{}}}"#, reader.is_incomplete()).map_err(convert_stdout_error)?;
+        }
+        stdout.flush().map_err(convert_stdout_error)
     })
 }
 

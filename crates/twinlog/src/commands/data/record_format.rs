@@ -152,6 +152,20 @@ fn write_json_field(writer: &mut impl Write, name: &str, bytes: &[u8]) -> io::Re
     }
 }
 
+/// Warns on standard error that the output, whose first record is at `offset`, lacks the start of that append.
+pub fn warn_of_partial_start(offset: u64) {
+    print_warning(format_args!("the output starts inside an append, at offset {offset}"));
+}
+
+/// Warns on standard error that the output, whose last record is at `offset`, lacks the end of that append.
+pub fn warn_of_partial_end(offset: u64) {
+    print_warning(format_args!("the output is incomplete: it ends inside an append, after offset {offset}"));
+}
+
+fn print_warning(message: std::fmt::Arguments<'_>) {
+    let _closed_stderr = writeln!(io::stderr(), "warning: {message}");
+}
+
 /// Writes one JSON object and a line feed.
 pub fn write_json_line(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
     write_json_record(writer, header, record)?;

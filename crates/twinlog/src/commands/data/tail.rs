@@ -6,7 +6,7 @@ use twinlog_client::SubscribeRequest;
 use twinlog_net::{LogOptions, initialize_logging};
 
 use super::CommonArguments;
-use super::record_format::{write_json_line, write_text_line};
+use super::record_format::{warn_of_partial_end, warn_of_partial_start, write_json_line, write_text_line};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of a group as they are committed, across failovers
@@ -52,12 +52,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         {
             let header = page.header.unwrap_or_default();
             let records = &page.records[..page.records.len().min(remaining_count)];
+            if page.starts_inside_append {
+                warn_of_partial_start(from_offset);
+            }
             let result = records.iter().try_for_each(|record| match arguments.common.output.json {
                 true => write_json_line(&mut stdout, &header, record),
                 false => write_text_line(&mut stdout, record),
             });
             result.and_then(|()| stdout.flush()).map_err(convert_stdout_error)?;
             remaining_count -= records.len();
+            if let Some(last) = records.last()
+                && records.len() < page.records.len()
+                && !last.last_in_append
+            {
+                warn_of_partial_end(last.offset);
+            }
         }
         Ok(())
     })
