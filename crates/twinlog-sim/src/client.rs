@@ -100,6 +100,12 @@ impl Simulation {
         Ok(self.clients.results.remove(&operation_id))
     }
 
+    /// Starts `request` with retries, and does not wait for its result.
+    pub(crate) fn submit_request(&mut self, group: u32, request: Request) {
+        let operation_id = self.add_operation((0, group), request, false);
+        self.retry_operation(operation_id, 0);
+    }
+
     /// Sends `request` once to one node, and returns the result, or `None` if there is no answer.
     pub fn call_node(&mut self, node_id: u32, group: u32, request: Request) -> Result<Option<CallResult>, Violation> {
         let operation_id = self.add_operation((0, group), request, true);

@@ -23,6 +23,10 @@ pub struct SimulationConfig {
     pub retention: RetentionPolicy,
     /// A node, and by how many ms its wall clock is ahead for the whole run.
     pub wrong_clock: Option<(u32, i64)>,
+    /// The capacity of each node's disk. A node beyond the end has no limit.
+    pub disk_capacities: Vec<Option<u64>>,
+    /// Whether one request in a hundred is a trim.
+    pub has_client_trims: bool,
     pub client_count: usize,
     /// New requests per second, over all clients.
     pub request_rate: f64,
@@ -54,6 +58,8 @@ impl SimulationConfig {
             storage: StorageConfig::new_for_simulation(),
             retention: RetentionPolicy::default(),
             wrong_clock: None,
+            disk_capacities: Vec::new(),
+            has_client_trims: true,
             client_count: 3,
             request_rate: 100.0,
             library_share: 0.0,

@@ -29,7 +29,8 @@ const IDLE_GAUGES: [&str; 4] =
 impl Simulation {
     /// Ends all faults, and requires that every group becomes paired, commits, and has two correct copies.
     ///
-    /// The operator rebuilds a lost store. It forces a recovery only for a documented cause, and once.
+    /// The operator rebuilds a lost store. It forces a recovery only for a documented cause, and once. It frees a
+    /// full disk with a trim or with retention.
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.end_all_faults();
         if self.operator.is_store_lost {
@@ -37,6 +38,10 @@ impl Simulation {
         }
         if self.get_metadata().version > 1 {
             self.change_cluster(None, MoveGoal::default());
+        }
+        if self.has_limited_disk() {
+            // Further keys would outgrow the disk.
+            self.set_request_rate(0.0);
         }
         self.wait_until_settled()?;
         self.set_request_rate(0.0);
@@ -48,18 +53,27 @@ impl Simulation {
         self.check_deletions()
     }
 
-    /// Runs until every group is paired on its placement, and the status says so.
-    fn wait_until_settled(&mut self) -> Result<(), Violation> {
+    pub(crate) fn is_catch_up_throttled(&self) -> bool {
         let catch_up_rate =
             self.config.shard.catch_up_bytes_per_second.min(self.config.storage.transfer_bytes_per_second);
-        let timeout =
-            if catch_up_rate < THROTTLED_BYTES_PER_SECOND { 2 * CONVERGENCE_TIMEOUT } else { CONVERGENCE_TIMEOUT };
+        catch_up_rate < THROTTLED_BYTES_PER_SECOND
+    }
+
+    /// Runs until every group is paired on its placement, and the status says so.
+    fn wait_until_settled(&mut self) -> Result<(), Violation> {
+        let timeout = if self.is_catch_up_throttled() { 2 * CONVERGENCE_TIMEOUT } else { CONVERGENCE_TIMEOUT };
         let mut deadline = self.now + timeout;
         let mut attempts = BTreeSet::new();
         let is_settled = |simulation: &mut Self| {
-            Ok(simulation.find_unsettled_group().is_none() && simulation.get_cluster_status()?.is_fully_paired())
+            let is_paired =
+                simulation.find_unsettled_group().is_none() && simulation.get_cluster_status()?.is_fully_paired();
+            Ok(is_paired && !simulation.has_full_disk()?)
         };
+        let mut has_freed_disks = false;
         while !self.try_run_until(RECOVERY_DELAY, is_settled)? {
+            if self.free_full_disks()? && !std::mem::replace(&mut has_freed_disks, true) {
+                deadline = self.now + timeout;
+            }
             for group in 0..self.config.group_count {
                 if let Some(cause) = self.find_recovery_cause(group)
                     && attempts.insert(self.describe_recovery_attempt(group))
@@ -74,7 +88,8 @@ impl Simulation {
                     Some(group) => format!("group {group}: {}", self.describe_group(group)),
                     None => format!("{:?}", self.get_cluster_status()?),
                 };
-                return Err(violation!(Liveness, "not every group is paired after {timeout:?}: {description}"));
+                let disks = self.describe_limited_disks();
+                return Err(violation!(Liveness, "not every group is paired after {timeout:?}: {description}{disks}"));
             }
         }
         Ok(())
@@ -150,7 +165,12 @@ impl Simulation {
         for request in requests {
             self.run_until(&format!("group {group} serves {request:?}"), CONVERGENCE_TIMEOUT, |simulation| {
                 let result = simulation.execute_request(group, request.clone())?;
-                Ok(result.is_some_and(|result| !matches!(result, CallResult::Error(_))))
+                let is_served = result.is_some_and(|result| !matches!(result, CallResult::Error(_)));
+                if !is_served {
+                    // The last requests of the load may have filled a disk.
+                    simulation.free_full_disks()?;
+                }
+                Ok(is_served)
             })?;
         }
         let end_offset = self.checker.get_history(group as usize).1.get_end_offset();

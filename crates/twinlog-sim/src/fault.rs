@@ -80,7 +80,7 @@ pub enum Fault {
         node_id: u32,
         delay: Duration,
     },
-    /// Leaves the disk `free_bytes` of space.
+    /// Another program takes all but `free_bytes` of the disk. At the end it returns only what no trim could free.
     FullDisk {
         node_id: u32,
         free_bytes: u64,
@@ -178,10 +178,7 @@ impl Simulation {
             }
             Fault::Wipe { node_id } => self.wipe_disk(node_id),
             Fault::Rollback { node_id, reboots } => self.roll_back_disk(node_id, reboots),
-            Fault::FullDisk { node_id, free_bytes } => {
-                let file_system = &self.nodes[node_id as usize].file_system;
-                file_system.set_capacity(Some(file_system.get_used_bytes() + free_bytes));
-            }
+            Fault::FullDisk { node_id, free_bytes } => self.take_disk_space(node_id, free_bytes),
             Fault::FlushError { node_id } => {
                 let node = &mut self.nodes[node_id as usize];
                 node.file_system.fail_next_flush();
@@ -207,7 +204,7 @@ impl Simulation {
                 }
             }
             Fault::CrashDuringIo { node_id, .. } => self.nodes[node_id as usize].file_system.limit_operations(None),
-            Fault::FullDisk { node_id, .. } => self.nodes[node_id as usize].file_system.set_capacity(None),
+            Fault::FullDisk { node_id, .. } => self.enlarge_undersized_disk(node_id),
             Fault::Kill { node_id }
             | Fault::PowerLoss { node_id }
             | Fault::Stop { node_id }

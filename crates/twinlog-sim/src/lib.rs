@@ -4,6 +4,7 @@
 //! store and disk. One thread executes one event at a time, and one seed determines every choice.
 //! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
 
+mod capacity;
 mod checker;
 mod client;
 mod clock;

@@ -9,7 +9,7 @@ use std::{
 use rand::Rng;
 use twinlog_consensus::{BootId, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
-use twinlog_shard::{Input, Lane, Output, Shard, ShardSetup};
+use twinlog_shard::{Input, Lane, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
@@ -35,6 +35,7 @@ const MAX_IDLE_STEP_COUNT: u32 = 10_000;
 /// A machine. It outlives its processes.
 pub(crate) struct Node {
     pub file_system: Arc<SimulatedFileSystem>,
+    pub disk_capacity_bytes: Option<u64>,
     pub process: Option<Box<Process>>,
     pub is_powered: bool,
     pub storage_id: StorageId,
@@ -63,6 +64,7 @@ impl Default for Node {
     fn default() -> Self {
         Self {
             file_system: Arc::default(),
+            disk_capacity_bytes: None,
             process: None,
             is_powered: true,
             storage_id: StorageId::default(),
@@ -136,8 +138,6 @@ impl Simulation {
         }
         self.nodes[node_id as usize].is_powered = true;
         let result = self.create_process(node_id);
-        let is_disk_full =
-            self.faults.values().any(|fault| matches!(fault, Fault::FullDisk { node_id: id, .. } if *id == node_id));
         let node = &mut self.nodes[node_id as usize];
         match result {
             Ok(Some(process)) => {
@@ -153,7 +153,7 @@ impl Simulation {
             Ok(None) => {}
             Err(error) => {
                 tracing::info!(time = ?self.now, node_id, %error, "a process fails to start");
-                let lacks_space = is_disk_full && error.to_string().contains("no storage space");
+                let lacks_space = node.disk_capacity_bytes.is_some() && error.to_string().contains("no storage space");
                 if node.file_system.is_operation_limit_reached() {
                     self.complete_crash(node_id);
                 } else if lacks_space {
@@ -367,7 +367,15 @@ impl Simulation {
                     self.schedule_dial(key, peer_id, lane, Duration::ZERO);
                 }
             }
-            Output::SendFrame { link_id, frame } => self.send_frame(node_id, link_id, frame),
+            Output::SendFrame { link_id, frame } => {
+                require!(
+                    frame.len() <= MAX_FRAME_BYTES,
+                    Stability,
+                    "node {node_id} sends a frame of {} bytes",
+                    frame.len()
+                );
+                self.send_frame(node_id, link_id, frame);
+            }
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
             Output::StorageJob(job) => self.start_job(key, job),
             Output::RegisterBatch(batch) => self.send_store_call(key, StoreCall::Batch(batch)),

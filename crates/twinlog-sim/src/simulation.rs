@@ -94,6 +94,9 @@ impl Simulation {
             config,
         };
         simulation.initialize_cluster()?;
+        for (node_id, capacity_bytes) in (0..).zip(simulation.config.disk_capacities.clone()) {
+            simulation.set_disk_capacity(node_id, capacity_bytes);
+        }
         simulation.create_library_clients();
         simulation.schedule(Duration::ZERO, Event::CreateOperation);
         Ok(simulation)

@@ -43,6 +43,9 @@ pub(crate) fn draw_request(
                 no_forward: true,
             })
         }
+        _ if !config.has_client_trims => {
+            Request::Read(ReadRequest { group, no_forward: true, ..ReadRequest::default() })
+        }
         _ => {
             let before_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
             Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true })

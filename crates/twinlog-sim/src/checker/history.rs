@@ -76,6 +76,10 @@ impl History {
         self.confirmed_sequences.get(&producer_id).is_some_and(|confirmed| sequence <= *confirmed)
     }
 
+    pub fn count_expired_producers(&self) -> usize {
+        self.expired_producers.len()
+    }
+
     pub fn is_expired(&self, producer_id: ProducerId) -> bool {
         self.expired_producers.contains(&producer_id)
     }

@@ -1,0 +1,201 @@
+//! Disks of a limited size and the operator who frees them, and loads that fill memtables and frames.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
+use twinlog_proto::v1::{AppendRequest, NewRecord, RetentionPolicy, TrimRequest, call::Request};
+use twinlog_storage::{FileSystem, PAGE_BYTES};
+
+use crate::{Fault, Simulation, SimulationConfig, Violation, config::choose};
+
+/// The share of the seeds whose disks are small from the start.
+const SMALL_DISK_PERCENTAGE: u32 = 15;
+/// The retention with which the operator frees a disk.
+const RETAINED_BYTES: u64 = 2 << 10;
+/// Each append that fills a memtable has this size.
+const LARGE_APPEND_BYTES: usize = 48 << 10;
+/// The simulation puts this many bytes before the first value of an append.
+const VALUE_PREFIX_BYTES: usize = 8;
+
+impl SimulationConfig {
+    /// Gives some seeds disks that their load fills within seconds. It leaves the other draws of a seed as they are.
+    pub fn draw_disk_capacity(&mut self) {
+        let random = &mut SmallRng::seed_from_u64(self.seed.rotate_left(32));
+        if !random.random_ratio(SMALL_DISK_PERCENTAGE, 100) {
+            return;
+        }
+        self.group_count = self.group_count.min(3);
+        (self.request_rate, self.max_value_bytes, self.cold_key_count) = (150.0, 600, 10);
+        (self.retention.max_bytes, self.retention.max_age_ms) = (0, 0);
+        self.has_client_trims = false;
+        self.storage.min_free_disk_bytes = 64 << 10;
+        let common_bytes = choose(random, &[280 << 10, 360 << 10]);
+        let draw_capacity = |_| choose(random, &[Some(common_bytes), Some(common_bytes), Some(440 << 10), None]);
+        self.disk_capacities = (0..self.node_count).map(draw_capacity).collect();
+    }
+}
+
+impl Simulation {
+    /// Limits the total size of the node's files.
+    pub fn set_disk_capacity(&mut self, node_id: u32, capacity_bytes: Option<u64>) {
+        let node = &mut self.nodes[node_id as usize];
+        node.disk_capacity_bytes = capacity_bytes;
+        node.file_system.set_capacity(capacity_bytes);
+    }
+
+    /// Lets another program take all but `free_bytes` of the node's disk.
+    pub(crate) fn take_disk_space(&mut self, node_id: u32, free_bytes: u64) {
+        let node = &self.nodes[node_id as usize];
+        let capacity_bytes = node.file_system.get_used_bytes() + free_bytes;
+        self.set_disk_capacity(node_id, Some(capacity_bytes.min(node.disk_capacity_bytes.unwrap_or(u64::MAX))));
+    }
+
+    pub(crate) fn has_limited_disk(&self) -> bool {
+        self.nodes.iter().any(|node| node.disk_capacity_bytes.is_some())
+    }
+
+    /// Returns whether a node refuses appends or a replica for lack of space.
+    pub fn has_full_disk(&mut self) -> Result<bool, Violation> {
+        let mut spaces = self.collect_reports()?.into_values().flatten().filter_map(|status| status.disk_space);
+        Ok(spaces.any(|space| space.full || space.refused_replica_count > 0))
+    }
+
+    /// Lets the operator end a full disk with a trim or with retention. Returns whether there was one.
+    pub(crate) fn free_full_disks(&mut self) -> Result<bool, Violation> {
+        if !self.has_limited_disk() {
+            return Ok(false);
+        }
+        for node_id in 0..self.config.node_count {
+            self.enlarge_undersized_disk(node_id);
+        }
+        if !self.has_full_disk()? {
+            return Ok(false);
+        }
+        if self.config.seed.is_multiple_of(2) {
+            self.statistics.add_count("full_disk_trims", 1);
+            self.trim_all_groups()?;
+        } else {
+            self.statistics.add_count("full_disk_retentions", 1);
+            let retention = RetentionPolicy { max_bytes: RETAINED_BYTES, ..self.config.retention };
+            self.set_retention(retention);
+        }
+        Ok(true)
+    }
+
+    /// Returns the capacity and the files of each limited disk, for the message of a violation.
+    pub(crate) fn describe_limited_disks(&self) -> String {
+        let mut description = String::new();
+        for (node_id, node) in self.nodes.iter().enumerate() {
+            if let Some(capacity_bytes) = node.disk_capacity_bytes {
+                let files = node.file_system.list_files().unwrap_or_default();
+                let files: Vec<_> =
+                    files.iter().map(|(name, size)| format!("{} {size}", name.trim_start_matches('0'))).collect();
+                description += &format!("\n  disk {node_id} of {capacity_bytes} bytes: {}", files.join(", "));
+            }
+        }
+        description
+    }
+
+    /// Trims the whole history of every group that has a leader.
+    pub fn trim_all_groups(&mut self) -> Result<(), Violation> {
+        for group in 0..self.config.group_count {
+            let (generation, history) = self.checker.get_history(group as usize);
+            let (before_offset, generation) = (history.get_end_offset(), generation.0);
+            let request = TrimRequest { group, before_offset, generation, no_forward: true };
+            self.execute_request(group, Request::Trim(request))?;
+        }
+        Ok(())
+    }
+
+    /// Changes the retention of the cluster.
+    pub fn set_retention(&mut self, retention: RetentionPolicy) {
+        self.config.retention = retention;
+        self.change_cluster(Some(MetadataChange::SetRetention(retention)), MoveGoal::default());
+    }
+
+    /// Enlarges a disk that would be full after any trim, to the size that would not be.
+    pub(crate) fn enlarge_undersized_disk(&mut self, node_id: u32) {
+        let Some(capacity_bytes) = self.nodes[node_id as usize].disk_capacity_bytes else { return };
+        // A forced recovery archives a replica of any size for good.
+        if !self.operator.recovering_groups.is_empty() {
+            self.set_disk_capacity(node_id, None);
+            return;
+        }
+        let min_bytes = self.compute_min_capacity(node_id);
+        if capacity_bytes < min_bytes {
+            self.statistics.add_count("enlarged_disks", 1);
+            self.set_disk_capacity(node_id, Some(min_bytes));
+        }
+    }
+
+    fn compute_min_capacity(&self, node_id: u32) -> u64 {
+        let (node, storage) = (&self.nodes[node_id as usize], &self.config.storage);
+        let files = node.file_system.list_files().unwrap_or_default();
+        let manifest_bytes = files.iter().find(|(name, _)| name == "manifest").map_or(0, |(_, size)| *size);
+        let node_file_bytes = 2 * PAGE_BYTES as u64;
+        // The manifest and its successor, and the reserve file with its room for two more.
+        let metadata_bytes = node_file_bytes + 4 * manifest_bytes + 2 * storage.segment_bytes;
+        let largest_value_bytes = 30 * self.config.max_value_bytes as u64;
+        let wal_bytes = 4 * storage.max_wal_file_bytes + largest_value_bytes;
+        let data_bytes: u64 = (0..self.config.group_count).map(|group| self.estimate_untrimmable_bytes(group)).sum();
+        let min_bytes = storage.min_free_disk_bytes * 9 / 8 + metadata_bytes + wal_bytes + data_bytes;
+
+        // A trim is logged behind the writes that wait for space.
+        let pressure = node.process.as_ref().map(|process| process.shard.get_storage().get_pressure());
+        let unflushed_bytes = pressure.map_or(0, |pressure| pressure.unflushed_bytes);
+        if unflushed_bytes > storage.min_wal_file_bytes {
+            return min_bytes.max(node.file_system.get_used_bytes() + unflushed_bytes + metadata_bytes);
+        }
+        min_bytes
+    }
+
+    fn estimate_untrimmable_bytes(&self, group: u32) -> u64 {
+        /// The framing of a record that outlives a trim, or of a producer's expiry, with its rows in the key index.
+        const OVERHEAD_BYTES: u64 = 100;
+        let history = self.checker.get_history(group as usize).1;
+        let latest_records = history.list_keys().filter_map(|key| history.find_latest_record(key, u64::MAX));
+        let record_bytes: u64 = latest_records.map(|record| record.value.len() as u64 + OVERHEAD_BYTES).sum();
+        let live_bytes = record_bytes + history.count_expired_producers() as u64 * OVERHEAD_BYTES;
+        // Replaced records stay until they are half of the live ones, and retention keeps one segment too many.
+        live_bytes * 3 / 2 + self.config.storage.segment_bytes + 2 * PAGE_BYTES as u64
+    }
+
+    /// Fills the memtables and sends the largest append, if the memory budget is the smallest and no disk has a limit.
+    pub fn overload_nodes(&mut self, random: &mut impl Rng) {
+        if self.has_limited_disk() || self.config.storage.memory_budget_bytes > 1 << 20 {
+            return;
+        }
+        self.fill_memtables(Duration::from_millis(choose(random, &[500, 2000, 6000])));
+        if !self.is_catch_up_throttled() {
+            self.submit_largest_append(random.random_range(0..self.config.group_count));
+        }
+    }
+
+    /// Stalls every disk for `duration`, while each node gets more appends than its memtable can hold.
+    pub fn fill_memtables(&mut self, duration: Duration) {
+        self.statistics.add_count("memtable_overloads", 1);
+        for node_id in 0..self.config.node_count {
+            self.inject_fault(Fault::SlowDisk { node_id, delay: duration }, duration);
+        }
+        let append_count = self.config.storage.memory_budget_bytes as usize / 2 / LARGE_APPEND_BYTES;
+        for group in (0..self.config.group_count.min(2)).cycle().take(2 * append_count) {
+            self.submit_unkeyed_append(group, 1, LARGE_APPEND_BYTES);
+        }
+    }
+
+    /// Sends an append with the most records and bytes that the API allows.
+    pub fn submit_largest_append(&mut self, group: u32) {
+        self.statistics.add_count("largest_appends", 1);
+        self.submit_unkeyed_append(group, MAX_APPEND_RECORDS, MAX_APPEND_BYTES / MAX_APPEND_RECORDS);
+    }
+
+    fn submit_unkeyed_append(&mut self, group: u32, record_count: usize, value_bytes: usize) {
+        let get_size = |position| if position == 0 { value_bytes - VALUE_PREFIX_BYTES } else { value_bytes };
+        let records = (0..record_count).map(|position| NewRecord::put("", vec![b'x'; get_size(position)]));
+        let generation = self.checker.get_history(group as usize).0.0;
+        let request = AppendRequest { group: Some(group), generation, ..AppendRequest::new(records) };
+        self.submit_request(group, Request::Append(request));
+    }
+}

@@ -1,0 +1,171 @@
+//! Disks and memtables at their limits. No script gives a disk more space.
+
+use twinlog_proto::v1::{ErrorCode, RetentionPolicy};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
+
+use crate::support::*;
+
+const SMALL_DISK: Option<u64> = Some(400 << 10);
+const FILL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(120);
+
+/// Runs `script` for several seeds, on disks of `disk_capacities` and under a load that never trims.
+fn run_on_small_disks(
+    group_count: u32,
+    disk_capacities: &[Option<u64>],
+    script: impl Fn(&mut Simulation) -> TestResult,
+) {
+    for seed in 0..8 {
+        let mut config = SimulationConfig::new(seed, disk_capacities.len() as u32, group_count);
+        (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 400, 5);
+        config.storage.min_free_disk_bytes = 64 << 10;
+        config.disk_capacities = disk_capacities.to_vec();
+        config.has_client_trims = false;
+        let result = start_cluster(config).and_then(|mut simulation| {
+            script(&mut simulation)?;
+            simulation.run_until("every group is paired, and no disk is full", 2 * SETTLE_TIMEOUT, |simulation| {
+                Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
+            })?;
+            simulation.finish()
+        });
+        assert_eq!(result, Ok(()), "seed {seed}");
+    }
+}
+
+/// Runs until the disks of `node_ids` have been full for five seconds.
+fn wait_until_full(simulation: &mut Simulation, node_ids: &[u32]) -> TestResult {
+    let mut last_time_with_space = simulation.get_time();
+    simulation.run_until("the disks stay full", FILL_TIMEOUT, |simulation| {
+        let nodes = simulation.get_cluster_status()?.nodes;
+        if nodes.iter().any(|node| node_ids.contains(&node.node_id) && !node.is_disk_full) {
+            last_time_with_space = simulation.get_time();
+        }
+        Ok(simulation.get_time() - last_time_with_space >= SECOND * 5)
+    })
+}
+
+fn stop_load(simulation: &mut Simulation) -> TestResult {
+    simulation.set_request_rate(0.0);
+    simulation.run_for(SECOND)
+}
+
+#[test]
+fn trim_frees_a_full_follower_that_is_behind() {
+    run_on_small_disks(2, &[None, SMALL_DISK], |simulation| {
+        wait_until_full(simulation, &[NODE_B])?;
+        assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
+        stop_load(simulation)?;
+        simulation.trim_all_groups()
+    });
+}
+
+#[test]
+fn retention_frees_two_disks_that_filled_in_turn() {
+    run_on_small_disks(2, &[Some(600 << 10), SMALL_DISK], |simulation| {
+        wait_until_full(simulation, &[NODE_A, NODE_B])?;
+        assert_eq!(append_on_node(simulation, NODE_A)?, Err(Some(ErrorCode::DiskFull)));
+        simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
+        Ok(())
+    });
+}
+
+#[test]
+fn disks_that_fill_together_cause_no_further_election_or_fence() {
+    run_on_small_disks(6, &[Some(500 << 10); 4], |simulation| {
+        wait_until_full(simulation, &[0, 1, 2, 3])?;
+        let count_changes = |simulation: &mut Simulation| {
+            Ok::<_, Violation>(simulation.sum_metric("elections_won")? + simulation.sum_metric("fences_started")?)
+        };
+        simulation.run_for(SECOND * 10)?;
+        let change_count = count_changes(simulation)?;
+        simulation.run_for(SECOND * 20)?;
+        assert_eq!(count_changes(simulation)?, change_count);
+        stop_load(simulation)?;
+        simulation.trim_all_groups()
+    });
+}
+
+#[test]
+fn trim_frees_disks_that_another_program_has_filled_to_the_last_byte() {
+    run_on_small_disks(2, &[None, None], |simulation| {
+        simulation.run_for(SECOND * 15)?;
+        for node_id in [NODE_A, NODE_B] {
+            simulation.start_fault(Fault::FullDisk { node_id, free_bytes: 0 });
+            simulation.inject_fault(Fault::Kill { node_id }, SECOND);
+        }
+        wait_until_full(simulation, &[NODE_A, NODE_B])?;
+        stop_load(simulation)?;
+        simulation.trim_all_groups()
+    });
+}
+
+#[test]
+fn trim_commits_beside_a_full_follower_while_the_witness_is_cut_off() {
+    run_on_small_disks(1, &[None, SMALL_DISK], |simulation| {
+        let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Witness });
+        wait_until_full(simulation, &[NODE_B])?;
+        stop_load(simulation)?;
+        simulation.trim_all_groups()?;
+        simulation.run_until("the disk has space", SETTLE_TIMEOUT, |simulation| Ok(!simulation.has_full_disk()?))?;
+        simulation.end_fault(cut);
+        Ok(())
+    });
+}
+
+fn create_small_memory_config(seed: u64) -> SimulationConfig {
+    let mut config = SimulationConfig::new(seed, 2, 2);
+    config.storage.memory_budget_bytes = 1 << 20;
+    config.shard.replication_window_bytes = 2 << 10;
+    config
+}
+
+#[test]
+fn groups_commit_again_after_both_memtables_have_filled_with_uncommitted_entries() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(create_small_memory_config(seed))?;
+        simulation.fill_memtables(SECOND * 8);
+        simulation.run_for(SECOND * 7)?;
+        assert!(simulation.sum_metric("overloaded_calls")? > 0, "seed {seed}");
+        assert_eq!(simulation.get_cluster_status()?.groups.unavailable, 2, "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn peer_whose_checkpoint_never_ends_is_fenced() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(create_small_memory_config(seed))?;
+        simulation.start_fault(Fault::SlowJobs { node_id: NODE_B, delay: SECOND * 3600 });
+        simulation.run_until("A commits both groups alone", FILL_TIMEOUT, |simulation| {
+            let groups = simulation.get_cluster_status()?.single_copy_groups;
+            Ok(groups.iter().filter(|group| group.leader_node_id == NODE_A).count() == 2)
+        })?;
+        assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+        // A restart ends the jobs that hang.
+        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn largest_appends_replicate_and_catch_up_within_the_frame_limit() -> TestResult {
+    for bulk_transfer_threshold_bytes in [1, u64::MAX] {
+        let mut config = SimulationConfig { has_client_trims: false, ..SimulationConfig::new(1, 2, 1) };
+        config.shard.bulk_transfer_threshold_bytes = bulk_transfer_threshold_bytes;
+        config.storage.transfer_chunk_bytes = 4 << 20;
+        config.storage.memory_budget_bytes = 256 << 20;
+        let mut simulation = start_cluster(config)?;
+        simulation.submit_largest_append(0);
+        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        wait_until_solo(&mut simulation, NODE_A)?;
+        // Together they exceed the largest frame.
+        for _ in 0..34 {
+            simulation.submit_largest_append(0);
+            simulation.run_for(SECOND / 10)?;
+        }
+        assert!(simulation.sum_metric("storage_segment_bytes")? > twinlog_shard::MAX_FRAME_BYTES as u64);
+        simulation.finish()?;
+    }
+    Ok(())
+}
