@@ -25,8 +25,8 @@ pub(crate) struct RecoveryAttempt {
     group: u32,
     /// An injected flush error that strikes late interrupts the recovery.
     pending_flush_error_count: u32,
-    /// An empty node learns of earlier recoveries from the first attempt. `twinlog cluster recover` then repeats it.
-    is_kept_replica_superseded: bool,
+    /// The first attempt can show that an earlier recovery has excluded the kept replica, which leaves an empty restart.
+    superseded_replica_count: usize,
 }
 
 impl RecoveryCause {
@@ -57,9 +57,7 @@ impl Simulation {
         RecoveryAttempt {
             group,
             pending_flush_error_count: self.nodes.iter().map(|node| node.flush_error_count).sum(),
-            is_kept_replica_superseded: self
-                .get_replica(self.choose_kept_node(group), group)
-                .is_some_and(is_superseded),
+            superseded_replica_count: self.list_replicas(group).filter(|(_, replica)| is_superseded(replica)).count(),
         }
     }
 
@@ -84,7 +82,16 @@ impl Simulation {
                     self.find_member(*member, group).map(get_verification) == Some(Verification::Verified)
                 };
                 let members = pair.get_members();
-                let has_destroyed_member = members.iter().any(|member| self.is_replica_destroyed(*member, group));
+                // A disk from before the replica joined the pair makes it a learner again, which has no vote.
+                let has_lost_membership = |member: ReplicaId| {
+                    self.is_damaged(member.node_id.0, group)
+                        && self
+                            .find_member(member, group)
+                            .is_some_and(|replica| replica.get_status().pair != Some(pair))
+                };
+                let has_destroyed_member = members
+                    .into_iter()
+                    .any(|member| self.is_replica_destroyed(member, group) || has_lost_membership(member));
                 (has_destroyed_member && !members.iter().any(is_verified)).then_some(RecoveryCause::LostPair)
             }
         }
