@@ -4,12 +4,15 @@ mod history;
 mod random_faults;
 mod service;
 
+use futures::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 use twinlog_cas_server::PROCESS_COUNT;
 use twinlog_harness::wait::wait_until;
+use twinlog_net::Network;
+use twinlog_witness::{Key, Operation, Outcome, WitnessConfig};
 
 use crate::service::{CONDITION_TIMEOUT, PROGRAM, Service};
 
@@ -59,4 +62,50 @@ async fn malformed_connections_are_logged_at_a_limited_rate() {
     }
     let line_count = service.read_log(0).matches("malformed").count() as u64;
     assert!((1..=1 + start.elapsed().as_secs() / 10).contains(&line_count), "{line_count} lines");
+}
+
+/// Each process in turn changes its release and copies a snapshot. All then restart on the other release's files.
+#[tokio::test]
+#[ignore = "run .ci/test-upgrade"]
+async fn snapshots_pass_between_the_releases() {
+    let previous_program = std::env::var("TWINLOG_PREVIOUS_RELEASE").expect("run .ci/test-upgrade");
+    let mut service = Service::new();
+    (0..PROCESS_COUNT).for_each(|index| service.start_process(index, &previous_program));
+    let config = WitnessConfig { endpoints: service.get_addresses(), ..WitnessConfig::default() };
+    let store = config.connect(&Network::default()).unwrap().get_store().clone();
+    let execute_operation = async |name: &str, operation: Operation| {
+        let mut outcomes = Vec::new();
+        let is_executed = async || {
+            outcomes = store.execute(vec![(Key::Named(name.into()), operation.clone())]).await.unwrap_or_default();
+            !outcomes.is_empty()
+        };
+        wait_until("an operation to succeed", CONDITION_TIMEOUT, is_executed).await.unwrap();
+        outcomes.remove(0)
+    };
+    let value = "a value that only a snapshot holds";
+    execute_operation("key", Operation::Create { value: value.into() }).await;
+    let expected = execute_operation("key", Operation::Read).await;
+    assert!(matches!(expected, Outcome::Found(_)), "{expected:?}");
+    for (program, other_program) in [(PROGRAM, &*previous_program), (&*previous_program, PROGRAM)] {
+        // These entries leave the key only in a snapshot.
+        for _ in 0..10 {
+            join_all((0..300).map(|_| execute_operation("filler", Operation::Delete))).await;
+        }
+        for index in 0..PROCESS_COUNT {
+            service.kill_process(index);
+            service.replace_directory(index, None);
+            service.start_process(index, program);
+            // Release 0.1.0 reports that it is ready before it has caught up.
+            service.wait_until_ready().await;
+            let is_caught_up =
+                async || service.read_database(index).windows(value.len()).any(|bytes| bytes == value.as_bytes());
+            wait_until("the snapshot to arrive", CONDITION_TIMEOUT, is_caught_up).await.unwrap();
+        }
+        for restart_program in [program, other_program, program] {
+            (0..PROCESS_COUNT).for_each(|index| service.kill_process(index));
+            (0..PROCESS_COUNT).for_each(|index| service.start_process(index, restart_program));
+            service.wait_until_ready().await;
+            assert_eq!(execute_operation("key", Operation::Read).await, expected);
+        }
+    }
 }
