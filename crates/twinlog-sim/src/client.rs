@@ -6,13 +6,17 @@ use std::{
     time::Duration,
 };
 
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{AppendRequest, Call, ErrorCode, call::Request, call_reply::Result as CallResult};
 use twinlog_shard::{ClientId, Input};
 
 use crate::{
-    Simulation, SimulationConfig, Target, Violation, checker::OperationId, config::choose, event::Event,
-    workload::draw_request,
+    Simulation, SimulationConfig, Target, Violation,
+    checker::OperationId,
+    config::choose,
+    event::Event,
+    workload::{draw_request, draw_version_2_fields},
 };
 
 /// A client abandons a request after this time.
@@ -29,6 +33,9 @@ pub(crate) struct Clients {
     results: BTreeMap<OperationId, CallResult>,
     request_rate: f64,
     call_count: u64,
+    idempotency_key_count: u64,
+    /// The appends with a producer or an idempotency key, which a later request may repeat.
+    repeatable_operations: Vec<OperationId>,
 }
 
 /// The index of a client, and a group.
@@ -61,6 +68,8 @@ impl Clients {
             results: BTreeMap::new(),
             request_rate: config.request_rate,
             call_count: 0,
+            idempotency_key_count: 0,
+            repeatable_operations: Vec::new(),
         }
     }
 }
@@ -81,7 +90,7 @@ impl Session {
 }
 
 fn is_idempotent(request: &Request) -> bool {
-    !matches!(request, Request::Append(append) if append.producer_id.is_empty())
+    !matches!(request, Request::Append(append) if !append.is_deduplicated())
 }
 
 impl Simulation {
@@ -130,22 +139,54 @@ impl Simulation {
         for _ in 0..burst_size {
             let history = self.checker.get_history(group as usize);
             let mut request = draw_request(&mut self.random, group, history, &self.config);
+            let share = self.config.idempotency_share;
+            if let Request::Append(append) = &mut request
+                && share > 0.0
+                && self.get_metadata().allows_format_version(FormatVersion::V2)
+            {
+                draw_version_2_fields(&mut self.random, append, &mut self.clients.idempotency_key_count, share);
+                if self.random.random_bool(share) {
+                    self.repeat_old_append();
+                }
+            }
             if uses_library {
                 self.submit_library_call(key.0, group, request)?;
                 continue;
             }
             if let Request::Append(append) = &mut request
+                && append.idempotency_key.is_empty()
                 && self.random.random_ratio(4, 5)
             {
                 let is_ordered = self.random.random_ratio(1, 3);
                 self.clients.sessions.entry(key).or_default().assign_sequence(key, append, is_ordered);
             }
+            let is_repeatable = matches!(&request, Request::Append(append) if append.is_deduplicated());
             let operation_id = self.add_operation(key, request, false);
+            if is_repeatable {
+                self.clients.repeatable_operations.push(operation_id);
+            }
             self.retry_operation(operation_id, 0);
         }
         let gap_s = -(1.0 - self.random.random::<f64>()).ln() * f64::from(burst_size) / request_rate;
         self.schedule(Duration::from_secs_f64(gap_s), Event::CreateOperation);
         Ok(())
+    }
+
+    /// Sends an earlier append once more to both replicas, as another process would, or other contents under its sequence.
+    fn repeat_old_append(&mut self) {
+        let operations = &self.clients.repeatable_operations;
+        let recent_operations =
+            &operations[operations.len().saturating_sub(choose(&mut self.random, &[3, usize::MAX]))..];
+        let Some(mut operation_id) = recent_operations.choose(&mut self.random).copied() else { return };
+        let Request::Append(append) = self.checker.get_request(operation_id).clone() else { return };
+        let group = append.group.unwrap_or_default() as usize;
+        // A result of format version 1 has no fingerprint that would tell every other request from its own.
+        if !append.producer_id.is_empty() && self.config.format_version >= FormatVersion::V2 && self.random.random() {
+            operation_id = self.checker.add_operation(group, Request::Append(append));
+        }
+        for node_id in self.get_metadata().groups[group].list_node_ids().collect::<Vec<_>>() {
+            self.send_message(Target::Clients, Target::Node(node_id), Event::DeliverCall { operation_id, node_id });
+        }
     }
 
     fn add_operation(&mut self, session_key: SessionKey, request: Request, is_scripted: bool) -> OperationId {
@@ -206,6 +247,9 @@ impl Simulation {
     }
 
     pub(crate) fn handle_reply(&mut self, operation_id: OperationId, node_id: u32, result: CallResult) {
+        if let Request::Append(append) = self.checker.get_request(operation_id) {
+            self.statistics.add_count(get_repeat_name(append, &result), 1);
+        }
         let Some(operation) = self.clients.pending_operations.get_mut(&operation_id) else { return };
         let session = self.clients.sessions.entry(operation.session_key).or_default();
         let request = self.checker.get_request(operation_id);
@@ -265,6 +309,17 @@ impl Simulation {
 fn is_transient(code: ErrorCode) -> bool {
     use ErrorCode::{DataDamaged, DeadlineExceeded, NotLeader, Overloaded, SequenceGap, Unavailable};
     matches!(code, NotLeader | Unavailable | Overloaded | DeadlineExceeded | SequenceGap | DataDamaged)
+}
+
+fn get_repeat_name(request: &AppendRequest, result: &CallResult) -> &'static str {
+    let has_key = !request.idempotency_key.is_empty();
+    match result {
+        CallResult::Append(reply) if has_key && reply.deduplicated => "repeats_of_keyed_appends",
+        CallResult::Error(error) if has_key && error.deduplicated => "repeats_of_keyed_refusals",
+        CallResult::Error(error) if error.code() == ErrorCode::IdempotencyMismatch && has_key => "key_mismatches",
+        CallResult::Error(error) if error.code() == ErrorCode::IdempotencyMismatch => "sequence_mismatches",
+        _ => "other_append_replies",
+    }
 }
 
 fn get_result_name(result: &CallResult) -> &'static str {

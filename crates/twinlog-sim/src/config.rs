@@ -34,6 +34,8 @@ pub struct SimulationConfig {
     pub library_share: f64,
     /// The share of the requests that are pages of scans.
     pub scan_share: f64,
+    /// The share of the appends with an idempotency key. As many have expiring records, and some repeat older requests.
+    pub idempotency_share: f64,
     /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
     pub max_value_bytes: usize,
     /// The keys of a group, besides a few hot ones. With more than 100, some appends have many records.
@@ -64,6 +66,7 @@ impl SimulationConfig {
             request_rate: 100.0,
             library_share: 0.0,
             scan_share: 0.0,
+            idempotency_share: 0.0,
             max_value_bytes: 200,
             cold_key_count: 60,
             network_latency: Duration::from_micros(300),
@@ -103,6 +106,8 @@ impl SimulationConfig {
         config.returns_conflicting_value = random.random();
         config.library_share = choose(random, &[0.2, 0.5, 0.9]);
         config.scan_share = 0.05;
+        config.idempotency_share = choose(random, &[0.1, 0.4]);
+        config.retention.idempotency_window_ms = choose(random, &[0, 200, 2000]);
         if seed % 4 == 3 {
             config.format_version = FormatVersion::OLDEST;
         }

@@ -100,6 +100,30 @@ fn draw_append(random: &mut impl Rng, history: &History, config: &SimulationConf
     request
 }
 
+/// Adds the fields of format version 2 to some appends. `key_count` counts the idempotency keys that have been drawn.
+pub(crate) fn draw_version_2_fields(
+    random: &mut impl Rng,
+    request: &mut AppendRequest,
+    key_count: &mut u64,
+    share: f64,
+) {
+    if random.random_bool(share) {
+        for record in &mut request.records {
+            record.expires = random.random();
+            if random.random_ratio(1, 4) {
+                *record = std::mem::take(record).with_header("header", key_count.to_string());
+            }
+        }
+    }
+    if random.random_bool(share) {
+        *key_count += 1;
+        // Every request has its own contents, so a reused key is a mismatch unless it has expired.
+        let old_key = random.random_range(0..*key_count);
+        let key = choose(random, &[*key_count, *key_count, *key_count, *key_count - 1, old_key]);
+        request.idempotency_key = format!("key-{key}").into();
+    }
+}
+
 /// Most keys are hot, so that requests conflict. The others are rarely in a cache.
 fn draw_key(random: &mut impl Rng, config: &SimulationConfig) -> Bytes {
     let key_count = choose(random, &[3, 3, config.cold_key_count]);

@@ -131,11 +131,12 @@ impl Dispatcher {
             Request::Append(append) => {
                 append.group = Some(group);
                 let needs_producer = self.assign_producer && !append.is_deduplicated();
+                let is_deduplicated = needs_producer || append.is_deduplicated();
                 let required_generation = append.get_required_generation();
                 // For a node of release 0.1, a producer's generation 0 means any.
                 append.generation = required_generation.unwrap_or(0);
-                // Another process may have sent a request with the caller's own producer in an earlier generation.
-                call.has_assigned_generation = needs_producer && required_generation.is_none();
+                // The caller's own producer always requires one, since another process may have sent the request before.
+                call.has_assigned_generation = is_deduplicated && required_generation.is_none();
                 if needs_producer {
                     state.producer.assign_sequence(call_id, &mut call);
                 }

@@ -91,6 +91,7 @@ impl AgeChecker<'_> {
                 require_age("a producer's last request", times, origin, self.config.shard.producer_idle_timeout)?;
             }
             Command::ExpireIdempotencyKeys { before_index } => {
+                statistics.add_count("expiries_of_idempotency_keys", 1);
                 let times = self.idempotency_keys.range(..before_index).map(|(_, time)| time);
                 require_age("an idempotency key", times, origin, self.config.retention.get_idempotency_window())?;
             }

@@ -28,6 +28,7 @@ impl Checker {
             matches!(call, Some(Request::Append(submitted)) if submitted.group == append.group
                 && submitted.records == append.records
                 && submitted.conditions == append.conditions
+&& submitted.idempotency_key == append.idempotency_key
                 && submitted.min_copies == append.min_copies)
         });
         let call_id = call_id.ok_or_else(|| violation!(RequestOutcome, "no caller submitted {append:?}"))?;
@@ -39,12 +40,18 @@ impl Checker {
 
     /// Requires that the call, if it is a successful append, has its offset in the order of the client's submissions.
     pub fn require_submission_order(&mut self, operation_id: OperationId, client: usize) {
-        self.operations[operation_id].ordering_client = Some(client);
+        let operation = &mut self.operations[operation_id];
+        // The library does not order the appends that have an idempotency key.
+        if matches!(&operation.request, Request::Append(append) if append.idempotency_key.is_empty()) {
+            operation.ordering_client = Some(client);
+        }
     }
 
     /// Checks the result with which a dispatcher completes a call.
     pub fn check_claim(&mut self, operation_id: OperationId, result: &CallResult) -> Result<(), Violation> {
-        let verdict = match (&self.operations[operation_id].request, result) {
+        let operation = &self.operations[operation_id];
+        let verdict = match (&operation.request, result) {
+            (request, _) if self.groups[operation.group].is_key_reused(request) => Ok(()),
             (Request::Append(_), CallResult::Append(reply)) => self.check_success_claim(operation_id, reply),
             (Request::Append(_), CallResult::Error(error)) => self.check_error_claim(operation_id, error),
             (Request::Get(_), CallResult::Get(_))

@@ -9,6 +9,8 @@ use std::{
 use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
 use twinlog_proto::v1::{AppendRequest, call::Request};
+use twinlog_proto::{format::FormatVersion, v1::Record};
+use twinlog_state_machine::iterate_records;
 use twinlog_storage::{Command, GroupLog, ProducerId, Storage, WriteSequence};
 
 use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, ages::Origin, read_operation_id};
@@ -173,9 +175,9 @@ impl GroupModel {
             if let EntryPayload::Command(bytes) = &entry.payload {
                 let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
                 if id.generation == generation {
-                    check_append(history, &command, operations)?;
+                    check_append(history, entry, &command, operations)?;
                 }
-                history.apply_command(id.index, command)?;
+                history.apply_command(entry, command)?;
             }
         }
         Ok(())
@@ -198,8 +200,13 @@ impl GroupModel {
 }
 
 /// Checks that `command`, if it is an append, is the one valid effect of a client's request.
-fn check_append(history: &History, command: &Command, operations: &mut [Operation]) -> Result<(), Violation> {
-    let Command::Append { records, .. } = *command else { return Ok(()) };
+fn check_append(
+    history: &History,
+    entry: &Entry,
+    command: &Command,
+    operations: &mut [Operation],
+) -> Result<(), Violation> {
+    let Command::Append { header, records } = *command else { return Ok(()) };
     let offset = history.get_end_offset();
     let operation_id = records.clone().next().and_then(|(_, record)| read_operation_id(record.value));
     let operation = operation_id.and_then(|id| operations.get_mut(id));
@@ -208,9 +215,15 @@ fn check_append(history: &History, command: &Command, operations: &mut [Operatio
     };
     let Request::Append(request) = &operation.request else { unreachable!("the pattern above matched an append") };
     let earlier_offset = operation.committed_offset.replace(offset);
-    require!(earlier_offset.is_none(), RequestOutcome, "the append at offset {offset} repeats {earlier_offset:?}");
+    // The history checks that the earlier outcome has expired.
+    let is_key_reused = history.idempotency_keys.count_bindings(&request.idempotency_key) > 0;
     require!(
-        operation.possible_attempt_count > 0 && !operation.is_finally_refused,
+        earlier_offset.is_none() || is_key_reused,
+        RequestOutcome,
+        "the append at offset {offset} repeats {earlier_offset:?}"
+    );
+    require!(
+        operation.possible_attempt_count > 0 && (!operation.is_finally_refused || is_key_reused),
         RequestOutcome,
         "the append at offset {offset} was reported as not applied"
     );
@@ -227,11 +240,15 @@ fn check_append(history: &History, command: &Command, operations: &mut [Operatio
         RequestOutcome,
         "the append at offset {offset} is not for generation {generation}, or precedes its after_sequence: {sent_requests:?}"
     );
-    let expected = history.evaluate_append(request, offset);
-    let is_equal = expected.as_ref().is_ok_and(|expected| {
-        let expected_fields = expected.iter().map(|record| (&record.key[..], &record.value[..], record.tombstone));
-        expected_fields.eq(records.map(|(_, record)| (record.key, record.value, record.is_tombstone)))
-    });
+    let mut expected = history.evaluate_append(request, history.get_state_before(offset));
+    for record in expected.iter_mut().flatten() {
+        record.timestamp = header.timestamp_ms;
+        if header.format_version == FormatVersion::V1 {
+            (record.delta, record.previous_offset) = (None, None);
+        }
+    }
+    let is_equal = expected == Ok(iterate_records(entry, offset).map(Record::from).collect())
+        && header.get_idempotency_key().unwrap_or_default() == request.idempotency_key;
     require!(is_equal, RequestOutcome, "the append at offset {offset} differs from the expected {expected:?}");
     Ok(())
 }

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use twinlog_consensus::{Epoch, Generation, LogIndex, LogSummary};
-use twinlog_proto::v1::{AppendRequest, Condition, Record, condition::Kind};
-use twinlog_state_machine::{Command, ProducerId, ProducerTag};
+use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
+use twinlog_proto::format::FormatVersion;
+use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
+use twinlog_state_machine::{Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, iterate_records};
 
+use super::idempotency::KeyBindings;
 use crate::{Violation, violation::require};
 
 /// Identifies an entry, and therefore every entry before it.
@@ -36,9 +38,21 @@ pub(crate) struct History {
     pub append_indexes: BTreeMap<u64, LogIndex>,
     /// The ascending offsets of each key's records.
     offsets_by_key: BTreeMap<Bytes, Vec<u64>>,
-    logged_outcomes: BTreeSet<(ProducerId, u64)>,
+    pub idempotency_keys: KeyBindings,
+    /// The state after each trim.
+    trims: Vec<LogState>,
+    /// The timestamp of the last request of format version 2.
+    last_timestamp_ms: u64,
+    logged_outcomes: BTreeMap<(ProducerId, u64), Option<Fingerprint>>,
     confirmed_sequences: BTreeMap<ProducerId, u64>,
     expired_producers: BTreeSet<ProducerId>,
+}
+
+/// What decides the latest records of keys at one point of a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LogState {
+    pub start_offset: u64,
+    pub end_offset: u64,
 }
 
 /// The first condition or balance change of an append that fails.
@@ -46,6 +60,16 @@ pub(crate) struct History {
 pub(crate) enum Refusal {
     Condition(u32),
     Overdraft(u32),
+}
+
+impl Refusal {
+    pub fn from_error(error: &Error) -> Option<Self> {
+        match error.code() {
+            ErrorCode::ConditionFailed => Some(Self::Condition(error.failed_index)),
+            ErrorCode::Overdraft => Some(Self::Overdraft(error.failed_index)),
+            _ => None,
+        }
+    }
 }
 
 impl History {
@@ -68,8 +92,32 @@ impl History {
         Some(&self.records[*offset as usize]).filter(|record| !record.tombstone)
     }
 
+    /// Iterates over the states in which the log has ended at `end_offset`, in order. Trims tell them apart.
+    pub fn list_states(&self, end_offset: u64) -> impl Iterator<Item = LogState> {
+        let (earlier, later) = self.trims.split_at(self.trims.partition_point(|trim| trim.end_offset < end_offset));
+        let first = LogState { start_offset: earlier.last().map_or(0, |trim| trim.start_offset), end_offset };
+        [first].into_iter().chain(later.iter().copied().take_while(move |trim| trim.end_offset == end_offset))
+    }
+
+    /// Returns the state in which the append at `first_offset` was logged, or would be.
+    pub fn get_state_before(&self, first_offset: u64) -> LogState {
+        self.list_states(first_offset).last().expect("every offset has a state")
+    }
+
+    /// Returns the latest record of `key` in `state`, unless that is a tombstone or has expired.
+    pub fn find_live_record(&self, key: &[u8], state: LogState) -> Option<&Record> {
+        let record = self.find_latest_record(key, state.end_offset)?;
+        (!record.expires || record.offset >= state.start_offset).then_some(record)
+    }
+
+    /// Returns whether another request than `request` has used its sequence.
+    pub fn is_sequence_mismatched(&self, request: &AppendRequest) -> bool {
+        let logged = self.logged_outcomes.get(&(ProducerId::from_name(&request.producer_id), request.sequence));
+        logged.copied().flatten().is_some_and(|fingerprint| fingerprint != Fingerprint::from_request(request))
+    }
+
     pub fn has_outcome(&self, producer_id: ProducerId, sequence: u64) -> bool {
-        self.logged_outcomes.contains(&(producer_id, sequence)) || self.is_confirmed(producer_id, sequence)
+        self.logged_outcomes.contains_key(&(producer_id, sequence)) || self.is_confirmed(producer_id, sequence)
     }
 
     pub fn is_confirmed(&self, producer_id: ProducerId, sequence: u64) -> bool {
@@ -84,95 +132,99 @@ impl History {
         self.expired_producers.contains(&producer_id)
     }
 
-    /// Returns the records that `request` produces if the log ends at `end_offset`.
-    pub fn evaluate_append(&self, request: &AppendRequest, end_offset: u64) -> Result<Vec<Record>, Refusal> {
-        if let Some(index) = request.conditions.iter().position(|condition| !self.is_satisfied(condition, end_offset)) {
+    /// Returns the records that `request` produces in `state`, without their timestamp.
+    pub fn evaluate_append(&self, request: &AppendRequest, state: LogState) -> Result<Vec<Record>, Refusal> {
+        if let Some(index) = request.conditions.iter().position(|condition| !self.is_satisfied(condition, state)) {
             return Err(Refusal::Condition(index as u32));
         }
         let mut records: Vec<Record> = Vec::new();
         for (index, new_record) in (0..).zip(&request.records) {
-            let mut value = new_record.value.clone();
+            let mut record = Record {
+                offset: state.end_offset + u64::from(index),
+                key: new_record.key.clone(),
+                value: new_record.value.clone(),
+                tombstone: new_record.tombstone,
+                headers: new_record.headers.clone(),
+                expires: new_record.expires,
+                last_in_append: index as usize + 1 == request.records.len(),
+                ..Default::default()
+            };
             if let Some(change) = new_record.add {
                 let latest = records.iter().rfind(|record| record.key == new_record.key);
-                let latest = latest.or_else(|| self.find_latest_record(&new_record.key, end_offset));
+                let latest = latest.or_else(|| self.find_live_record(&new_record.key, state));
                 let balance = latest.and_then(Record::parse_balance).unwrap_or(0) + change.delta;
                 if change.minimum.is_some_and(|minimum| balance < minimum) {
                     return Err(Refusal::Overdraft(index));
                 }
-                value = balance.to_string().into();
+                record.value = balance.to_string().into();
+                record.delta = Some(change.delta);
+                record.previous_offset = latest.filter(|latest| !latest.tombstone).map(|latest| latest.offset);
             }
-            let offset = end_offset + u64::from(index);
-            records.push(Record {
-                offset,
-                key: new_record.key.clone(),
-                value,
-                tombstone: new_record.tombstone,
-                ..Default::default()
-            });
+            records.push(record);
         }
         Ok(records)
     }
 
-    fn is_satisfied(&self, condition: &Condition, end_offset: u64) -> bool {
+    fn is_satisfied(&self, condition: &Condition, state: LogState) -> bool {
         match &condition.kind {
-            Some(Kind::KeyVersion(expected)) => self
-                .find_latest_record(&expected.key, end_offset)
-                .is_some_and(|record| record.offset == expected.version),
-            Some(Kind::KeyAbsent(key)) => self.find_latest_record(key, end_offset).is_none(),
-            Some(Kind::NextOffset(next_offset)) => *next_offset == end_offset,
+            Some(Kind::KeyVersion(expected)) => {
+                self.find_live_record(&expected.key, state).is_some_and(|record| record.offset == expected.version)
+            }
+            Some(Kind::KeyAbsent(key)) => self.find_live_record(key, state).is_none(),
+            Some(Kind::NextOffset(next_offset)) => *next_offset == state.end_offset,
             None => false,
         }
     }
 
-    /// Applies the command of the committed entry at `index`.
-    pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<(), Violation> {
+    /// Applies `command`, which is that of the committed `entry`.
+    pub fn apply_command(&mut self, entry: &Entry, command: Command) -> Result<(), Violation> {
+        let index = entry.index;
+        let state = LogState { start_offset: self.start_offset, end_offset: self.get_end_offset() };
         match command {
-            Command::Append { header, records } => {
-                let end_of_append = records.get_offsets().end;
-                self.append_indexes.insert(self.get_end_offset(), index);
-                for (offset, record) in records {
-                    let end_offset = self.get_end_offset();
+            Command::Append { header, .. } => {
+                self.append_indexes.insert(state.end_offset, index);
+                for record in iterate_records(entry, 0) {
+                    let (offset, end_offset) = (record.offset, self.get_end_offset());
                     require!(offset == end_offset, CommitOrder, "entry {index} has offset {offset}, not {end_offset}");
-                    let (key, value) = (Bytes::copy_from_slice(record.key), Bytes::copy_from_slice(record.value));
-                    if !key.is_empty() {
-                        self.offsets_by_key.entry(key.clone()).or_default().push(offset);
+                    if !record.key.is_empty() {
+                        self.offsets_by_key.entry(record.key.clone()).or_default().push(offset);
                     }
-                    self.records.push(Record {
-                        offset,
-                        key,
-                        value,
-                        tombstone: record.is_tombstone,
-                        timestamp: header.timestamp_ms,
-                        last_in_append: offset + 1 == end_of_append,
-                        delta: record.change.map(|change| change.delta),
-                        previous_offset: record.change.and_then(|change| change.previous_offset),
-                        ..Default::default()
-                    });
+                    self.records.push(record.into());
                 }
-                header.get_producer().map_or(Ok(()), |producer| self.log_outcome(index, producer))?;
+                self.apply_header(index, &header, state)?;
             }
-            Command::Refusal { header } => {
-                header.get_producer().map_or(Ok(()), |producer| self.log_outcome(index, producer))?
+            Command::Refusal { header } => self.apply_header(index, &header, state)?,
+            Command::ExpireIdempotencyKeys { before_index } => {
+                self.idempotency_keys.expire_keys(before_index, self.start_offset)?;
             }
-            Command::ExpireIdempotencyKeys { .. } | Command::TimeMark(_) => {}
+            Command::TimeMark(_) => {}
             Command::Trim { before_offset } => {
-                let end_offset = self.get_end_offset();
+                let end_offset = state.end_offset;
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");
                 self.start_offset = self.start_offset.max(before_offset);
+                self.trims.push(LogState { start_offset: self.start_offset, end_offset });
             }
             Command::ExpireProducers(producer_ids) => self.expired_producers.extend(producer_ids),
         }
         Ok(())
     }
 
-    fn log_outcome(&mut self, index: LogIndex, tag: ProducerTag) -> Result<(), Violation> {
-        let ProducerTag { producer_id, sequence, confirmed_sequence } = tag;
+    /// Applies the header of the request that was logged in `state`, after its records.
+    fn apply_header(&mut self, index: LogIndex, header: &CommandHeader, state: LogState) -> Result<(), Violation> {
+        if header.format_version >= FormatVersion::V2 {
+            let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms);
+            require!(previous_ms <= header.timestamp_ms, CommitOrder, "the timestamp of entry {index} decreases");
+        }
+        self.idempotency_keys.bind_key(index, header, state, self.get_end_offset() - state.end_offset)?;
+        let Some(ProducerTag { producer_id, sequence, confirmed_sequence }) = header.get_producer() else {
+            return Ok(());
+        };
         require!(
             !self.has_outcome(producer_id, sequence) && !self.is_expired(producer_id),
             RequestOutcome,
             "entry {index} logs sequence {sequence} of {producer_id:?}, which is logged, confirmed or expired"
         );
-        self.logged_outcomes.insert((producer_id, sequence));
+        self.logged_outcomes.insert((producer_id, sequence), header.result.and_then(|result| result.fingerprint));
         let highest_confirmed = self.confirmed_sequences.entry(producer_id).or_default();
         *highest_confirmed = confirmed_sequence.max(*highest_confirmed);
         Ok(())

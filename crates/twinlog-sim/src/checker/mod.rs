@@ -8,6 +8,7 @@ mod ages;
 mod claims;
 mod commit;
 mod history;
+mod idempotency;
 mod reply;
 mod scan;
 
@@ -136,6 +137,12 @@ fn read_operation_id(value: &[u8]) -> Option<OperationId> {
 }
 
 impl GroupModel {
+    /// Returns whether `request` may have had two outcomes, because its idempotency key has expired in between.
+    fn is_key_reused(&self, request: &Request) -> bool {
+        let Request::Append(append) = request else { return false };
+        self.histories.values().any(|history| history.idempotency_keys.count_bindings(&append.idempotency_key) > 1)
+    }
+
     fn get_newest_history(&self) -> (Generation, &History) {
         let (generation, history) = self.histories.last_key_value().expect("generation 1 always exists");
         (*generation, history)

@@ -9,6 +9,7 @@ use twinlog_proto::v1::{
 };
 use twinlog_storage::ProducerId;
 
+use super::idempotency::KeyBounds;
 use super::scan::{check_scan, is_cursor_out_of_range};
 use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
 use crate::{
@@ -23,6 +24,7 @@ pub(crate) struct Attempt {
     generation: Generation,
     start_offset: u64,
     end_offset: u64,
+    key_bounds: KeyBounds,
 }
 
 /// A process's latest evidence that it is not isolated.
@@ -45,7 +47,14 @@ impl Checker {
         if operation.first_attempt.is_none_or(|(first_generation, _)| first_generation < generation) {
             operation.first_attempt = Some((generation, end_offset));
         }
-        Attempt { operation_id, arrival_time: now, generation, start_offset, end_offset }
+        Attempt {
+            operation_id,
+            arrival_time: now,
+            generation,
+            start_offset,
+            end_offset,
+            key_bounds: history.get_key_bounds(),
+        }
     }
 
     /// Checks the reply to `attempt`. The storage of the answering node must have been observed first.
@@ -63,11 +72,28 @@ impl Checker {
             }
             _ => check_success(group, operation, attempt, result, contact),
         };
-        verdict.map_err(|Violation { property, message }| {
-            let mut context = format!("{result:?} answers {:?}", operation.request);
-            context.truncate(context.floor_char_boundary(1500));
-            Violation { property, message: format!("group {}: {message}; {context}", operation.group) }
-        })
+        verdict.and_then(|()| check_idempotency_key(group, &operation.request, attempt, result)).map_err(
+            |Violation { property, message }| {
+                let mut context = format!("{result:?} answers {:?}", operation.request);
+                context.truncate(context.floor_char_boundary(1500));
+                Violation { property, message: format!("group {}: {message}; {context}", operation.group) }
+            },
+        )
+    }
+}
+
+fn check_idempotency_key(
+    group: &GroupModel,
+    request: &Request,
+    attempt: &Attempt,
+    result: &CallResult,
+) -> Result<(), Violation> {
+    let (generation, history) = group.get_newest_history();
+    match request {
+        Request::Append(append) if !append.idempotency_key.is_empty() && generation == attempt.generation => {
+            history.check_keyed_result(append, attempt.key_bounds, result)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -108,7 +134,7 @@ fn check_success(
         }
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
-            check_get(history, request, reply)
+            check_get(history, request, reply, min_start_offset)
         }
         (Request::Scan(request), CallResult::Scan(reply)) => {
             check_scan(history, request, reply, min_end_offset..=history.get_end_offset())
@@ -141,7 +167,7 @@ fn check_append(
     request: &AppendRequest,
     reply: &AppendReply,
 ) -> Result<(), Violation> {
-    let expected = history.evaluate_append(request, reply.first_offset).unwrap_or_default();
+    let expected = history.evaluate_append(request, history.get_state_before(reply.first_offset)).unwrap_or_default();
     let committed = history.records.get(reply.first_offset as usize..).unwrap_or_default();
     let has_same_contents = |(committed, expected): (&Record, &Record)| {
         (&committed.key, &committed.value, committed.tombstone) == (&expected.key, &expected.value, expected.tombstone)
@@ -162,10 +188,17 @@ fn check_append(
     Ok(())
 }
 
-fn check_get(history: &History, request: &GetRequest, reply: &GetReply) -> Result<(), Violation> {
-    let expected: Vec<_> = request.keys.iter().map(|key| history.find_latest_record(key, reply.end_offset)).collect();
-    let is_equal = reply.results.iter().map(|result| result.record.as_ref()).eq(expected.iter().copied());
-    require!(is_equal, Linearizability, "the latest records at end_offset are {expected:?}");
+fn check_get(
+    history: &History,
+    request: &GetRequest,
+    reply: &GetReply,
+    min_start_offset: u64,
+) -> Result<(), Violation> {
+    let states = history.list_states(reply.end_offset).filter(|state| state.start_offset >= min_start_offset);
+    let find_records = |state| request.keys.iter().map(|key| history.find_live_record(key, state)).collect::<Vec<_>>();
+    let expected: Vec<_> = states.map(find_records).collect();
+    let records = reply.results.iter().map(|result| result.record.as_ref()).collect();
+    require!(expected.contains(&records), Linearizability, "the latest records at end_offset are one of {expected:?}");
     Ok(())
 }
 
@@ -185,12 +218,30 @@ fn check_read(
     );
     let is_within_limit = request.max_records == 0 || reply.records.len() <= request.max_records as usize;
     require!(is_within_limit, Linearizability, "the reply exceeds max_records");
+    check_append_boundaries(history, request, reply)?;
     require!(
         reply.two_copy_offset <= reply.end_offset
             && reply.two_copy_offset.checked_sub(1).is_none_or(|offset| count_copies(group, history, offset) > 1),
         Durability,
         "a record below two_copy_offset has one copy"
     );
+    Ok(())
+}
+
+/// Checks that a read ends inside an append only if its own limits are below the first one, and says so.
+fn check_append_boundaries(history: &History, request: &ReadRequest, reply: &ReadReply) -> Result<(), Violation> {
+    let is_boundary = |offset: u64| offset == history.get_end_offset() || history.append_indexes.contains_key(&offset);
+    let end_offset = request.from_offset + reply.records.len() as u64;
+    let is_cut = |offset| !reply.records.is_empty() && !is_boundary(offset);
+    require!(
+        reply.starts_inside_append == is_cut(request.from_offset) && reply.incomplete == is_cut(end_offset),
+        Linearizability,
+        "the marks of the reply do not match the boundaries of the appends"
+    );
+    let is_limited = request.max_bytes > 0 || reply.records.len() == request.max_records as usize;
+    let is_in_first_append = reply.records.iter().all(|record| !record.last_in_append);
+    require!(!reply.incomplete || (is_limited && is_in_first_append), Linearizability, "the reply cuts an append");
+    require!(is_boundary(reply.two_copy_offset), Linearizability, "two_copy_offset is inside an append");
     Ok(())
 }
 
@@ -202,7 +253,9 @@ fn check_error(
     error: &Error,
 ) -> Result<(), Violation> {
     require!(
-        operation.committed_offset.is_none() || (operation.possible_attempt_count > 0 && !error.logged),
+        operation.committed_offset.is_none()
+            || (operation.possible_attempt_count > 0 && !error.logged)
+            || group.is_key_reused(request),
         RequestOutcome,
         "the request is committed at offset {:?}",
         operation.committed_offset
@@ -214,6 +267,11 @@ fn check_error(
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),
         // A forced recovery during the call invalidates the bounds of the attempt.
         _ if generation != attempt.generation => true,
+        (ErrorCode::IdempotencyMismatch, Request::Append(request)) if request.idempotency_key.is_empty() => {
+            history.is_sequence_mismatched(request)
+        }
+        // `check_idempotency_key` justifies these.
+        (_, Request::Append(request)) if !request.idempotency_key.is_empty() => true,
         (ErrorCode::ConditionFailed, Request::Append(request)) => {
             is_refusal_justified(history, operation, attempt, request, error, Refusal::Condition(error.failed_index))
         }
@@ -255,5 +313,6 @@ fn is_refusal_justified(
     };
     (request.producer_id.is_empty() || (error.logged && is_logged))
         && (min_end_offset..=history.get_end_offset())
-            .any(|offset| history.evaluate_append(request, offset) == Err(refusal))
+            .flat_map(|offset| history.list_states(offset))
+            .any(|state| history.evaluate_append(request, state) == Err(refusal))
 }
