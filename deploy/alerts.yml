@@ -37,6 +37,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, is not ready or misses a peer. One more failure stops every failover."
 
+      - alert: TwinlogWitnessStoreLost
+        expr: twinlog_store_lost == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds the witness store empty or rolled back, so no group can fail over."
+
+      - alert: TwinlogNodeInactive
+        expr: twinlog_inactive == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} serves nothing: it may be a copy of a node. Its log says why."
+
       - alert: TwinlogReplicasBlocked
         expr: twinlog_replicas_blocked > 0
         for: 5m

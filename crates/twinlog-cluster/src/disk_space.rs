@@ -13,13 +13,13 @@ use crate::status::{GroupReplicas, find_leader};
 const HEADROOM_DIVISOR: i64 = 4;
 
 /// Returns whether the node refuses appends for lack of space.
-pub(crate) fn is_disk_full(status: &NodeStatus) -> bool {
+fn is_disk_full(status: &NodeStatus) -> bool {
     // Release 0.1.0 reports only the gauge.
     status.disk_space.map_or(status.gauges.get("storage_disk_full") == Some(&1), |space| space.full)
 }
 
 /// Returns whether the node is full, or has refused the data of a replica.
-fn is_short_of_space(status: &NodeStatus) -> bool {
+pub(crate) fn is_short_of_space(status: &NodeStatus) -> bool {
     is_disk_full(status) || status.disk_space.is_some_and(|space| space.refused_replica_count > 0)
 }
 

@@ -135,6 +135,7 @@ pub fn build_initial_metadata(
     let mut store_id_hasher = Xxh3::with_seed(group_count.into());
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
+        generations: Default::default(),
         format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),

@@ -141,7 +141,8 @@ fn plan_group_recovery(
     let last_generation = superseding_generations.filter(|_| !holds_entries(&keep_node_id)).fold(generation, u64::max);
     Ok(RecoveryPlan {
         group,
-        new_generation: last_generation + 1,
+        // The metadata remembers a generation whose replicas and register are lost.
+        new_generation: last_generation.max(metadata.get_generation(group)) + 1,
         kept_replica: extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id)),
         retired_replicas: extents
             .filter(|extent| extent.node_id != keep_node_id || extent.generation < last_generation)

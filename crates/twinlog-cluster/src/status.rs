@@ -8,7 +8,7 @@ use std::{
 use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
 
-use crate::disk_space::{SpaceLedger, is_disk_full, list_space_remarks};
+use crate::disk_space::{SpaceLedger, is_short_of_space, list_space_remarks};
 use crate::node_health::{NodeFault, find_node_faults};
 use crate::upgrade::{can_finalize_upgrade, find_format_version};
 
@@ -67,9 +67,13 @@ pub struct NodeSummary {
     pub fault: Option<NodeFault>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
+    /// Why the node treats the external store as lost (R13, R17). Otherwise empty.
+    pub store_loss_reason: String,
+    /// Why the process takes no part in its groups (R17). Otherwise empty.
+    pub inactive_reason: String,
     /// Why it failed, if the node says so.
     pub store_error: String,
-    /// True while the node refuses appends for lack of disk space.
+    /// True while the node refuses appends, or the data of a replica, for lack of disk space.
     pub is_disk_full: bool,
     /// The bytes that the node can store before its disk is full. If negative, the bytes that must be freed.
     pub spare_disk_bytes: Option<i64>,
@@ -273,7 +277,9 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             fault: faults.remove(&node.node_id),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
             store_error: status.map(|status| status.store_error.clone()).unwrap_or_default(),
-            is_disk_full: status.is_some_and(is_disk_full),
+            store_loss_reason: status.map(|status| status.store_loss_reason.clone()).unwrap_or_default(),
+            inactive_reason: status.map(|status| status.inactive_reason.clone()).unwrap_or_default(),
+            is_disk_full: status.is_some_and(is_short_of_space),
             spare_disk_bytes: status.and_then(|status| status.disk_space).map(|space| space.spare_bytes),
             damaged_replica_count: status
                 .iter()
@@ -310,7 +316,12 @@ fn find_committing_nodes(
     }
     let can_commit_alone = |node_id: &u32| {
         replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.register_invalid)
-            && nodes.get(node_id).is_some_and(|node| !node.is_store_unreachable && node.fault.is_none())
+            && nodes.get(node_id).is_some_and(|node| {
+                !node.is_store_unreachable
+                    && node.fault.is_none()
+                    && node.store_loss_reason.is_empty()
+                    && node.inactive_reason.is_empty()
+            })
     };
     let pair = &leader.pair_node_ids;
     pair.iter()
@@ -337,14 +348,19 @@ fn explain_unavailable_group(
         Some(replica) => format!("node {node_id}: {}", replica.blocked_reason),
     };
     let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
+    let list_nodes = || node_ids.iter().filter_map(|node_id| nodes.get(node_id));
     let recovery_advice = "run `twinlog cluster recover --group GROUP --keep-node NODE --dry-run`";
     let action = if replicas.values().any(|replica| replica.commit_stalled) {
         "check the disks of these nodes; the group continues by itself once they work, and needs no recovery".to_owned()
-    } else if node_ids.iter().filter_map(|node_id| nodes.get(node_id)).any(|node| node.is_store_unreachable) {
+    } else if list_nodes().any(|node| node.is_store_unreachable) {
         "restore the nodes' access to the witness store; if its data is lost, run `twinlog cluster rebuild-store`"
             .to_owned()
-    } else if replicas.values().any(|replica| replica.register_invalid) {
+    } else if list_nodes().any(|node| !node.store_loss_reason.is_empty())
+        || replicas.values().any(|replica| replica.register_invalid)
+    {
         format!("run `twinlog cluster rebuild-store` once; if the group stays unavailable, {recovery_advice}")
+    } else if let Some(node) = list_nodes().find(|node| !node.inactive_reason.is_empty()) {
+        format!("node {} is inactive: {}", node.node_id, node.inactive_reason)
     } else if !unreachable_node_ids.is_empty() {
         format!("start or reconnect the nodes {unreachable_node_ids:?}; if their storage is lost, {recovery_advice}")
     } else if replicas.values().all(|replica| replica.blocked_reason.is_empty()) && replicas.len() > 1 {

@@ -3,6 +3,7 @@
 //! The operator's side writes no register. Each leader creates its own, once both replicas have
 //! committed a paired subterm that names the new store identity.
 
+use twinlog_consensus::StoreId;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::StoredMetadata;
 
@@ -30,7 +31,8 @@ pub enum StoreCondition {
 
 impl ClusterEditor {
     /// Compares the store with `cached_metadata`, the newest copy on any node. A backup with current
-    /// metadata can hold outdated registers, which only the operator knows and states with `is_restored`.
+    /// metadata can hold outdated registers. A node that detects that deletes the store's identity (R17), and the
+    /// operator can state it with `is_restored`.
     pub async fn check_store(
         &self,
         cached_metadata: &ClusterMetadata,
@@ -40,7 +42,11 @@ impl ClusterEditor {
             Some(stored) if stored.metadata.cluster_id != cached_metadata.cluster_id => {
                 Err(ClusterError::new_store_initialized(&stored.metadata))
             }
-            Some(stored) if !is_restored && stored.metadata.version >= cached_metadata.version => {
+            Some(stored)
+                if !is_restored
+                    && stored.metadata.version >= cached_metadata.version
+                    && self.witness.has_identity(StoreId(stored.metadata.store_id)).await? =>
+            {
                 Ok(StoreCondition::Current(stored.metadata))
             }
             stored => Ok(StoreCondition::Lost(stored)),

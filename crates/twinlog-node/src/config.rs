@@ -45,7 +45,7 @@ pub struct NodeConfig {
     pub fault_file: Option<PathBuf>,
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
-    /// Declares that the data directory was restored from a copy (R10). It applies to one start, so it is only a flag.
+    /// Declares that the data directory was restored from a copy (R10). It applies to one restore, so it is only a flag.
     #[serde(skip)]
     pub is_old_disk: bool,
     /// The mean time between two checks of the store for newer cluster metadata.

@@ -115,6 +115,7 @@ impl NodeContext {
         let mut status = NodeStatus::default();
         if let Some(Err(cause)) = self.metadata.get_current().map(|metadata| self.metadata.check_address(&metadata)) {
             status.inactive_reason = cause;
+            status.gauges.insert("inactive".into(), 1);
         } else if self.metadata.get_current().is_some() {
             match self.execute_admin_request(AdminRequest::GetNodeStatus(request)).await? {
                 AdminReply::NodeStatus(reply) => status = *reply,

@@ -9,14 +9,13 @@ use std::{
 
 use tokio::sync::watch;
 use twinlog_net::fault::FaultFile;
-use twinlog_storage::{
-    DiskFaults, DiskStatus, FaultyFileSystem, OpenOptions, RealFileSystem, Recovery, SharedFileSystem, Storage,
-};
+use twinlog_storage::{DiskFaults, FaultyFileSystem, OpenOptions, RealFileSystem, Recovery, SharedFileSystem, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     NodeConfig, NodeError,
     data_directory::check_directory_owner,
+    old_disk_flag::apply_old_disk_flag,
     watched_file_system::{DiskActivity, WatchedFileSystem},
 };
 
@@ -42,11 +41,9 @@ pub(crate) fn open_storage(
         file_system = Arc::new(FaultyFileSystem::new(file_system, disk_faults));
     }
     let file_system = Arc::new(WatchedFileSystem::new(file_system, activity));
+    let boot_id = options.boot_id;
     let (storage, mut recovery) = Storage::open(file_system, config.storage.create_storage_config(), options)?;
-    if config.is_old_disk {
-        recovery.disk_status = DiskStatus::Old;
-        recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::Old);
-    }
+    apply_old_disk_flag(config, boot_id, &storage, &mut recovery)?;
     Ok((storage, recovery))
 }
 

@@ -10,7 +10,7 @@ use std::{
 use foldhash::fast::FixedState;
 use slab::Slab;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, sleep},
 };
 use twinlog_consensus::{MonotonicTime, NodeId};
@@ -23,6 +23,7 @@ use crate::{
     budget::Charge,
     context::{NodeContext, SINGLE_CALL_CLIENT_ID},
     event::Event,
+    generations::{Generations, record_generations},
     peer::PeerTransport,
     storage_workers::StorageWorkers,
 };
@@ -60,6 +61,7 @@ pub(crate) struct EventLoop {
     peer_node_ids: Vec<NodeId>,
     storage_workers: StorageWorkers,
     witness: Witness,
+    generation_requests: watch::Sender<Generations>,
     streams: HashMap<ClientId, mpsc::UnboundedSender<Vec<CallReply>>, FixedState>,
     /// By call ID.
     single_calls: Slab<(oneshot::Sender<call_reply::Result>, Charge)>,
@@ -69,7 +71,11 @@ pub(crate) struct EventLoop {
 
 impl EventLoop {
     pub fn new(shard: Shard, clock: Clock, context: Arc<NodeContext>, peers: PeerTransport, witness: Witness) -> Self {
+        // The task ends when the sender is dropped.
+        let (generation_requests, receiver) = watch::channel(Generations::new());
+        tokio::spawn(record_generations(witness.clone(), context.metadata.clone(), receiver));
         Self {
+            generation_requests,
             shard,
             clock,
             storage_workers: StorageWorkers::new(&context.events),
@@ -156,9 +162,21 @@ impl EventLoop {
             Output::Replies { client_id, replies } => self.deliver_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
-            Output::RegisterBatch(batch) => {
+            Output::RegisterBatch { batch, ticket } => {
                 let witness = self.witness.clone();
-                self.spawn_for_input(async move { Input::RegisterBatchCompleted(witness.execute_batch(batch).await) });
+                self.spawn_for_input(async move {
+                    let (result, reading) = witness.execute_checked_batch(batch, ticket.key).await;
+                    Input::RegisterBatchCompleted { result, ticket, reading }
+                });
+            }
+            Output::RecordCall { ticket, request } => {
+                let witness = self.witness.clone();
+                self.spawn_for_input(async move {
+                    Input::RecordCallCompleted {
+                        ticket,
+                        reading: witness.execute_record_call(ticket.key, request).await,
+                    }
+                });
             }
             Output::Probe(probe_id) => {
                 let witness = self.witness.clone();
@@ -172,6 +190,7 @@ impl EventLoop {
             }
             Output::CloseLink { link_id } => drop(self.peers.close_link(link_id, "this node closed it")),
             Output::RefreshMetadata => self.context.metadata.request_refresh(),
+            Output::RecordGenerations(generations) => drop(self.generation_requests.send_replace(generations)),
             Output::AdminReply { request_id, reply } => {
                 if let Some(sender) = self.admin_requests.try_remove(request_id as usize) {
                     let _cancelled = sender.send(reply);

@@ -194,7 +194,8 @@ impl MetadataCache {
     /// Does what a failover needs: a read, and a write unless one has succeeded within `max_write_age`.
     async fn use_store(self: &Arc<Self>, witness: &Witness, max_write_age: Duration) -> Result<(), String> {
         self.refresh_from_store(witness).await?;
-        if self.get_current().is_none() {
+        // A copy at another address must not write the store.
+        if self.get_current().is_none_or(|metadata| self.check_address(&metadata).is_err()) {
             return Ok(());
         }
         let result = witness.check_writes(self.node_id, max_write_age).await;

@@ -279,6 +279,7 @@ impl ShardLauncher {
         let setup = ShardSetup {
             scheduler_config: self.config.witness.get_scheduler_config(),
             probe_config: self.config.witness.get_probe_config(),
+            record_schedule: self.config.witness.get_record_schedule(),
             config: self.config.shard,
             process_id: ProcessId { replica_id: ReplicaId { node_id, storage_id: identity.storage_id }, boot_id },
             random_seed: rand::random(),

@@ -1,5 +1,7 @@
 //! The map from keys to groups, and lookups in the cluster metadata.
 
+use std::collections::BTreeMap;
+
 use crate::v1::{ClusterMetadata, GroupPlacement, HashRangeMap, NodeDescriptor};
 
 /// Returns the hash by which `key` is routed: XXH3-64 with seed 0. It never changes.
@@ -44,6 +46,19 @@ impl ClusterMetadata {
     pub fn find_node(&self, node_id: u32) -> Option<&NodeDescriptor> {
         let has_id = |node: &&NodeDescriptor| node.node_id == node_id;
         self.nodes.get(node_id as usize).filter(has_id).or_else(|| self.nodes.iter().find(has_id))
+    }
+
+    /// Returns the newest generation of `group` that has been recorded. The group can be in a later one.
+    pub fn get_generation(&self, group: u32) -> u64 {
+        self.generations.get(&group).copied().unwrap_or(1)
+    }
+
+    /// Records those of `generations` that are newer than the recorded ones. Returns whether there was one.
+    pub fn raise_generations(&mut self, generations: &BTreeMap<u32, u64>) -> bool {
+        let mut newer_generations = generations.clone();
+        newer_generations.retain(|group, generation| *generation > self.get_generation(*group));
+        self.generations.extend(&newer_generations);
+        !newer_generations.is_empty()
     }
 }
 

@@ -52,6 +52,9 @@ impl Shard {
     /// Starts a forced recovery (R12). If both copies are lost, a node of the placement recovers an empty log.
     fn recover_replica(&mut self, request: api::RecoverReplicaRequest) -> Result<GroupId, api::Error> {
         let group_id = GroupId(request.group);
+        if let Some(loss) = self.get_record_keeper().get_store_loss() {
+            return Err(api::Error::invalid_argument(format!("group {group_id} cannot be recovered yet: {loss}")));
+        }
         // Without a replica that may serve again, the group restarts empty.
         if self.host.is_placed_here(group_id) {
             let generation = Generation(request.minimum_generation);

@@ -1,10 +1,11 @@
 //! The inputs and outputs of a [`Shard`](crate::Shard).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::{BootId, MonotonicTime, NodeId, StorageId};
+use twinlog_consensus::{BootId, MonotonicTime, NodeId, RecordReading, RecordRequest, RecordTicket, StorageId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Job, JobResult};
 use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
@@ -67,7 +68,17 @@ pub enum Input {
     StorageJobCompleted(JobResult),
     /// The time that the oldest file operation of any job has taken so far. It holds until the next such input.
     DiskStall(Duration),
-    RegisterBatchCompleted(BatchResult),
+    /// `reading` is `None` if the record could not be read.
+    RegisterBatchCompleted {
+        result: BatchResult,
+        ticket: RecordTicket,
+        reading: Option<RecordReading>,
+    },
+    /// `reading` is `None` if the call has failed.
+    RecordCallCompleted {
+        ticket: RecordTicket,
+        reading: Option<RecordReading>,
+    },
     ProbeCompleted {
         probe_id: ProbeId,
         is_answered: bool,
@@ -101,10 +112,20 @@ pub enum Output {
         link_id: LinkId,
     },
     StorageJob(Job),
-    RegisterBatch(RegisterBatch),
+    /// The driver reads the record that `ticket` names in the same request (R17).
+    RegisterBatch {
+        batch: RegisterBatch,
+        ticket: RecordTicket,
+    },
+    RecordCall {
+        ticket: RecordTicket,
+        request: RecordRequest,
+    },
     Probe(ProbeId),
-    /// A peer has newer metadata, so the driver fetches it now.
+    /// There may be newer metadata, so the driver fetches it now.
     RefreshMetadata,
+    /// The driver tries to raise the generations of these groups in the stored metadata (R12).
+    RecordGenerations(BTreeMap<u32, u64>),
     AdminReply {
         request_id: u64,
         reply: Result<AdminReply, api::Error>,

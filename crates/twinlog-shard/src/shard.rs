@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use twinlog_consensus::{GroupId, MonotonicTime, ProcessId, RegisterReply, Replica, ReplicaId, StoreId};
+use twinlog_consensus::{GroupId, MonotonicTime, ProcessId, RecordKeeper, RegisterReply, Replica, ReplicaId, StoreId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Event, Storage, WriteSequence};
 
+use crate::generations::GenerationCheck;
 use crate::group_table::GroupTable;
 use crate::host::Host;
 use crate::maintenance::MaintenanceState;
+use crate::node_record::NodeRecordDriver;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::shutdown::Lifecycle;
 use crate::{Input, MAX_FRAME_BYTES, Now, Output};
@@ -25,6 +27,8 @@ pub struct Shard {
     pub(crate) groups: GroupTable,
     pub(crate) next_tick_at: MonotonicTime,
     pub(crate) maintenance: MaintenanceState,
+    pub(crate) node_record: NodeRecordDriver,
+    pub(crate) generation_check: GenerationCheck,
     /// Operator requests that are answered with a replica's status once a write is durable.
     pub(crate) durable_admin_replies: VecDeque<(WriteSequence, u64, GroupId)>,
 }
@@ -50,10 +54,11 @@ impl Shard {
                 self.handle_storage_events();
             }
             Input::DiskStall(duration) => self.host.peers.record_disk_stall(duration),
-            Input::RegisterBatchCompleted(result) => self.host.registers.complete_batch(now.monotonic, result),
-            Input::ProbeCompleted { probe_id, is_answered } => {
-                self.host.probes.complete_probe(now.monotonic, probe_id, is_answered);
+            Input::RegisterBatchCompleted { result, ticket, reading } => {
+                self.handle_register_batch(result, ticket, reading)
             }
+            Input::RecordCallCompleted { ticket, reading } => self.handle_record_reply(ticket, reading),
+            Input::ProbeCompleted { probe_id, is_answered } => self.handle_probe_result(probe_id, is_answered),
             Input::Metadata(metadata) => self.handle_metadata(metadata),
             Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),
             Input::BeginShutdown => self.begin_shutdown(),
@@ -79,7 +84,7 @@ impl Shard {
             (!host.ready_groups.is_empty()).then_some(host.now.monotonic),
             host.replica_deadlines.first().map(|(deadline, _)| *deadline),
             host.storage.get_next_deadline(),
-            host.registers.get_next_deadline(),
+            if self.get_record_keeper().may_call_registers() { host.registers.get_next_deadline() } else { None },
             host.probes.get_next_deadline(),
             self.get_next_suspicion_deadline(),
             self.get_next_catch_up_deadline(),
@@ -90,6 +95,11 @@ impl Shard {
     /// Returns the node's storage, for checkers.
     pub fn get_storage(&self) -> &Storage {
         &self.host.storage
+    }
+
+    /// Returns the state of R17.
+    pub fn get_record_keeper(&self) -> &RecordKeeper {
+        self.node_record.get_keeper()
     }
 
     /// Returns the node's replica of a group, for checkers.
@@ -108,6 +118,7 @@ impl Shard {
         // A running process polls at least once per heartbeat interval.
         if elapsed > self.host.config.heartbeat_interval * 3 / 2 {
             self.handle_own_pause(elapsed - self.host.config.heartbeat_interval);
+            self.node_record.handle_pause(now.monotonic, elapsed);
         }
     }
 
@@ -128,6 +139,7 @@ impl Shard {
         self.run_catch_up();
         self.release_replies_after_probes();
         self.advance_shutdown();
+        self.advance_node_record();
         if self.host.peers.is_outdated {
             self.update_needed_peers(self.host.config.startup_grace);
         }
@@ -145,6 +157,7 @@ impl Shard {
         self.check_links();
         self.expire_calls();
         self.reconcile_unsettled_groups();
+        self.check_generations();
         self.run_maintenance();
         if self.host.lifecycle.is_serving() {
             self.host.event_log.write_due_events(self.host.now.monotonic);
@@ -200,8 +213,11 @@ impl Shard {
             host.counters.witness_probes += 1;
             host.outputs.push(Output::Probe(probe_id));
         }
-        while let Some(batch) = host.registers.poll_batch(host.now.monotonic) {
-            host.outputs.push(Output::RegisterBatch(batch));
+        let keeper = self.node_record.get_keeper();
+        while keeper.may_call_registers()
+            && let Some(batch) = host.registers.poll_batch(host.now.monotonic)
+        {
+            host.outputs.push(Output::RegisterBatch { batch, ticket: keeper.create_ticket(host.now.monotonic) });
         }
     }
 
@@ -261,6 +277,8 @@ impl Shard {
         let previous = mem::replace(&mut self.host.metadata, metadata);
         let host = &mut self.host;
         host.adopt_metadata_format_version();
+        self.node_record.update_config(host);
+        self.generation_check.request_check();
         host.log_retention_change(&previous);
         host.probes.set_node_count(host.metadata.nodes.len());
         host.peers.is_outdated = true;

@@ -8,6 +8,8 @@ use crate::{Output, Shard};
 
 /// A stopped node keeps answering `NOT_LEADER` for this long, so that calls in flight get a definite outcome.
 const REDIRECT_DURATION: Duration = Duration::from_millis(100);
+/// It then waits at most this long for the last write of its record (R17).
+const LAST_RECORD_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The phases of a node process, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,11 +51,15 @@ impl Shard {
             Lifecycle::Stopping { deadline } if now >= deadline || !self.is_handover_in_progress() => {
                 self.log_groups_without_successor();
                 self.host.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
+                self.node_record.begin_stop();
                 let host = &mut self.host;
                 self.groups.for_each_group(|group| group.refuse_parked_calls(host));
                 self.report_to_peers();
             }
-            Lifecycle::Redirecting { deadline } if now >= deadline => {
+            Lifecycle::Redirecting { deadline }
+                if now >= deadline + LAST_RECORD_TIMEOUT
+                    || (now >= deadline && self.node_record.is_stop_recorded()) =>
+            {
                 self.host.lifecycle = Lifecycle::Stopped;
                 self.host.outputs.push(Output::ShutdownCompleted);
             }

@@ -10,11 +10,12 @@ use twinlog_consensus::{
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
-use twinlog_witness::{ProbeConfig, ProbeScheduler, RegisterScheduler, SchedulerConfig};
+use twinlog_witness::{ProbeConfig, ProbeScheduler, RecordSchedule, RegisterScheduler, SchedulerConfig};
 
 use crate::group::Group;
 use crate::hard_state::{decode_hard_state, encode_hard_state};
 use crate::host::Host;
+use crate::node_record::NodeRecordDriver;
 use crate::shutdown::Lifecycle;
 use crate::time::{NodeClock, find_stored_timestamp_ms};
 use crate::{Now, Shard, ShardConfig};
@@ -28,6 +29,7 @@ pub struct ShardSetup {
     pub config: ShardConfig,
     pub scheduler_config: SchedulerConfig,
     pub probe_config: ProbeConfig,
+    pub record_schedule: RecordSchedule,
     pub process_id: ProcessId,
     /// Determines jitter and nonces.
     pub random_seed: u64,
@@ -45,7 +47,7 @@ impl Shard {
     pub fn new(setup: ShardSetup, now: Now) -> Self {
         let mut random = SmallRng::seed_from_u64(setup.random_seed);
         let stored_timestamp_ms = find_stored_timestamp_ms(&setup.storage, &setup.replicas);
-        let host = Host {
+        let mut host = Host {
             clock: NodeClock::new(now, setup.config.max_clock_offset, stored_timestamp_ms),
             registers: RegisterScheduler::new(setup.scheduler_config, random.next_u64()),
             probes: ProbeScheduler::new(setup.probe_config, setup.metadata.nodes.len()),
@@ -71,14 +73,16 @@ impl Shard {
             leadership_transfer_budget: 0,
             replica_outputs: Default::default(),
         };
+        host.adopt_metadata_format_version();
         let mut shard = Self {
+            node_record: NodeRecordDriver::new(&mut host, setup.record_schedule, setup.disk_status),
             host,
             groups: Default::default(),
             next_tick_at: now.monotonic,
             maintenance: Default::default(),
+            generation_check: Default::default(),
             durable_admin_replies: Default::default(),
         };
-        shard.host.adopt_metadata_format_version();
         let grace_factor = if setup.replicas.is_empty() { INITIAL_GRACE_FACTOR } else { 1 };
         for mut replica in setup.replicas {
             replica.disk_status = replica.disk_status.max(setup.disk_status);

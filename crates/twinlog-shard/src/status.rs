@@ -32,7 +32,11 @@ impl Shard {
             ("witness_cas", witness.cas_count),
             ("witness_unknown", witness.unknown_count),
         ];
+        let keeper = self.get_record_keeper();
         let gauges = [
+            ("record_counter", keeper.get_confirmed_counter()),
+            ("inactive", keeper.get_inactive_reason().is_some().into()),
+            ("store_lost", keeper.get_store_loss().is_some().into()),
             ("pending_call_bytes", host.calls.pending_bytes as u64),
             ("witness_queued_calls", witness.queued_calls as u64),
             ("witness_calls_in_flight", witness.calls_in_flight as u64),
@@ -48,6 +52,8 @@ impl Shard {
         api::NodeStatus {
             replicas,
             peers: peers.collect(),
+            inactive_reason: keeper.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
+            store_loss_reason: keeper.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),
             disk_stall_ms: host.peers.get_disk_stall().as_millis() as u64,
             disk_space: Some(api::DiskSpace {
                 full: host.storage.get_pressure().is_disk_full,

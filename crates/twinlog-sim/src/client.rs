@@ -232,7 +232,13 @@ impl Simulation {
 
     pub(crate) fn deliver_call(&mut self, operation_id: OperationId, node_id: u32) {
         let timeout_ms = if self.random.random_ratio(1, 20) { 1 } else { choose(&mut self.random, &[400, 3000]) };
-        self.deliver_call_with_timeout(operation_id, node_id, timeout_ms);
+        // A script asserts the result of its call, so that call must not expire by chance.
+        let is_scripted = self.clients.pending_operations.get(&operation_id).is_some_and(|pending| pending.is_scripted);
+        self.deliver_call_with_timeout(
+            operation_id,
+            node_id,
+            if is_scripted { timeout_ms.max(400) } else { timeout_ms },
+        );
     }
 
     pub(crate) fn deliver_call_with_timeout(&mut self, operation_id: OperationId, node_id: u32, timeout_ms: u32) {

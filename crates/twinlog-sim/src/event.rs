@@ -24,6 +24,8 @@ pub(crate) enum Event {
     StepProcess(ProcessKey),
     DeliverInput(ProcessKey, Input),
     RunJob(ProcessKey, Job),
+    /// Runs the process of this [`Fault::Copy`](crate::Fault::Copy), unless that fault has ended.
+    StepCopy(FaultId),
     PollMetadata(ProcessKey),
     DeliverMetadata {
         node_id: u32,

@@ -64,11 +64,19 @@ pub enum Fault {
     Wipe {
         node_id: u32,
     },
-    /// SIGKILL, and the disk of [`Simulation::back_up_disk`], if there is one. In the cases that R10
-    /// cannot detect, the operator starts the node with the flag for an old disk.
+    /// SIGKILL, and the disk of [`Simulation::back_up_disk`], if there is one. In the cases that neither R10
+    /// nor R17 can detect, the operator starts the node with the flag for an old disk.
     Rollback {
         node_id: u32,
         reboots: bool,
+    },
+    /// A reboot onto the disk of [`Simulation::back_up_disk`], and at the end another onto the disk that it replaced.
+    SwapDisk {
+        node_id: u32,
+    },
+    /// A second process at the node's address, on the disk of [`Simulation::back_up_disk`]. It reaches only the store.
+    Copy {
+        node_id: u32,
     },
     /// Every job that flushes takes `delay` longer.
     SlowDisk {
@@ -133,6 +141,8 @@ impl Fault {
             Self::Pause { .. } => "fault_pause",
             Self::Wipe { .. } => "fault_wipe",
             Self::Rollback { .. } => "fault_rollback",
+            Self::SwapDisk { .. } => "fault_swap_disk",
+            Self::Copy { .. } => "fault_copy",
             Self::SlowDisk { .. } => "fault_slow_disk",
             Self::SlowJobs { .. } => "fault_slow_jobs",
             Self::FullDisk { .. } => "fault_full_disk",
@@ -178,6 +188,13 @@ impl Simulation {
             }
             Fault::Wipe { node_id } => self.wipe_disk(node_id),
             Fault::Rollback { node_id, reboots } => self.roll_back_disk(node_id, reboots),
+            Fault::SwapDisk { node_id } => {
+                self.cut_power(node_id);
+                let node = &mut self.nodes[node_id as usize];
+                node.removed_disk = Some(node.file_system.save_image());
+                self.roll_back_disk(node_id, true);
+            }
+            Fault::Copy { node_id } => self.start_copy(fault_id, node_id),
             Fault::FullDisk { node_id, free_bytes } => self.take_disk_space(node_id, free_bytes),
             Fault::FlushError { node_id } => {
                 let node = &mut self.nodes[node_id as usize];
@@ -203,6 +220,13 @@ impl Simulation {
                     self.request_step(key, Duration::ZERO);
                 }
             }
+            Fault::SwapDisk { node_id } => {
+                if let Some(image) = self.nodes[node_id as usize].removed_disk.take() {
+                    self.replace_disk(node_id, image);
+                    self.cut_power(node_id);
+                }
+            }
+            Fault::Copy { node_id } => self.end_copy(fault_id, node_id),
             Fault::CrashDuringIo { node_id, .. } => self.nodes[node_id as usize].file_system.limit_operations(None),
             Fault::FullDisk { node_id, .. } => self.enlarge_undersized_disk(node_id),
             Fault::Kill { node_id }
@@ -224,11 +248,12 @@ impl Simulation {
     /// Copies the node's disk, for [`Fault::Rollback`].
     pub fn back_up_disk(&mut self, node_id: u32) {
         let node = &mut self.nodes[node_id as usize];
-        node.backup = node.is_formatted.then(|| node.file_system.save_image());
+        node.backup = node.is_formatted.then(|| node.record_progress.create_backup(node.file_system.save_image()));
     }
 
     fn lose_store(&mut self, contents: StoreContents) {
         self.store.contents = contents;
+        self.store.loss_count += 1;
         self.operator.is_store_lost = true;
     }
 
@@ -252,16 +277,22 @@ impl Simulation {
         self.replace_disk(node_id, DiskImage::default());
         let node = &mut self.nodes[node_id as usize];
         (node.backup, node.is_undetectably_old, node.is_formatted) = (None, false, false);
+        (node.removed_disk, node.record_progress) = Default::default();
     }
 
     fn roll_back_disk(&mut self, node_id: u32, reboots: bool) {
-        let Some(image) = self.nodes[node_id as usize].backup.clone() else { return self.exit_process(node_id) };
+        let Some(backup) = self.nodes[node_id as usize].backup.clone() else { return self.exit_process(node_id) };
         let is_undetectable = (0..self.config.group_count).any(|group| {
             self.store.may_name_alone(group as usize, NodeId(node_id))
                 || (0..self.config.node_count).any(|other_id| other_id != node_id && self.is_damaged(other_id, group))
         });
-        self.nodes[node_id as usize].is_undetectably_old |= is_undetectable;
-        self.replace_disk(node_id, image);
+        let is_shown_by_record = self.is_backup_outdated(node_id);
+        self.statistics.add_count(
+            "rollbacks_that_only_the_record_shows",
+            u64::from(is_undetectable && is_shown_by_record && reboots),
+        );
+        self.nodes[node_id as usize].is_undetectably_old |= is_undetectable && !is_shown_by_record;
+        self.replace_disk(node_id, backup.image);
         if reboots {
             self.cut_power(node_id);
         }

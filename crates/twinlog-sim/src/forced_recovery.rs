@@ -143,11 +143,19 @@ impl Simulation {
             let [first, second] = pair.get_members();
             first != second
                 && [first, second].into_iter().all(|member| {
-                    self.find_member(member, group).is_some_and(|replica| {
-                        get_verification(replica) == Verification::Verified && replica.get_status().pair == Some(pair)
-                    })
+                    !self.lacks_space_to_catch_up(member, group)
+                        && self.find_member(member, group).is_some_and(|replica| {
+                            get_verification(replica) == Verification::Verified
+                                && replica.get_status().pair == Some(pair)
+                        })
                 })
         })
+    }
+
+    /// Without a register, such a member's leader cannot commit the trim that would give it the space.
+    fn lacks_space_to_catch_up(&self, member: ReplicaId, group: u32) -> bool {
+        let storage = self.get_process(member.node_id.0).map(|process| process.shard.get_storage());
+        storage.is_some_and(|storage| storage.lacks_space_for_snapshot(twinlog_consensus::GroupId(group)))
     }
 
     fn find_member(&self, member: ReplicaId, group: u32) -> Option<&Replica> {

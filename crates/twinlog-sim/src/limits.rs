@@ -12,6 +12,12 @@ impl Simulation {
             Fault::EmptyStore => self.is_generation_lost(&StoreContents::new_empty(self.config.group_count), None),
             Fault::RestoreStore => (self.store.backup.as_ref())
                 .is_some_and(|backup| self.is_generation_lost(backup, None) || self.is_restore_undetectable(backup)),
+            Fault::Copy { node_id } => !self.is_backup_outdated(node_id),
+            // The disk that returns is outdated by what its copy did, which only the record shows.
+            Fault::SwapDisk { node_id } => {
+                let node = &self.nodes[node_id as usize];
+                !self.is_backup_outdated(node_id) || node.removed_disk.is_some() || node.is_undetectably_old
+            }
             _ => false,
         }
     }
@@ -21,8 +27,8 @@ impl Simulation {
         (0..).zip(&self.nodes).filter_map(move |(id, node)| Some((id, node.hard_states.get(&GroupId(group))?.as_ref())))
     }
 
-    /// Returns whether neither `store` nor a replica outside `lost_node_id` knows some group's newest generation, so
-    /// that a forced recovery would use it again (R12). A node that has left the cluster counts as lost.
+    /// Returns whether neither `store`, the metadata nor a replica outside `lost_node_id` knows some group's newest
+    /// generation, so that a forced recovery would use it again (R12). A removed node counts as lost.
     fn is_generation_lost(&self, store: &StoreContents, lost_node_id: Option<u32>) -> bool {
         (0..).zip(&store.registers).any(|(group, stored)| {
             let generations =
@@ -31,11 +37,13 @@ impl Simulation {
             let newest = generations().map(|(_, generation)| generation).fold(committed_generation, Ord::max);
             let stored_generation = stored.as_ref().map_or(Generation(1), |stored| stored.register.generation);
             let is_kept = |node_id| Some(node_id) != lost_node_id && self.get_metadata().find_node(node_id).is_some();
-            stored_generation < newest && !generations().any(|(id, generation)| generation == newest && is_kept(id))
+            let recorded_generation = Generation(self.get_metadata().get_generation(group));
+            stored_generation.max(recorded_generation) < newest
+                && !generations().any(|(id, generation)| generation == newest && is_kept(id))
         })
     }
 
-    /// Returns whether a replica would take an outdated register of `backup` for the current one (R13).
+    /// Returns whether a replica would take an outdated register of `backup` for the current one (R13, R17).
     fn is_restore_undetectable(&self, backup: &StoreContents) -> bool {
         let current_store_id = StoreId(self.get_metadata().store_id);
         (0..).zip(backup.registers.iter().zip(&self.store.contents.registers)).any(|(group, (restored, current))| {
@@ -48,7 +56,10 @@ impl Simulation {
             // Both members of a paired group hold every committed entry, so either may win with any register.
             let pair = self.find_pair(group);
             self.list_hard_states(group).any(|(node_id, hard_state)| {
-                !hard_state.is_some_and(has_seen_newer) && !pair.is_some_and(|pair| pair.contains(&node_id))
+                let progress = &self.nodes[node_id as usize].record_progress;
+                !progress.detects_restore(&backup.records, restored.register.store_id)
+                    && !hard_state.is_some_and(has_seen_newer)
+                    && !pair.is_some_and(|pair| pair.contains(&node_id))
             })
         })
     }

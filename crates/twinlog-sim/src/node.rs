@@ -13,13 +13,14 @@ use twinlog_shard::{Input, Lane, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
-use twinlog_witness::{ProbeConfig, SchedulerConfig};
+use twinlog_witness::{ProbeConfig, RecordSchedule, SchedulerConfig};
 
 use crate::{
     Fault, Simulation, Target, Violation,
     checker::{Attempt, Contact, NodeView, OperationId},
     event::{Event, ProcessKey},
     link::ConnectionId,
+    records::{DiskBackup, RecordProgress},
     store::StoreCall,
     violation::{require, violation},
 };
@@ -40,7 +41,10 @@ pub(crate) struct Node {
     pub is_powered: bool,
     pub storage_id: StorageId,
     /// A copy of the disk, for a rollback.
-    pub backup: Option<DiskImage>,
+    pub backup: Option<DiskBackup>,
+    /// The disk that a [`Fault::SwapDisk`] has taken out.
+    pub removed_disk: Option<DiskImage>,
+    pub record_progress: RecordProgress,
     /// Set once a process has started on the current disk.
     pub is_formatted: bool,
     /// Whether a crash in the middle of file operations is a power loss.
@@ -69,6 +73,8 @@ impl Default for Node {
             is_powered: true,
             storage_id: StorageId::default(),
             backup: None,
+            removed_disk: None,
+            record_progress: RecordProgress::default(),
             is_formatted: false,
             loses_power_at_crash: false,
             flush_error_count: 0,
@@ -197,6 +203,7 @@ impl Simulation {
             config: self.config.shard.clone(),
             scheduler_config: SchedulerConfig::default(),
             probe_config: ProbeConfig::default(),
+            record_schedule: RecordSchedule::default(),
             process_id,
             random_seed: self.random.random(),
             metadata: Arc::clone(&self.metadata_versions[&metadata_version]),
@@ -353,7 +360,7 @@ impl Simulation {
             }
         }
         self.update_damaged_groups(key.node_id);
-        Ok(())
+        self.observe_record_keeper(key.node_id)
     }
 
     fn perform_output(&mut self, key: ProcessKey, output: Output) -> Result<(), Violation> {
@@ -378,9 +385,11 @@ impl Simulation {
             }
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
             Output::StorageJob(job) => self.start_job(key, job),
-            Output::RegisterBatch(batch) => self.send_store_call(key, StoreCall::Batch(batch)),
+            Output::RegisterBatch { batch, ticket } => self.send_store_call(key, StoreCall::Batch(batch, ticket)),
+            Output::RecordCall { ticket, request } => self.send_store_call(key, StoreCall::Record(ticket, request)),
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
             Output::RefreshMetadata => self.refresh_metadata(node_id),
+            Output::RecordGenerations(generations) => self.record_generations(node_id, &generations),
             Output::AdminReply { request_id, reply } => self.operator.record_reply(request_id, reply),
             Output::ShutdownCompleted => self.exit_process(node_id),
             Output::Fatal(cause) => {

@@ -11,7 +11,7 @@ use twinlog_cluster::{
     ClusterStatus, MetadataChange, MoveGoal, MoveLimits, NodeReports, RecoveryPlan, RecoveryRequest,
     build_rebuilt_metadata, plan_moves, plan_recovery, summarize_reports,
 };
-use twinlog_consensus::Generation;
+use twinlog_consensus::{Generation, StoreId};
 use twinlog_proto::v1::{ClusterMetadata, Error, GetNodeStatusRequest};
 use twinlog_shard::{AdminReply, AdminRequest, Input};
 
@@ -162,6 +162,14 @@ impl Simulation {
         Ok(())
     }
 
+    /// Makes the edit of the metadata that a node asks for after a forced recovery.
+    pub(crate) fn record_generations(&mut self, node_id: u32, generations: &BTreeMap<u32, u64>) {
+        let mut metadata = ClusterMetadata::clone(self.get_metadata());
+        if self.is_connected(Target::Node(node_id), Target::Witness) && metadata.raise_generations(generations) {
+            self.commit_edit(metadata);
+        }
+    }
+
     pub(crate) fn commit_edit(&mut self, metadata: ClusterMetadata) {
         if !self.operator.is_store_lost {
             self.store_metadata(ClusterMetadata { version: metadata.version + 1, ..metadata });
@@ -172,6 +180,9 @@ impl Simulation {
     pub(crate) fn store_metadata(&mut self, metadata: ClusterMetadata) {
         let version = metadata.version;
         self.store.contents.metadata_version = Some(version);
+        if self.metadata_versions.values().all(|earlier| earlier.store_id != metadata.store_id) {
+            self.store.contents.records.create_identity(StoreId(metadata.store_id));
+        }
         self.metadata_versions.insert(version, Arc::new(metadata));
         for node_id in 0..self.config.node_count {
             if self.random.random_ratio(4, 5) {

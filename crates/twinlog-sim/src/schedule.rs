@@ -10,6 +10,7 @@ use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_consensus::BlockedReason;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{NodeInfo, NodeState};
+use twinlog_witness::RecordSchedule;
 
 use crate::{
     Fault, Simulation, SimulationConfig, Statistics, Target, Violation, clock::CLOCK_ERRORS_MS, config::choose,
@@ -48,6 +49,7 @@ enum Action {
     Move,
     Wipe,
     Rollback,
+    Copy,
     FlipBit,
     LoseStore,
     Recover,
@@ -91,7 +93,7 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     // The schedule has its own generator, so that a change to the product leaves a seed's faults as they are.
     let mut random = SmallRng::seed_from_u64(!seed);
     let config = SimulationConfig::draw(seed, &mut random);
-    let actions = draw_actions(&mut random);
+    let actions = draw_actions(seed, &mut random);
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
     let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
@@ -118,20 +120,25 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     Ok(RunSummary { simulated_time, statistics: simulation.take_statistics(), digest })
 }
 
-fn draw_actions(random: &mut SmallRng) -> Vec<Action> {
+fn draw_actions(seed: u64, random: &mut SmallRng) -> Vec<Action> {
     let mut actions: Vec<Action> = ACTION_PERCENTAGES
         .iter()
         .filter(|(_, percentage)| random.random_ratio(*percentage, 100))
         .map(|(action, _)| *action)
         .collect();
+    // This takes no random number, so that the other seeds keep their schedules.
+    if seed % 7 == 5 {
+        actions.push(Action::Copy);
+    }
     // Damaged data can be repaired only while the peer's copy survives.
     if actions.contains(&Action::FlipBit) {
-        actions
-            .retain(|action| !matches!(action, Action::Wipe | Action::Rollback | Action::Recover | Action::LoseStore));
+        actions.retain(|action| {
+            !matches!(action, Action::Wipe | Action::Rollback | Action::Copy | Action::Recover | Action::LoseStore)
+        });
     }
     // A disk from before the loss of the store has no register to be checked against (R10.1).
     if actions.contains(&Action::LoseStore) {
-        actions.retain(|action| *action != Action::Rollback);
+        actions.retain(|action| !matches!(action, Action::Rollback | Action::Copy));
     }
     actions.push(Action::Cut);
     actions
@@ -254,6 +261,7 @@ impl Schedule {
                 }
                 Fault::Rollback { node_id, reboots }
             }
+            Action::Copy => return self.start_old_copy(node_id),
             Action::FlipBit => {
                 // One node at most is ever corrupted, and only while its peers hold all its data.
                 let simulation = &self.simulation;
@@ -280,6 +288,21 @@ impl Schedule {
             }
             Action::Recover => return self.recover_group(),
         };
+        if !self.simulation.exceeds_limits(fault) {
+            self.simulation.inject_fault(fault, duration);
+        }
+        Ok(())
+    }
+
+    /// Starts a copy of the node's disk that is several record periods old, beside the node or in its place.
+    fn start_old_copy(&mut self, node_id: u32) -> Result<(), Violation> {
+        self.perform_action(Action::Cut)?;
+        self.wait()?;
+        self.simulation.back_up_disk(node_id);
+        self.simulation.run_for(RecordSchedule::default().min_period * 2)?;
+        let faults = [Fault::Copy { node_id }, Fault::SwapDisk { node_id }, Fault::Rollback { node_id, reboots: true }];
+        let fault = choose(&mut self.random, &faults);
+        let duration = self.draw_duration() * choose(&mut self.random, &[1, 10]);
         if !self.simulation.exceeds_limits(fault) {
             self.simulation.inject_fault(fault, duration);
         }

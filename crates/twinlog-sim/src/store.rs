@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinlog_consensus::{
-    Generation, NodeId, Register, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet, VersionedRegister,
+    Generation, NodeId, RecordRequest, RecordTicket, Register, RegisterReply, RegisterRequest, RegisterVersion,
+    ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
 use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
@@ -12,7 +13,11 @@ use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
 use crate::{
     Fault, Simulation, Target,
     event::{Event, ProcessKey},
+    records::RecordTable,
 };
+
+/// The record and the identity.
+const RECORD_OPERATION_COUNT: u64 = 2;
 
 /// The contents of the store. A clone is a backup.
 #[derive(Clone, Default)]
@@ -20,11 +25,12 @@ pub(crate) struct StoreContents {
     /// Indexed by group ID.
     pub registers: Vec<Option<VersionedRegister>>,
     pub metadata_version: Option<u64>,
+    pub records: RecordTable,
 }
 
 impl StoreContents {
     pub fn new_empty(group_count: u32) -> Self {
-        Self { registers: vec![None; group_count as usize], metadata_version: None }
+        Self { registers: vec![None; group_count as usize], ..Self::default() }
     }
 }
 
@@ -35,6 +41,8 @@ pub(crate) struct Store {
     /// For each group, the fences that were sent, each with its node and the version that it expects.
     sent_fences: Vec<Vec<(NodeId, RegisterVersion)>>,
     pub write_count: u64,
+    /// How often the store was emptied or restored. That restarts it, which drops the requests in flight.
+    pub loss_count: u32,
     /// The end of the work that a rate limit has queued.
     busy_until: Duration,
 }
@@ -42,12 +50,35 @@ pub(crate) struct Store {
 pub(crate) struct StoreRequest {
     process: ProcessKey,
     request_time: Duration,
+    loss_count: u32,
     call: StoreCall,
 }
 
 pub(crate) enum StoreCall {
-    Batch(RegisterBatch),
+    Batch(RegisterBatch, RecordTicket),
+    Record(RecordTicket, RecordRequest),
     Probe(ProbeId),
+}
+
+impl StoreCall {
+    fn create_failure(&self) -> Input {
+        match *self {
+            Self::Batch(RegisterBatch { id, .. }, ticket) => {
+                Input::RegisterBatchCompleted { result: BatchResult { id, replies: Vec::new() }, ticket, reading: None }
+            }
+            Self::Record(ticket, _) => Input::RecordCallCompleted { ticket, reading: None },
+            Self::Probe(probe_id) => Input::ProbeCompleted { probe_id, is_answered: false },
+        }
+    }
+
+    /// Returns how many operations of the call a rate limit counts.
+    fn count_operations(&self) -> u64 {
+        match self {
+            Self::Batch(batch, _) => batch.calls.len() as u64 + RECORD_OPERATION_COUNT,
+            Self::Record(..) => RECORD_OPERATION_COUNT,
+            Self::Probe(_) => 0,
+        }
+    }
 }
 
 impl Store {
@@ -90,7 +121,7 @@ impl Simulation {
 
     pub(crate) fn send_store_call(&mut self, process: ProcessKey, call: StoreCall) {
         let host = Target::Node(process.node_id);
-        if let StoreCall::Batch(batch) = &call {
+        if let StoreCall::Batch(batch, _) = &call {
             for (group_id, request) in &batch.calls {
                 if let RegisterRequest::CompareAndSwap { expected_version, register } = request {
                     let fence = get_lone_node(register).map(|node_id| (node_id, expected_version.clone()));
@@ -100,16 +131,10 @@ impl Simulation {
         }
         // Across a cut a call either fails early or stays unanswered. In both cases it can still be applied.
         if !self.is_connected(host, Target::Witness) && self.random.random() {
-            let failure = match &call {
-                StoreCall::Batch(batch) => {
-                    Input::RegisterBatchCompleted(BatchResult { id: batch.id, replies: Vec::new() })
-                }
-                StoreCall::Probe(probe_id) => Input::ProbeCompleted { probe_id: *probe_id, is_answered: false },
-            };
             let delay = self.draw_retransmission_delay();
-            self.schedule(delay, Event::DeliverInput(process, failure));
+            self.schedule(delay, Event::DeliverInput(process, call.create_failure()));
         }
-        let request = StoreRequest { process, request_time: self.now, call };
+        let request = StoreRequest { process, request_time: self.now, loss_count: self.store.loss_count, call };
         self.send_message(host, Target::Witness, Event::QueueStoreRequest(request));
     }
 
@@ -118,9 +143,9 @@ impl Simulation {
             Fault::WitnessLimit { operations_per_second } => Some(*operations_per_second),
             _ => None,
         });
-        match (&request.call, rate_limit) {
-            (StoreCall::Batch(batch), Some(operations_per_second)) => {
-                let duration = Duration::from_secs(batch.calls.len() as u64) / operations_per_second;
+        match (request.call.count_operations(), rate_limit) {
+            (operation_count @ 1.., Some(operations_per_second)) => {
+                let duration = Duration::from_secs(operation_count) / operations_per_second;
                 self.store.busy_until = self.store.busy_until.max(self.now) + duration;
                 self.events.push(self.store.busy_until, Event::ExecuteStoreRequest(request));
             }
@@ -128,36 +153,52 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn execute_store_request(&mut self, StoreRequest { process, request_time, call }: StoreRequest) {
+    pub(crate) fn execute_store_request(&mut self, request: StoreRequest) {
+        let StoreRequest { process, request_time, loss_count, call } = request;
+        if loss_count != self.store.loss_count {
+            return self.deliver_input(process, call.create_failure());
+        }
         let (host, mut reply_delay) = (Target::Node(process.node_id), Duration::ZERO);
-        let input = match call {
-            StoreCall::Probe(probe_id) => {
-                self.statistics.add_count("witness_probes", 1);
-                Input::ProbeCompleted { probe_id, is_answered: true }
+        let reply_fault = self.faults.values().find_map(|fault| match fault {
+            Fault::WitnessDelay { delay, reply_loss } if call.count_operations() > 0 => Some((*delay, *reply_loss)),
+            _ => None,
+        });
+        let input = self.execute_store_call(call);
+        if let Some((delay, reply_loss)) = reply_fault {
+            if self.random.random_bool(reply_loss) {
+                return;
             }
-            StoreCall::Batch(RegisterBatch { id, calls }) => {
-                let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {
-                    self.execute_register_request(group_id.0 as usize, request)
-                };
-                let replies = calls.into_iter().map(execute_call).collect();
-                let reply_fault = self.faults.values().find_map(|fault| match fault {
-                    Fault::WitnessDelay { delay, reply_loss } => Some((*delay, *reply_loss)),
-                    _ => None,
-                });
-                if let Some((delay, reply_loss)) = reply_fault {
-                    if self.random.random_bool(reply_loss) {
-                        return;
-                    }
-                    reply_delay = delay + self.draw_duration(delay / 10);
-                }
-                Input::RegisterBatchCompleted(BatchResult { id, replies })
-            }
-        };
+            reply_delay = delay + self.draw_duration(delay / 10);
+        }
         let event = Event::DeliverStoreReply { process, request_time, input };
         if reply_delay.is_zero() || self.is_cut(Target::Witness, host) {
             self.send_message(Target::Witness, host, event);
         } else {
             self.schedule(reply_delay, event);
+        }
+    }
+
+    /// Executes `call` at once, and returns the input that reports its result.
+    pub(crate) fn execute_store_call(&mut self, call: StoreCall) -> Input {
+        match call {
+            StoreCall::Probe(probe_id) => {
+                self.statistics.add_count("witness_probes", 1);
+                Input::ProbeCompleted { probe_id, is_answered: true }
+            }
+            StoreCall::Batch(RegisterBatch { id, calls }, ticket) => {
+                let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {
+                    self.execute_register_request(group_id.0 as usize, request)
+                };
+                let result = BatchResult { id, replies: calls.into_iter().map(execute_call).collect() };
+                let reading = Some(self.store.contents.records.read_record(ticket.key));
+                Input::RegisterBatchCompleted { result, ticket, reading }
+            }
+            StoreCall::Record(ticket, request) => {
+                self.statistics.add_count("witness_record_calls", 1);
+                let records = &mut self.store.contents.records;
+                let is_answered = records.execute_request(ticket.key, request) || self.config.returns_conflicting_value;
+                Input::RecordCallCompleted { ticket, reading: is_answered.then(|| records.read_record(ticket.key)) }
+            }
         }
     }
 

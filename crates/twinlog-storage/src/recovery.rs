@@ -10,7 +10,7 @@ use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
 use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
 use crate::memory::ReplicaTable;
-use crate::wal::format::WalRecord;
+use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::writer::WalFileInfo;
@@ -57,6 +57,7 @@ pub(crate) fn recover_directory(
     let key_hasher = KeyHasher::new(identity.key_hash_secret);
     let mut replay = Replay::new(key_hasher);
     replay.replicas.archived = manifest.archived_replicas;
+    replay.replicas.node_state = manifest.node_state;
     for replica in manifest.replicas {
         replay.replicas.insert_replica(replica).map_err(describe_damage)?;
     }
@@ -146,6 +147,13 @@ impl Replay {
                 (self.has_damage, self.has_gap) = (true, true);
             }
             WalItem::Record(_, (_, Ok(WalRecord::Empty))) => {}
+            WalItem::Record(_, (_, Ok(WalRecord::NodeState(state)))) => {
+                self.replicas.node_state = Bytes::copy_from_slice(&state);
+            }
+            WalItem::Record(sequence, (NO_GROUP, _)) => {
+                tracing::warn!(sequence = sequence.0, "one of the two copies of the node's state is damaged");
+                self.has_damage = true;
+            }
             WalItem::Record(sequence, (group_id, record)) => {
                 match self.replicas.get_log(group_id) {
                     Ok(log) if sequence <= log.stored.checkpoint.sequence => return,
@@ -179,7 +187,7 @@ impl Replay {
     ) -> Result<(), Box<dyn std::error::Error>> {
         let is_damaged = self.damaged_group_ids.contains(&group_id);
         match record {
-            WalRecord::Empty => {}
+            WalRecord::Empty | WalRecord::NodeState(_) => {}
             WalRecord::Append { .. } | WalRecord::Truncate { .. } if is_damaged => {}
             WalRecord::Append { applied_index, entries } => {
                 self.replicas.append_entries(group_id, &entries)?;

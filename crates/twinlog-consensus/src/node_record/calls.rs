@@ -78,7 +78,8 @@ impl RecordKeeper {
         self.state.proposed_stamps.push(stamp);
         self.proposal = Some(Proposal { stamp, is_durable: false });
         self.last_proposal_at = context.now;
-        self.next_write_at = context.now + self.get_interval(self.config.period);
+        let is_last = self.is_disk_full && self.is_claim_settled();
+        self.next_write_at = context.now + if is_last { Duration::MAX } else { self.get_interval(self.config.period) };
         // If the disk is stalled or full, reads continue the checks.
         self.next_read_at = context.now + self.config.period;
         context.outputs.push(RecordOutput::Save(self.state.clone()));

@@ -38,6 +38,7 @@ pub struct RecordKeeper {
     /// The end of a pause that no reading has followed yet.
     pub(super) resumed_at: Option<MonotonicTime>,
     pub(super) is_stopping: bool,
+    pub(super) is_disk_full: bool,
 }
 
 /// How far the record has shown this process to be the node.
@@ -93,6 +94,7 @@ impl RecordKeeper {
             last_proposal_at: MonotonicTime(0),
             resumed_at: None,
             is_stopping: false,
+            is_disk_full: false,
         };
         keeper.set_config(config);
         keeper
@@ -178,6 +180,15 @@ impl RecordKeeper {
     /// Reports that the node has acknowledged a write on one copy, which only the next record protects.
     pub fn handle_single_copy_write(&mut self) {
         self.next_write_at = self.next_write_at.min(self.last_proposal_at + self.config.single_copy_period);
+    }
+
+    /// Reports whether the disk is full. It then takes no appends, and its last space is for trims, so the periodic
+    /// writes end after the next one. Reads continue.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        if self.is_disk_full && !is_disk_full {
+            self.next_write_at = self.next_write_at.min(self.last_proposal_at + self.config.period);
+        }
+        self.is_disk_full = is_disk_full;
     }
 
     /// Reports that the process did not run for `pause`, in which a copy of the node may have taken over.

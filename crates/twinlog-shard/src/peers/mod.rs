@@ -45,8 +45,9 @@ impl Peer {
 pub(crate) struct PeerTable {
     pub nodes: BTreeMap<NodeId, Peer>,
     links: BTreeMap<LinkId, (NodeId, Lane)>,
-    /// The nodes of the last `Output::SetPeers`.
     needed_node_ids: BTreeSet<NodeId>,
+    /// The nodes of the last `Output::SetPeers`.
+    dialed_node_ids: Vec<NodeId>,
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,

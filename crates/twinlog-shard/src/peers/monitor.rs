@@ -111,10 +111,14 @@ impl Shard {
         }
         host.peers.nodes.retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
         host.peers.is_outdated = false;
-        if node_ids != host.peers.needed_node_ids {
-            host.outputs.push(Output::SetPeers(node_ids.iter().copied().collect()));
-            host.peers.needed_node_ids = node_ids;
+        // A connection from an inactive copy of this node would replace that of the process which serves (R17).
+        let is_active = self.node_record.get_keeper().get_inactive_reason().is_none();
+        let dialed_node_ids = if is_active { node_ids.iter().copied().collect() } else { Vec::new() };
+        if dialed_node_ids != host.peers.dialed_node_ids {
+            host.outputs.push(Output::SetPeers(dialed_node_ids.clone()));
+            host.peers.dialed_node_ids = dialed_node_ids;
         }
+        host.peers.needed_node_ids = node_ids;
     }
 
     /// Recomputes every suspicion.

@@ -159,12 +159,12 @@ fn largest_appends_replicate_and_catch_up_within_the_frame_limit() -> TestResult
         simulation.submit_largest_append(0);
         simulation.start_fault(Fault::Kill { node_id: NODE_B });
         wait_until_solo(&mut simulation, NODE_A)?;
-        // Together they exceed the largest frame.
-        for _ in 0..34 {
+        // The client sends some of them to the node that is down, so their number varies.
+        simulation.run_until("the appends exceed the largest frame together", SETTLE_TIMEOUT, |simulation| {
             simulation.submit_largest_append(0);
             simulation.run_for(SECOND / 10)?;
-        }
-        assert!(simulation.sum_metric("storage_segment_bytes")? > twinlog_shard::MAX_FRAME_BYTES as u64);
+            Ok(simulation.sum_metric("storage_segment_bytes")? > twinlog_shard::MAX_FRAME_BYTES as u64)
+        })?;
         simulation.finish()?;
     }
     Ok(())

@@ -3,6 +3,7 @@
 mod capacity;
 mod clocks;
 mod rack_cut;
+mod records;
 mod regressions;
 mod scenarios;
 mod seeds;

@@ -91,6 +91,8 @@ pub(crate) struct Manifest {
     pub durable_sequence: WriteSequence,
     pub replicas: Vec<StoredReplica>,
     pub archived_replicas: Vec<Arc<ArchivedReplica>>,
+    /// The last `WalRecord::NodeState` up to `durable_sequence`.
+    pub node_state: Bytes,
 }
 
 /// The use of the data files after a manifest was published.

@@ -20,6 +20,8 @@ pub(crate) type Garbage = Vec<Box<dyn Send>>;
 pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub archived: Vec<Arc<ArchivedReplica>>,
+    /// The state that belongs to no replica.
+    pub node_state: Bytes,
     /// The groups that the next checkpoint must capture. A removed group can remain.
     dirty_group_ids: Vec<GroupId>,
     pub garbage: Garbage,
@@ -50,6 +52,7 @@ impl ReplicaTable {
         Self {
             logs: HashMap::default(),
             archived: Vec::new(),
+            node_state: Bytes::new(),
             dirty_group_ids: Vec::new(),
             garbage: Vec::new(),
             memtable_bytes: 0,
@@ -234,7 +237,13 @@ impl ReplicaTable {
 
     pub fn create_manifest(&self, wal_start: WalStart, durable_sequence: WriteSequence) -> Manifest {
         let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
-        Manifest { wal_start, durable_sequence, replicas, archived_replicas: self.archived.clone() }
+        Manifest {
+            wal_start,
+            durable_sequence,
+            replicas,
+            archived_replicas: self.archived.clone(),
+            node_state: self.node_state.clone(),
+        }
     }
 }
 

@@ -19,13 +19,13 @@ mod wal_queue;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
+use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime};
 
 use crate::disk::manifest::StoredReplica;
 use crate::disk::{Disk, is_device_error, node_file::Identity};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
-use crate::wal::format::WalRecord;
+use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::{Event, FormatVersion, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
 
 pub use key_scan::{ScanPage, ScanPosition, ScanQuery};
@@ -39,6 +39,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct Storage {
     disk: Arc<Disk>,
     identity: Identity,
+    previous_writer: BootId,
     format_version: FormatVersion,
     replicas: ReplicaTable,
     wal: wal_queue::WalQueue,
@@ -120,6 +121,26 @@ impl Storage {
     pub fn save_hard_state(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<WriteSequence, StorageError> {
         self.replicas.set_hard_state(group_id, Bytes::copy_from_slice(&hard_state))?;
         Ok(self.write_record(group_id, &WalRecord::HardState(hard_state)))
+    }
+
+    /// Replaces the state of the node, which is opaque to storage. It needs format version 2.
+    pub fn save_node_state(&mut self, state: Bytes) -> WriteSequence {
+        debug_assert!(self.format_version >= FormatVersion::V2, "format version 1 has no state of the node");
+        self.replicas.node_state = state.clone();
+        // Its loss would make every replica old (R17), so it is written twice.
+        let record = WalRecord::NodeState(state);
+        self.write_record(NO_GROUP, &record);
+        self.write_record(NO_GROUP, &record)
+    }
+
+    /// Returns the bytes of the latest `save_node_state`, or none.
+    pub fn get_node_state(&self) -> &Bytes {
+        &self.replicas.node_state
+    }
+
+    /// Returns the process that had last flushed the WAL when this one opened it, or 0.
+    pub fn get_previous_writer(&self) -> BootId {
+        self.previous_writer
     }
 
     /// Appends consecutive entries at the end of the log. Verifies each command's checksum and

@@ -59,6 +59,7 @@ impl Storage {
             transfers: super::transfer::Transfers::new(options.boot_id),
             disk: directory.disk,
             identity,
+            previous_writer: writer_boot_id,
             format_version: node_file.get_format_version(),
             replicas: directory.replicas,
             file_check: Default::default(),

@@ -29,6 +29,10 @@ const KIND_REMOVE: u8 = 5;
 const KIND_ARCHIVE: u8 = 6;
 const KIND_RESUME: u8 = 7;
 const KIND_REPLACE_V2: u8 = 8;
+const KIND_NODE_STATE: u8 = 16;
+
+/// The group ID of the records that belong to no group.
+pub(crate) const NO_GROUP: GroupId = GroupId(u32::MAX);
 
 /// One write. `E` holds the entries of an append.
 #[derive(Debug)]
@@ -52,6 +56,8 @@ pub(crate) enum WalRecord<E> {
         position: LogPosition,
         disk_status: DiskStatus,
     },
+    /// Replaces the state of the node, which is opaque to storage. Its group is [`NO_GROUP`].
+    NodeState(Bytes),
 }
 
 impl WalRecord<&[Entry]> {
@@ -75,6 +81,7 @@ impl WalRecord<&[Entry]> {
                     v2::put_replica(output, replica);
                 }
             },
+            Self::NodeState(state) => put_value(output, &(KIND_NODE_STATE, state)),
             Self::Remove => output.put_u8(KIND_REMOVE),
             Self::Archive => output.put_u8(KIND_ARCHIVE),
             Self::Resume { position, disk_status } => put_value(output, &(KIND_RESUME, position, disk_status)),
@@ -98,6 +105,7 @@ impl WalRecord<Vec<Entry>> {
             KIND_HARD_STATE => Self::HardState(decode_value(decoder.remaining)?),
             KIND_REPLACE_V1 => Self::Replace(decode_value(decoder.remaining)?),
             KIND_REPLACE_V2 => Self::Replace(v2::decode_replica(decoder.remaining)?),
+            KIND_NODE_STATE => Self::NodeState(decode_value(decoder.remaining)?),
             KIND_REMOVE => Self::Remove,
             KIND_ARCHIVE => Self::Archive,
             KIND_RESUME => {

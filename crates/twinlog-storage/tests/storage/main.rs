@@ -6,6 +6,7 @@ mod disk_faults;
 mod missing_files;
 mod model;
 mod node;
+mod node_state;
 mod random_faults;
 mod reads;
 mod scans;

@@ -90,6 +90,39 @@ impl TestCluster {
         parent.join(name.replace(':', "-"))
     }
 
+    /// Replaces the data directory of the stopped process `entry` by `copy`, and returns where the replaced one is.
+    pub fn replace_directory(&self, entry: &ProcessEntry, copy: &Path) -> PathBuf {
+        let replaced = self.get_directory().join(format!("replaced-{:08x}", rand::random::<u32>()));
+        fs::rename(&entry.data_dir, &replaced).unwrap();
+        fs::rename(copy, &entry.data_dir).unwrap();
+        replaced
+    }
+
+    /// Waits until the store has a record of `node_id` that no copy of its disk or of the store from before knows.
+    pub async fn wait_for_new_record(&self, node_id: u32) {
+        let address = &self.get_node(node_id).address;
+        let get_counter = |status: &NodeStatus| status.gauges.get("record_counter").copied().unwrap_or(0);
+        // The next write may have been proposed already. The third shows that the second's confirmation is in the WAL.
+        let expected_counter = get_counter(&self.wait_for_node(address, |_| true).await) + 3;
+        self.wait_for_node(address, |status| get_counter(status) >= expected_counter).await;
+    }
+
+    /// Waits until `node_id` runs, has an old replica, and has taken over its record.
+    pub async fn wait_until_old(&self, node_id: u32) {
+        let is_old = |status: &NodeStatus| status.replicas.first().is_some_and(|replica| replica.old);
+        self.wait_for_node(&self.get_node(node_id).address, |status| {
+            is_old(status) && status.inactive_reason.is_empty()
+        })
+        .await;
+    }
+
+    /// Runs a `twinlog` command that must succeed, and returns its output.
+    pub fn run_successfully(&self, arguments: &str) -> String {
+        let output = self.run_command(&arguments.split(' ').collect::<Vec<_>>());
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     /// Waits until the status of the process at `address` meets `is_expected`, and returns it.
     pub async fn wait_for_node(&self, address: &str, is_expected: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
         let (admin, mut status) = (self.create_admin_client(), None);
@@ -130,6 +163,15 @@ impl NodeCommand {
         command
     }
 
+    /// Returns the command of `node` on a cloned machine, which has the same configured addresses.
+    pub fn new_clone(node: &ProcessEntry, data_directory: &Path) -> Self {
+        let mut command = Self::new_on_other_machine(node, data_directory);
+        for (key, port_index) in [("client_listen_address", 0), ("peer_listen_address", 1)] {
+            command.add_argument(&format!("--set={key}={}", command.format_address(port_index)));
+        }
+        command
+    }
+
     fn new_on_other_machine(node: &ProcessEntry, data_directory: &Path) -> Self {
         let mut command = Self::new(node);
         command.address = command.format_address(0);
@@ -142,6 +184,10 @@ impl NodeCommand {
 
     fn format_address(&self, port_index: usize) -> String {
         format!("127.0.0.1:{}", self.ports.ports[port_index])
+    }
+
+    pub fn add_argument(&mut self, argument: &str) {
+        self.arguments.push(argument.to_owned());
     }
 
     pub fn set_flag(&mut self, flag: &str, value: impl ToString) {

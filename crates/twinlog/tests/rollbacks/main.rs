@@ -1,7 +1,11 @@
 //! Copied nodes, old disks, stores that went back in time, and an operator's mistakes at a start (R10, R17).
 
 mod addresses;
+mod clones;
+mod disks;
 mod fixture;
+mod recoveries;
 mod starts;
+mod stores;
 #[path = "../support/mod.rs"]
 mod support;

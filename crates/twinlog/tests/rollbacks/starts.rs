@@ -69,6 +69,62 @@ async fn disk_that_is_mounted_below_a_running_node_is_untouched_and_rejoins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_disk_flag_applies_once_if_it_stays_in_the_command() {
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.inject("kill --target node:0").await;
+    cluster.set_balance(1, 100).await;
+    let peer_pause = cluster.inject("pause --target node:1").await;
+    let mut command = NodeCommand::new(cluster.get_node(0));
+    command.add_argument("--old-disk");
+    let mut process = command.start_process();
+    cluster.wait_until_old(0).await;
+    cluster.undo_fault(peer_pause).await.unwrap();
+    cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
+
+    cluster.inject("kill --target node:1").await;
+    cluster.set_balance(0, 30).await;
+    for is_reboot in [false, true] {
+        drop(process);
+        if is_reboot {
+            fs::remove_file(cluster.get_node(0).marker_file.as_ref().unwrap()).unwrap();
+        }
+        process = command.start_process();
+        wait_for_balance(&command.address, 30).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_resumes_after_a_start_on_an_old_copy_of_its_disk() {
+    let (cluster, _) = TestCluster::start_with_survivor().await;
+    let copy = cluster.copy_directory("node:0").await;
+    cluster.set_balance(0, 30).await;
+    cluster.wait_for_new_record(0).await;
+    let reboot = cluster.inject("kill --target node:0 --reboot").await;
+    let disk = cluster.replace_directory(cluster.get_node(0), &copy);
+    cluster.undo_fault(reboot).await.unwrap();
+    cluster.wait_until_old(0).await;
+
+    let reboot = cluster.inject("kill --target node:0 --reboot").await;
+    cluster.replace_directory(cluster.get_node(0), &disk);
+    cluster.undo_fault(reboot).await.unwrap();
+    wait_for_balance(&cluster.get_node(0).address, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_with_the_wrong_witness_prefix_harms_no_store() {
+    let (cluster, _) = TestCluster::start_with_survivor().await;
+    let kill = cluster.inject("kill --target node:0").await;
+    let mut command = NodeCommand::new(cluster.get_node(0));
+    command.add_argument("--witness-prefix=another-cluster");
+    let process = command.start_process();
+    cluster.wait_for_node(&command.address, |status| status.store_loss_reason.contains("wrong store")).await;
+    drop(process);
+
+    cluster.undo_fault(kill).await.unwrap();
+    wait_for_balance(&command.address, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn survivor_resumes_after_a_start_with_another_marker_file() {
     let (cluster, _) = TestCluster::start_with_survivor().await;
     let kill = cluster.inject("kill --target node:0").await;

@@ -88,7 +88,14 @@ fn create_sample_manifest() -> Manifest {
         durable_sequence: WriteSequence(40),
         replicas: vec![empty_replica, create_sample_replica()],
         archived_replicas: vec![Arc::new(archived)],
+        node_state: Bytes::new(),
     }
+}
+
+#[test]
+fn node_state_has_its_golden_bytes() {
+    let bytes = Manifest { node_state: "node state".into(), ..Manifest::default() }.encode(FormatVersion::V2);
+    assert_golden_bytes(FormatVersion::V2, "manifest-node-state", &bytes);
 }
 
 #[test]

@@ -37,6 +37,8 @@ struct ManifestV1 {
     durable_sequence: WriteSequence,
     replicas: Vec<StoredReplica>,
     archived_replicas: Vec<Arc<ArchivedReplica>>,
+    #[serde(skip)]
+    node_state: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]

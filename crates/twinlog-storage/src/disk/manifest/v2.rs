@@ -47,6 +47,8 @@ struct ManifestV2 {
     replicas: Vec<StoredReplicaV2>,
     #[prost(message, repeated, tag = "5")]
     archived_replicas: Vec<ArchivedReplicaV2>,
+    #[prost(bytes = "bytes", tag = "6")]
+    node_state: Bytes,
 }
 
 impl From<&Manifest> for ManifestV2 {
@@ -57,6 +59,7 @@ impl From<&Manifest> for ManifestV2 {
             durable_sequence: manifest.durable_sequence.0,
             replicas: manifest.replicas.iter().map(Into::into).collect(),
             archived_replicas: manifest.archived_replicas.iter().map(|replica| replica.as_ref().into()).collect(),
+            node_state: manifest.node_state.clone(),
         }
     }
 }
@@ -74,6 +77,7 @@ impl TryFrom<ManifestV2> for Manifest {
             durable_sequence: WriteSequence(stored.durable_sequence),
             replicas: stored.replicas.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             archived_replicas: archived_replicas.collect::<Result<_, _>>()?,
+            node_state: stored.node_state,
         })
     }
 }

@@ -31,6 +31,14 @@ fn records_have_their_golden_bytes() {
 }
 
 #[test]
+fn node_state_has_its_golden_bytes() {
+    let mut bytes = Vec::new();
+    WalRecord::NodeState("node state".into()).encode(FormatVersion::V2, NO_GROUP, &mut bytes);
+    seal_records(&mut bytes);
+    assert_golden_bytes(FormatVersion::V2, "wal-node-state", &bytes);
+}
+
+#[test]
 fn frame_header_has_its_golden_bytes() {
     let header = FrameHeader {
         file_number: 1,

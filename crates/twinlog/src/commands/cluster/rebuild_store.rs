@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After an interruption, run the command again without --restored-from-backup.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// State that the store was restored from a backup. This discards every register
+    /// State that the store was restored from a backup, if no node has detected that. This discards every register
     #[arg(long)]
     restored_from_backup: bool,
     /// Print the groups that cannot get a register now, and change nothing

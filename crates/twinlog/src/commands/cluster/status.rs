@@ -96,7 +96,8 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {
         nodes.sort_by_key(|node| {
-            let is_working = node.is_reachable && node.fault.is_none() && !node.is_disk_full;
+            let is_working =
+                node.is_reachable && node.fault.is_none() && !node.is_disk_full && node.inactive_reason.is_empty();
             (is_working, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
         });
     }
@@ -105,6 +106,12 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
     if let Some(node) = status.nodes.iter().find(|node| !node.store_error.is_empty()) {
         print_line(format_args!("\nnode {} cannot use the witness store: {}", node.node_id, node.store_error))?;
+    }
+    if let Some(node) = status.nodes.iter().find(|node| !node.store_loss_reason.is_empty()) {
+        print_line(format_args!("\nnode {} reports: {}", node.node_id, node.store_loss_reason))?;
+    }
+    if let Some(node) = status.nodes.iter().find(|node| !node.inactive_reason.is_empty()) {
+        print_line(format_args!("\nnode {} is inactive: {}", node.node_id, node.inactive_reason))?;
     }
 
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
@@ -158,6 +165,8 @@ fn format_node(node: &NodeSummary) -> String {
         (node.is_draining, ", draining"),
         (node.is_disk_full, ", disk full"),
         (node.is_store_unreachable, ", no witness contact"),
+        (!node.store_loss_reason.is_empty(), ", witness store lost"),
+        (!node.inactive_reason.is_empty(), ", inactive"),
         (node.damaged_replica_count > 0, ", damaged data"),
     ];
     for (applies, remark) in remarks {

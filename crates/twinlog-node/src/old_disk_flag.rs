@@ -1,0 +1,63 @@
+//! Makes `--old-disk` apply once, also if it stays in a unit file (R10).
+//!
+//! A file in the data directory lists the processes that were started with the flag. If one of them was the last to
+//! flush the WAL, the replicas have already been marked old: those marks are in the first flush of a process.
+
+use std::{fs, io::ErrorKind, os::unix::fs::FileExt, path::Path};
+
+use twinlog_consensus::BootId;
+use twinlog_storage::{DiskStatus, Recovery, Storage};
+
+use crate::{NodeConfig, NodeError};
+
+const FILE_NAME: &str = "old-disk-applied";
+
+/// Marks the disk as old if the flag asks for that and has not been applied yet. `boot_id` is this process's.
+pub(crate) fn apply_old_disk_flag(
+    config: &NodeConfig,
+    boot_id: BootId,
+    storage: &Storage,
+    recovery: &mut Recovery,
+) -> Result<(), NodeError> {
+    let path = config.data_dir.join(FILE_NAME);
+    if !config.is_old_disk {
+        return match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(NodeError::Fatal(format!("cannot remove {}: {error}", path.display())))
+            }
+            _ => Ok(()),
+        };
+    }
+    let previous_writer = format_boot_id(storage.get_previous_writer());
+    let is_repeated = fs::read_to_string(&path).is_ok_and(|text| text.lines().any(|line| line == previous_writer));
+    if !is_repeated {
+        recovery.disk_status = DiskStatus::Old;
+        recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::Old);
+    } else if recovery.disk_status == DiskStatus::Unverified && storage.get_node_state().is_empty() {
+        // Neither a marker nor a record (R17) can tell a flag that was left in place from a further restore.
+        return Err(NodeError::InvalidConfig(format!(
+            "--old-disk was already applied to data_dir {}; start without it, or delete {} if the directory has been \
+             restored again",
+            config.data_dir.display(),
+            path.display()
+        )));
+    } else {
+        tracing::warn!("--old-disk is ignored, because the previous start has applied it; remove the flag");
+    }
+    // This process may end before its first flush, and the previous one is then still the last writer.
+    let own_boot_id = format_boot_id(boot_id);
+    let other_boot_id = if is_repeated { &previous_writer } else { &own_boot_id };
+    write_in_place(&path, &format!("{own_boot_id}\n{other_boot_id}\n"))
+        .map_err(|error| NodeError::Fatal(format!("cannot write {}: {error}", path.display())))
+}
+
+fn format_boot_id(boot_id: BootId) -> String {
+    format!("{:016x}", boot_id.0)
+}
+
+/// Overwrites the file with `text` of the same length, which needs no free space and leaves no empty file at a crash.
+fn write_in_place(path: &Path, text: &str) -> std::io::Result<()> {
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(text.as_bytes(), 0)?;
+    file.sync_all()
+}

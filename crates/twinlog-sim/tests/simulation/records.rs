@@ -1,0 +1,122 @@
+//! Old disks, copies and restored stores that only the records of the nodes show (R17).
+
+use twinlog_consensus::{InactiveReason, Verification};
+use twinlog_sim::{Fault, Simulation, SimulationConfig};
+
+use crate::support::*;
+
+/// Makes A the survivor, and backs up its disk two record periods before its latest write.
+fn back_up_survivor(simulation: &mut Simulation) -> TestResult {
+    simulation.start_fault(RACK_CUT);
+    wait_until_solo(simulation, NODE_A)?;
+    simulation.back_up_disk(NODE_A);
+    simulation.run_for(SECOND * 2)
+}
+
+fn get_verification(simulation: &Simulation, node_id: u32) -> Option<Verification> {
+    Some(simulation.get_replica(node_id, 0)?.get_status().verification)
+}
+
+#[test]
+fn survivor_on_an_old_disk_serves_nothing_and_returns_on_its_own_disk() {
+    run_script(|simulation| {
+        back_up_survivor(simulation)?;
+        let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
+        simulation.run_for(SECOND * 5)?;
+        assert_eq!(get_verification(simulation, NODE_A), Some(Verification::Old));
+        assert_refuses_service(simulation, NODE_A)?;
+        simulation.end_fault(swap);
+        wait_until_solo(simulation, NODE_A)
+    });
+}
+
+#[test]
+fn both_replicas_on_old_disks_serve_nothing() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
+    let node_ids = [NODE_A, NODE_B];
+    node_ids.into_iter().for_each(|node_id| simulation.back_up_disk(node_id));
+    simulation.run_for(SECOND * 2)?;
+    node_ids
+        .into_iter()
+        .for_each(|node_id| simulation.inject_fault(Fault::Rollback { node_id, reboots: true }, SECOND));
+    simulation.run_for(SECOND * 6)?;
+    for node_id in node_ids {
+        assert_eq!(get_verification(&simulation, node_id), Some(Verification::Old));
+        assert_refuses_service(&mut simulation, node_id)?;
+    }
+    assert_eq!(simulation.take_statistics().get_count("rollbacks_that_only_the_record_shows"), 1);
+    simulation.finish()
+}
+
+#[test]
+fn copy_of_a_running_survivor_disturbs_nothing() {
+    run_script(|simulation| {
+        back_up_survivor(simulation)?;
+        let expected_epoch = simulation.get_replica(NODE_A, 0).map(|replica| replica.get_epoch());
+        let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
+        simulation.run_for(SECOND * 5)?;
+        // The copy has seen the original run, so it does not take over while that is paused either.
+        simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
+        simulation.run_for(SECOND * 6)?;
+        assert!(!simulation.has_copy_dialed(copy));
+        assert_eq!(simulation.get_replica(NODE_A, 0).map(|replica| replica.get_epoch()), expected_epoch);
+        wait_until_solo(simulation, NODE_A)
+    });
+}
+
+#[test]
+fn survivor_yields_to_a_copy_that_took_over_during_its_pause_and_returns_after_it() {
+    run_script(|simulation| {
+        back_up_survivor(simulation)?;
+        simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
+        let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
+        simulation.run_for(SECOND * 10)?;
+        let reason = simulation.get_record_keeper(NODE_A).and_then(|keeper| keeper.get_inactive_reason());
+        assert!(simulation.has_copy_dialed(copy) && matches!(reason, Some(InactiveReason::Superseded { .. })));
+        assert_refuses_service(simulation, NODE_A)?;
+        simulation.end_fault(copy);
+        wait_until_solo(simulation, NODE_A)
+    });
+}
+
+#[test]
+fn fenced_replica_does_not_act_on_a_restored_register() {
+    for fault in [Fault::Kill { node_id: NODE_B }, Fault::Pause { node_id: NODE_B }] {
+        run_script(|simulation| {
+            simulation.back_up_store();
+            simulation.run_for(SECOND * 2)?;
+            let absence = simulation.start_fault(fault);
+            wait_until_solo(simulation, NODE_A)?;
+            simulation.start_fault(Fault::Pause { node_id: NODE_A });
+            simulation.start_fault(Fault::RestoreStore);
+            simulation.end_fault(absence);
+            simulation.run_for(SECOND * 3)?;
+            assert!(simulation.get_record_keeper(NODE_B).is_some_and(|keeper| keeper.get_store_loss().is_some()));
+            assert_refuses_service(simulation, NODE_B)
+        });
+    }
+}
+
+#[test]
+fn survivor_keeps_acknowledging_while_no_record_write_is_answered() {
+    run_script(|simulation| {
+        simulation.start_fault(RACK_CUT);
+        wait_until_solo(simulation, NODE_A)?;
+        simulation.start_fault(Fault::WitnessDelay { delay: SECOND, reply_loss: 1.0 });
+        simulation.run_for(SECOND * 10)?;
+        assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
+        Ok(())
+    });
+}
+
+#[test]
+fn graceful_stop_writes_the_record() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
+    simulation.back_up_disk(NODE_B);
+    assert!(!simulation.is_backup_outdated(NODE_B));
+    simulation.start_fault(Fault::Stop { node_id: NODE_B });
+    simulation
+        .run_until("B has stopped", SETTLE_TIMEOUT, |simulation| Ok(simulation.get_replica(NODE_B, 0).is_none()))?;
+    assert!(simulation.is_backup_outdated(NODE_B));
+    Ok(())
+}

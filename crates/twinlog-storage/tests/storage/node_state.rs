@@ -1,0 +1,47 @@
+//! The state of the node as a whole, which holds the stamps of its record (R17).
+
+use bytes::Bytes;
+use twinlog_storage::{DiskStatus, SimulatedFileSystem};
+
+use crate::node::{GROUP, TestNode};
+
+const STATE: Bytes = Bytes::from_static(b"the latest state of the node");
+
+fn find_state_in_wal(disk: &SimulatedFileSystem) -> Vec<(String, usize)> {
+    let mut locations = Vec::new();
+    for (name, contents) in disk.save_image().0.iter().filter(|(name, _)| name.ends_with(".wal")) {
+        let positions = contents.windows(STATE.len()).enumerate().filter(|(_, window)| **window == *STATE);
+        locations.extend(positions.map(|(position, _)| (name.clone(), position)));
+    }
+    locations
+}
+
+#[test]
+fn state_outlives_its_wal_file() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    node.storage.save_node_state("an earlier state".into());
+    node.storage.save_node_state(STATE);
+    let mut log = node.create_group(GROUP);
+    assert_eq!(find_state_in_wal(&disk).len(), 2);
+    node.put_keys(GROUP, &mut log, 0..2000);
+    assert_eq!(find_state_in_wal(&disk), []);
+    disk.lose_power(0);
+    assert_eq!(*TestNode::open(&disk).storage.get_node_state(), STATE);
+}
+
+#[test]
+fn damage_to_one_copy_of_the_state_costs_nothing() {
+    for copy_index in 0..2 {
+        let disk = SimulatedFileSystem::default();
+        let mut node = TestNode::open(&disk);
+        node.storage.save_node_state(STATE);
+        node.create_group(GROUP);
+        let (name, position) = find_state_in_wal(&disk).swap_remove(copy_index);
+        disk.flip_bit(&name, position);
+        let node = TestNode::open(&disk);
+        assert_eq!(*node.storage.get_node_state(), STATE);
+        let statuses: Vec<_> = node.recovery.replicas.iter().map(|replica| replica.disk_status).collect();
+        assert_eq!((node.recovery.disk_status, statuses), (DiskStatus::Intact, vec![DiskStatus::Intact]));
+    }
+}

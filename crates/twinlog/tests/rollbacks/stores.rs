@@ -1,0 +1,93 @@
+//! A witness store that is restored from a backup, on machines that have rebooted, so that it cannot notice itself.
+
+use std::path::PathBuf;
+
+use twinlog_harness::workload::Endpoint;
+
+use crate::{fixture::*, support::TestCluster};
+
+async fn back_up_store(cluster: &TestCluster) -> Vec<PathBuf> {
+    let pause = cluster.inject("pause --target witness").await;
+    let mut copies = Vec::new();
+    for index in 0..3 {
+        copies.push(cluster.copy_directory(&format!("witness:{index}")).await);
+    }
+    cluster.undo_fault(pause).await.unwrap();
+    copies
+}
+
+async fn restore_store(cluster: &TestCluster, copies: &[PathBuf]) {
+    let reboot = cluster.inject("kill --target witness --reboot").await;
+    for (index, copy) in (0..).zip(copies) {
+        cluster.replace_directory(cluster.get_layout().find_process(Endpoint::Witness(index)).unwrap(), copy);
+    }
+    cluster.undo_fault(reboot).await.unwrap();
+}
+
+async fn wait_for_store_loss(cluster: &TestCluster, node_id: u32) {
+    cluster.wait_for_node(&cluster.get_node(node_id).address, |status| !status.store_loss_reason.is_empty()).await;
+}
+
+/// Rebuilds the store without `--restored-from-backup`, and requires a failover on it.
+async fn assert_rebuild_repairs_the_store(cluster: &TestCluster, expected_balance: i64) {
+    assert!(cluster.run_successfully("cluster status").contains("witness store lost"));
+    cluster.run_successfully("cluster rebuild-store --timeout 2m");
+    cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
+    cluster.inject("kill --target node:0").await;
+    wait_for_balance(&cluster.get_node(1).address, expected_balance).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paired_nodes_report_a_restored_store_and_keep_committing() {
+    let cluster = TestCluster::start(2, 1).await;
+    let backup = back_up_store(&cluster).await;
+    cluster.wait_for_new_record(0).await;
+    restore_store(&cluster, &backup).await;
+
+    tokio::join!(wait_for_store_loss(&cluster, 0), wait_for_store_loss(&cluster, 1));
+    let logs = [0, 1].map(|node_id| std::fs::read_to_string(&cluster.get_node(node_id).log_file).unwrap());
+    assert!(logs.concat().contains("the witness store has gone back in time"));
+    cluster.set_balance(0, 100).await;
+    assert_rebuild_repairs_the_store(&cluster, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fenced_node_detects_the_restore_while_the_survivor_is_unreachable() {
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.set_balance(0, 100).await;
+    let backup = back_up_store(&cluster).await;
+    cluster.wait_for_new_record(1).await;
+    let kill = cluster.inject("kill --target node:1").await;
+    cluster.set_balance(0, 30).await;
+    let pause = cluster.inject("pause --target node:0").await;
+    restore_store(&cluster, &backup).await;
+
+    cluster.undo_fault(kill).await.unwrap();
+    wait_for_store_loss(&cluster, 1).await;
+    assert_no_service(&cluster.get_node(1).address).await;
+    cluster.undo_fault(pause).await.unwrap();
+    assert_rebuild_repairs_the_store(&cluster, 30).await;
+}
+
+/// The backup is newer than the fenced node's last record, and older than its fence.
+#[tokio::test(flavor = "multi_thread")]
+async fn fenced_node_learns_of_the_restore_from_a_node_that_it_cannot_reach() {
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.set_balance(0, 100).await;
+    let store_cut = cluster.inject("cut --from nodes --to witness").await;
+    let kill = cluster.inject("kill --target node:1").await;
+    let backup = back_up_store(&cluster).await;
+    cluster.undo_fault(store_cut).await.unwrap();
+    cluster.set_balance(0, 30).await;
+    cluster.wait_for_new_record(0).await;
+    restore_store(&cluster, &backup).await;
+    let address = &cluster.get_node(0).address;
+    cluster.wait_for_node(address, |status| status.store_loss_reason.contains("lacks identity")).await;
+    let pause = cluster.inject("pause --target node:0").await;
+
+    cluster.undo_fault(kill).await.unwrap();
+    wait_for_store_loss(&cluster, 1).await;
+    assert_no_service(&cluster.get_node(1).address).await;
+    cluster.undo_fault(pause).await.unwrap();
+    assert_rebuild_repairs_the_store(&cluster, 30).await;
+}
