@@ -1,6 +1,6 @@
 //! Disks of a limited size and the operator who frees them, and loads that fill memtables and frames.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_cluster::{MetadataChange, MoveGoal};
@@ -30,9 +30,10 @@ impl SimulationConfig {
         (self.request_rate, self.max_value_bytes, self.cold_key_count) = (150.0, 600, 10);
         (self.retention.max_bytes, self.retention.max_age_ms) = (0, 0);
         self.has_client_trims = false;
-        self.storage.min_free_disk_bytes = 64 << 10;
-        let common_bytes = choose(random, &[280 << 10, 360 << 10]);
-        let draw_capacity = |_| choose(random, &[Some(common_bytes), Some(common_bytes), Some(440 << 10), None]);
+        // As with the defaults, the reserve exceeds what the peers can send before they learn of a full disk.
+        (self.storage.min_free_disk_bytes, self.shard.replication_window_bytes) = (256 << 10, 8 << 10);
+        let common_bytes = choose(random, &[500 << 10, 580 << 10]);
+        let draw_capacity = |_| choose(random, &[Some(common_bytes), Some(common_bytes), Some(660 << 10), None]);
         self.disk_capacities = (0..self.node_count).map(draw_capacity).collect();
     }
 }
@@ -84,15 +85,23 @@ impl Simulation {
         Ok(true)
     }
 
-    /// Returns the capacity and the files of each limited disk, for the message of a violation.
-    pub(crate) fn describe_limited_disks(&self) -> String {
+    /// Returns the use of each limited disk, for the message of a violation.
+    pub(crate) fn describe_limited_disks(&mut self) -> String {
+        let reports = self.collect_reports().unwrap_or_default();
         let mut description = String::new();
-        for (node_id, node) in self.nodes.iter().enumerate() {
-            if let Some(capacity_bytes) = node.disk_capacity_bytes {
-                let files = node.file_system.list_files().unwrap_or_default();
-                let files: Vec<_> =
-                    files.iter().map(|(name, size)| format!("{} {size}", name.trim_start_matches('0'))).collect();
-                description += &format!("\n  disk {node_id} of {capacity_bytes} bytes: {}", files.join(", "));
+        for (node_id, node) in (0..).zip(&self.nodes) {
+            let Some(capacity_bytes) = node.disk_capacity_bytes else { continue };
+            let mut bytes_by_kind = BTreeMap::<String, u64>::new();
+            for (name, size) in node.file_system.list_files().unwrap_or_default() {
+                *bytes_by_kind.entry(name.trim_start_matches(char::is_numeric).to_owned()).or_default() += size;
+            }
+            description += &format!("\n  disk {node_id} of {capacity_bytes} bytes: {bytes_by_kind:?}");
+            let Some(Ok(status)) = reports.get(&node_id) else { continue };
+            let gauges = ["storage_unflushed_bytes", "storage_memtable_bytes"].map(|name| status.gauges.get(name));
+            description += &format!(", {:?}, unflushed and memtable bytes {gauges:?}", status.disk_space);
+            for replica in &status.replicas {
+                let offsets = replica.start_offset..replica.end_offset;
+                description += &format!(", group {} has {offsets:?} in {} bytes", replica.group, replica.stored_bytes);
             }
         }
         description
@@ -140,7 +149,10 @@ impl Simulation {
         let largest_value_bytes = 30 * self.config.max_value_bytes as u64;
         let wal_bytes = 4 * storage.max_wal_file_bytes + largest_value_bytes;
         let data_bytes: u64 = (0..self.config.group_count).map(|group| self.estimate_untrimmable_bytes(group)).sum();
-        let min_bytes = storage.min_free_disk_bytes * 9 / 8 + metadata_bytes + wal_bytes + data_bytes;
+        // Each file is padded to whole pages, which matters only at the sizes of a simulation.
+        let padding_bytes = files.iter().filter(|(_, size)| *size == PAGE_BYTES as u64).count().min(32) * PAGE_BYTES;
+        let min_bytes =
+            storage.min_free_disk_bytes * 9 / 8 + metadata_bytes + wal_bytes + data_bytes + padding_bytes as u64;
 
         // A trim is logged behind the writes that wait for space.
         let pressure = node.process.as_ref().map(|process| process.shard.get_storage().get_pressure());
@@ -162,15 +174,15 @@ impl Simulation {
         live_bytes * 3 / 2 + self.config.storage.segment_bytes + 2 * PAGE_BYTES as u64
     }
 
-    /// Fills the memtables and sends the largest append, if the memory budget is the smallest and no disk has a limit.
+    /// Fills the memtables and sends the largest append, if the memory budget is the smallest, and neither a
+    /// disk nor catch-up has a limit that is scaled to small records.
     pub fn overload_nodes(&mut self, random: &mut impl Rng) {
-        if self.has_limited_disk() || self.config.storage.memory_budget_bytes > 1 << 20 {
+        if self.has_limited_disk() || self.is_catch_up_throttled() || self.config.storage.memory_budget_bytes > 1 << 20
+        {
             return;
         }
-        self.fill_memtables(Duration::from_millis(choose(random, &[500, 2000, 6000])));
-        if !self.is_catch_up_throttled() {
-            self.submit_largest_append(random.random_range(0..self.config.group_count));
-        }
+        self.fill_memtables(Duration::from_millis(choose(random, &[500, 1500])));
+        self.submit_largest_append(random.random_range(0..self.config.group_count));
     }
 
     /// Stalls every disk for `duration`, while each node gets more appends than its memtable can hold.

@@ -1,11 +1,14 @@
 //! Disks and memtables at their limits. No script gives a disk more space.
 
-use twinlog_proto::v1::{ErrorCode, RetentionPolicy};
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_proto::v1::{
+    ErrorCode, NodeInfo, ReadRequest, RetentionPolicy, call::Request, call_reply::Result as CallResult,
+};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
 
-const SMALL_DISK: Option<u64> = Some(400 << 10);
+const SMALL_DISK: Option<u64> = Some(600 << 10);
 const FILL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// Runs `script` for several seeds, on disks of `disk_capacities` and under a load that never trims.
@@ -17,7 +20,8 @@ fn run_on_small_disks(
     for seed in 0..8 {
         let mut config = SimulationConfig::new(seed, disk_capacities.len() as u32, group_count);
         (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 400, 5);
-        config.storage.min_free_disk_bytes = 64 << 10;
+        config.storage.min_free_disk_bytes = 256 << 10;
+        config.shard.replication_window_bytes = 8 << 10;
         config.disk_capacities = disk_capacities.to_vec();
         config.has_client_trims = false;
         let result = start_cluster(config).and_then(|mut simulation| {
@@ -45,7 +49,12 @@ fn wait_until_full(simulation: &mut Simulation, node_ids: &[u32]) -> TestResult 
 
 fn stop_load(simulation: &mut Simulation) -> TestResult {
     simulation.set_request_rate(0.0);
-    simulation.run_for(SECOND)
+    // The clients repeat their requests for five seconds.
+    simulation.run_for(SECOND * 6)
+}
+
+fn count_replicas(simulation: &mut Simulation, node_id: u32) -> Result<usize, Violation> {
+    Ok(simulation.collect_reports()?[&node_id].as_ref().map_or(0, |status| status.replicas.len()))
 }
 
 #[test]
@@ -60,7 +69,7 @@ fn trim_frees_a_full_follower_that_is_behind() {
 
 #[test]
 fn retention_frees_two_disks_that_filled_in_turn() {
-    run_on_small_disks(2, &[Some(600 << 10), SMALL_DISK], |simulation| {
+    run_on_small_disks(2, &[Some(800 << 10), SMALL_DISK], |simulation| {
         wait_until_full(simulation, &[NODE_A, NODE_B])?;
         assert_eq!(append_on_node(simulation, NODE_A)?, Err(Some(ErrorCode::DiskFull)));
         simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
@@ -70,7 +79,7 @@ fn retention_frees_two_disks_that_filled_in_turn() {
 
 #[test]
 fn disks_that_fill_together_cause_no_further_election_or_fence() {
-    run_on_small_disks(6, &[Some(500 << 10); 4], |simulation| {
+    run_on_small_disks(6, &[Some(700 << 10); 4], |simulation| {
         wait_until_full(simulation, &[0, 1, 2, 3])?;
         let count_changes = |simulation: &mut Simulation| {
             Ok::<_, Violation>(simulation.sum_metric("elections_won")? + simulation.sum_metric("fences_started")?)
@@ -85,9 +94,24 @@ fn disks_that_fill_together_cause_no_further_election_or_fence() {
 }
 
 #[test]
+fn idle_group_stays_paired_beside_a_full_disk() {
+    run_on_small_disks(1, &[None, None], |simulation| {
+        simulation.run_for(SECOND * 10)?;
+        stop_load(simulation)?;
+        let fence_count = simulation.sum_metric("fences_started")?;
+        simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 200 << 10 });
+        wait_until_full(simulation, &[NODE_B])?;
+        simulation.trim_all_groups()?;
+        simulation.run_for(SECOND * 5)?;
+        assert_eq!(simulation.sum_metric("fences_started")?, fence_count);
+        Ok(())
+    });
+}
+
+#[test]
 fn trim_frees_disks_that_another_program_has_filled_to_the_last_byte() {
     run_on_small_disks(2, &[None, None], |simulation| {
-        simulation.run_for(SECOND * 15)?;
+        simulation.run_for(SECOND * 25)?;
         for node_id in [NODE_A, NODE_B] {
             simulation.start_fault(Fault::FullDisk { node_id, free_bytes: 0 });
             simulation.inject_fault(Fault::Kill { node_id }, SECOND);
@@ -107,6 +131,76 @@ fn trim_commits_beside_a_full_follower_while_the_witness_is_cut_off() {
         simulation.trim_all_groups()?;
         simulation.run_until("the disk has space", SETTLE_TIMEOUT, |simulation| Ok(!simulation.has_full_disk()?))?;
         simulation.end_fault(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn new_node_relieves_a_full_node() {
+    run_on_small_disks(1, &[None, SMALL_DISK, None, None], |simulation| {
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 3 }), MoveGoal::default());
+        wait_until_full(simulation, &[NODE_B])?;
+        let newest_format_version = simulation.get_metadata().format_version;
+        let info = NodeInfo { node_id: 3, rack: "rack-1".to_owned(), newest_format_version, ..NodeInfo::default() };
+        let goal = MoveGoal { rebalance: true, ..MoveGoal::default() };
+        simulation.change_cluster(Some(MetadataChange::AddNode(info)), goal);
+        Ok(())
+    });
+}
+
+#[test]
+fn move_that_stops_fitting_fills_no_disk_and_is_undone() {
+    run_on_small_disks(1, &[None; 4], |simulation| {
+        simulation.run_for(SECOND * 15)?;
+        let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        wait_until_solo(simulation, NODE_A)?;
+        // The destination loses its space after the planner has chosen it.
+        let cut = simulation.start_fault(RACK_CUT);
+        simulation.change_cluster(None, MoveGoal { dead_node_ids: [NODE_B].into(), ..MoveGoal::default() });
+        simulation.run_for(SECOND)?;
+        assert_eq!(simulation.get_metadata().groups[0].secondary_node_id, 3);
+        simulation.set_disk_capacity(3, Some(450 << 10));
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(cut);
+        for _ in 0..100 {
+            simulation.run_for(SECOND / 10)?;
+            assert_eq!(simulation.sum_metric("storage_disk_full")?, 0);
+        }
+        assert!(simulation.get_cluster_status()?.single_copy_groups[0].remark.contains("node 3: disk full"));
+
+        simulation.end_fault(kill);
+        simulation.change_cluster(None, MoveGoal::default());
+        simulation
+            .run_until("the move is undone", SETTLE_TIMEOUT, |simulation| Ok(count_replicas(simulation, 3)? == 0))?;
+        assert_eq!(simulation.get_metadata().groups[0].secondary_node_id, NODE_B);
+        Ok(())
+    });
+}
+
+#[test]
+fn forced_recovery_keeps_a_trim_that_the_replica_has_only_been_offered() {
+    run_on_small_disks(1, &[None, SMALL_DISK], |simulation| {
+        wait_until_full(simulation, &[NODE_B])?;
+        stop_load(simulation)?;
+        simulation.trim_all_groups()?;
+        let get_replica_status = |simulation: &mut Simulation| {
+            Ok::<_, Violation>(simulation.collect_reports()?.remove(&NODE_B).unwrap().unwrap().replicas.remove(0))
+        };
+        simulation.run_until("B has freed its records", SETTLE_TIMEOUT, |simulation| {
+            Ok(get_replica_status(simulation)?.stored_bytes < 100 << 10)
+        })?;
+        let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+        assert_eq!(get_replica_status(simulation)?.start_offset, 0, "the trim is in the log of B");
+        assert!(simulation.recover_group(0, NODE_B, Some(NODE_A))?);
+        simulation.run_until("B serves the group", SETTLE_TIMEOUT, |simulation| {
+            Ok(simulation.get_cluster_status()?.groups.unavailable == 0)
+        })?;
+        simulation.run_for(SECOND)?;
+        let result = simulation.execute_request(0, Request::Read(ReadRequest::default()))?;
+        let is_refused =
+            matches!(&result, Some(CallResult::Error(error)) if error.code() == ErrorCode::OffsetOutOfRange);
+        assert!(is_refused && simulation.get_start_offset(0) > 0, "{result:?}");
+        simulation.end_fault(wipe);
         Ok(())
     });
 }

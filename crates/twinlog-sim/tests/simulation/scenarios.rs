@@ -260,8 +260,10 @@ fn full_disks_refuse_writes_and_recover_with_space() {
         simulation.run_for(SECOND)?;
         assert!(simulation.get_replica(NODE_B, 0).is_some(), "B does not start on a full disk");
         simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: 0 });
-        simulation.run_until("A reports its full disk", SETTLE_TIMEOUT, |simulation| {
-            Ok(append_on_node(simulation, NODE_A)? == Err(Some(ErrorCode::DiskFull)))
+        // If a trim has freed B meanwhile, the leadership moves there until B is full again.
+        simulation.run_until("the leader reports its full disk", SETTLE_TIMEOUT, |simulation| {
+            let results = [append_on_node(simulation, NODE_A)?, append_on_node(simulation, NODE_B)?];
+            Ok(results.contains(&Err(Some(ErrorCode::DiskFull))))
         })
     });
 }

@@ -45,7 +45,12 @@ pub(super) fn write_atomic_file(
     for part in copy.chunks(super::data_file::WRITE_BYTES).chain(copy.chunks(super::data_file::WRITE_BYTES)) {
         before_write(part.len() as u64);
         buffer.append_bytes(part);
-        buffer.write_whole_pages(&*file)?;
+        if let Err(error) = buffer.write_whole_pages(&*file) {
+            // The part that was written may be all the space that a full disk had left. If the removal fails too, the
+            // next attempt empties the file.
+            drop(file_system.remove_file(&temporary_name));
+            return Err(error);
+        }
     }
     file.sync_data()?;
     file_system.rename_file(&temporary_name, name)?;

@@ -60,6 +60,11 @@ pub(super) struct CheckpointState {
 }
 
 impl CheckpointState {
+    /// Returns whether no checkpoint is running or requested.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Idle) && !self.is_requested
+    }
+
     pub fn new(directory: &RecoveredDirectory, boot_id: BootId) -> Self {
         let needed_files = directory.wal_files.iter().filter(|file| file.number >= directory.wal_start.file_number);
         let logged_bytes = needed_files.map(|file| file.size).sum::<u64>() / 2;
@@ -121,6 +126,10 @@ impl Storage {
     pub(super) fn poll_checkpoint(&mut self) {
         if std::mem::take(&mut self.replicas.has_new_trim) {
             self.request_checkpoint();
+            if self.space.is_full() {
+                // The checkpoint may have to wait for the space that the trim frees.
+                self.compaction.add_candidates(self.replicas.list_group_ids());
+            }
         }
         if self.replicas.applied_bytes > 0 {
             self.checkpoint.delay_timer.ensure_started(MAX_DELAY);

@@ -131,9 +131,10 @@ impl Storage {
         has_pass && !self.scrub.damaged_extents.contains_key(&group_id)
     }
 
-    /// Returns whether the group's trimmed entries are kept for a peer. A full disk keeps none.
+    /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
     fn is_compaction_held(&self, group_id: GroupId) -> bool {
-        self.transfers.is_compaction_held(group_id) && !self.space.is_full()
+        let lacks_space = self.space.is_full() || self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
+        self.transfers.is_compaction_held(group_id) && !lacks_space
     }
 
     fn examine_sparse_group(&mut self, group_id: GroupId) {

@@ -279,13 +279,21 @@ impl Storage {
         }
     }
 
-    /// Deletes the files that recovery no longer needs, except for one to reuse.
+    /// Deletes the files that recovery no longer needs, except for one to reuse, and lets a checkpoint free the others.
     pub(super) fn delete_unused_wal_files(&mut self) {
-        let first_needed_number = self.publisher.get_first_needed_wal_file();
-        while self.wal.full_files.get(1).is_some_and(|file| file.number < first_needed_number)
-            && let Some(file) = self.wal.full_files.pop_front()
-        {
-            self.delete_wal_file(file);
+        let (first_needed_number, max_size) =
+            (self.publisher.get_first_needed_wal_file(), self.disk.config.max_wal_file_bytes);
+        let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
+        loop {
+            let has_spare = self.wal.full_files.get(1).is_some_and(is_unused);
+            // A file that has grown during a burst is too large to keep.
+            match self.wal.full_files.pop_front_if(|file| is_unused(file) && (has_spare || file.size > max_size)) {
+                Some(file) => self.delete_wal_file(file),
+                None => break,
+            }
+        }
+        if self.wal.full_files.back().is_some_and(|file| !is_unused(file)) && self.checkpoint.is_idle() {
+            self.request_checkpoint();
         }
     }
 

@@ -113,8 +113,8 @@ impl SpaceMonitor {
     /// Returns whether a checkpoint of `byte_count` bytes leaves compaction the space that it needs.
     pub fn can_write_checkpoint(&self, byte_count: u64) -> bool {
         let available_bytes = self.measurement.available_bytes;
-        let protected_bytes = self.get_missing_reserve_bytes().min(available_bytes / 4 * 3);
-        !self.is_full || byte_count + 2 * PAGE_BYTES as u64 <= available_bytes - protected_bytes
+        let protected_bytes = self.get_missing_reserve_bytes() / 4 * 3;
+        !self.is_full || byte_count + 2 * PAGE_BYTES as u64 + protected_bytes <= available_bytes
     }
 
     /// Returns the free space at the last check.
@@ -202,6 +202,8 @@ impl Storage {
         self.space.has_failed_write = true;
         self.enter_full_state();
         self.release_reserve();
+        // The manifest is smaller once the entries that it holds as unapplied are in segments.
+        self.request_checkpoint();
     }
 
     pub(super) fn update_full_state(&mut self) {
@@ -237,7 +239,9 @@ impl Storage {
         let space = &mut self.space;
         space.is_checking = true;
         space.is_check_requested = false;
-        let (memtable_bytes, consumed_bytes) = (self.replicas.memtable_bytes, space.consumed_bytes);
+        // A checkpoint puts the entries that are not applied into both copies of the manifest.
+        let memtable_bytes = 2 * self.replicas.memtable_bytes - self.replicas.get_applied_memtable_bytes();
+        let consumed_bytes = space.consumed_bytes;
         let checkpointed_bytes = self.checkpoint.written_bytes.clone();
         let measure = move |disk: &Disk| {
             let unwritten_memtable_bytes = memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed));

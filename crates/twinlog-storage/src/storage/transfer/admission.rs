@@ -75,7 +75,7 @@ impl Storage {
         self.transfers.admission.shortages.keys().filter(|group_id| self.lacks_space_for_snapshot(**group_id)).count()
     }
 
-    pub(super) fn has_shortage(&self, log: &GroupLog) -> bool {
+    pub(in crate::storage) fn has_shortage(&self, log: &GroupLog) -> bool {
         self.transfers.admission.get_shortage(log).is_some()
     }
 
