@@ -14,6 +14,7 @@ use twinlog_witness::{ProbeScheduler, RegisterScheduler};
 
 use crate::calls::NodeCalls;
 use crate::counters::Counters;
+use crate::damage::DamageTracker;
 use crate::event_log::EventLog;
 use crate::peers::PeerTable;
 use crate::replication::CatchUpScheduler;
@@ -49,6 +50,7 @@ pub(crate) struct Host {
     pub outputs: Vec<Output>,
 
     pub storage: Storage,
+    pub damage: DamageTracker,
     /// In ascending order of sequence.
     pub unflushed_writes: VecDeque<UnflushedWrite>,
     pub peers: PeerTable,

@@ -7,6 +7,7 @@ mod admin;
 mod calls;
 mod config;
 mod counters;
+mod damage;
 mod event_log;
 mod generations;
 mod group;

@@ -19,13 +19,16 @@ impl Shard {
         self.create_learner(group_id, generation);
     }
 
-    /// Approves the removal of the replica on `node_id` if this node leads the group and is paired without it.
+    /// Approves the removal of the replica on `node_id` if this node leads the group and is paired without it,
+    /// and no damage may need it.
     pub(crate) fn answer_removal_query(&mut self, node_id: NodeId, group_id: GroupId) {
         let Some(group) = self.groups.get(group_id) else { return };
         let status = group.replica.get_status();
         if status.role == Role::Leader
             && status.group_state == GroupState::Paired
             && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
+            && !self.host.storage.may_need_replica(group_id, node_id)
+            && group.find_first_damaged_offset(&self.host).is_none()
         {
             self.host.peers.send_to_node(
                 node_id,

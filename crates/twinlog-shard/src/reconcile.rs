@@ -257,7 +257,7 @@ impl Group {
             && self.step_replica(host, |replica, context| replica.pair_with(context, follower)).is_ok()
     }
 
-    /// Hands over the leadership if this node stops, is full or is not the preferred one (R15).
+    /// Hands over the leadership if this node stops, is full, is damaged or is not the preferred one (R15).
     /// Returns whether it may stay.
     fn reconcile_leadership(
         &mut self,
@@ -280,7 +280,8 @@ impl Group {
         let own_node_id = host.get_node_id().0;
         let is_preferred =
             placement.primary_node_id == own_node_id || (placement.secondary_node_id == own_node_id && is_peer_full);
-        if is_preferred && !is_stopping && !is_leaving_full_disk {
+        let is_less_damaged = if is_peer_full { None } else { self.compare_damage(host) };
+        if is_less_damaged.unwrap_or(is_preferred) && !is_stopping && !is_leaving_full_disk {
             return true;
         }
         let Some(peer) = self.replica.get_peer().and_then(|peer| host.peers.get_healthy_peer(peer)) else {
@@ -289,7 +290,8 @@ impl Group {
         let is_due = is_stopping
             || (is_leaving_full_disk && now >= self.reconcile.next_transfer_at)
             || (is_peer_placed
-                && peer.detector.get_healthy_duration(now) >= host.config.leader_return_delay
+                && (is_less_damaged.is_some()
+                    || peer.detector.get_healthy_duration(now) >= host.config.leader_return_delay)
                 && now >= self.reconcile.next_transfer_at
                 && host.leadership_transfer_budget > 0);
         let is_possible = status.group_state == GroupState::Paired && !peer.detector.get_report().is_stopping;

@@ -156,6 +156,7 @@ impl Shard {
     fn handle_tick(&mut self) {
         self.check_links();
         self.expire_calls();
+        self.advance_damage_tracking();
         self.reconcile_unsettled_groups();
         self.check_generations();
         self.run_maintenance();
@@ -243,11 +244,7 @@ impl Shard {
                     self.handle_snapshot_staged(group_id, peer, summary, &context);
                 }
                 Event::TransferEnded { group_id, peer, outcome } => self.handle_transfer_ended(group_id, peer, outcome),
-                Event::RepairNeeded { group_id } => {
-                    if let Some(peer) = self.groups.get(group_id).and_then(|group| group.replica.get_peer()) {
-                        self.host.storage.start_repair(group_id, peer.node_id);
-                    }
-                }
+                Event::RepairNeeded { group_id } => self.handle_repair_request(group_id),
                 Event::Failed { cause } => return self.host.fail_node(cause),
             }
         }

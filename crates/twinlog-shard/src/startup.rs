@@ -61,6 +61,7 @@ impl Shard {
             counters: Default::default(),
             event_log: Default::default(),
             outputs: Default::default(),
+            damage: Default::default(),
             unflushed_writes: Default::default(),
             peers: Default::default(),
             catch_up: Default::default(),

@@ -120,7 +120,12 @@ impl Group {
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             register_invalid: status.register_error.is_some(),
             damaged: host.storage.is_damaged(self.id),
-            lost_ranges: Vec::new(),
+            lost_ranges: host
+                .storage
+                .list_lost_offsets(self.id)
+                .into_iter()
+                .map(|offsets| api::OffsetRange { start_offset: offsets.start, end_offset: offsets.end })
+                .collect(),
             superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
             ..Default::default()
         }

@@ -1,6 +1,6 @@
 //! The errors of opening and of using storage.
 
-use std::{io, path::PathBuf};
+use std::{io, ops::Range, path::PathBuf};
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 use twinlog_format::UnsupportedFormatVersion;
@@ -59,6 +59,9 @@ pub enum StorageError {
     TooManyReads(usize),
     #[error("group {group_id}: stored data is damaged and not repaired yet: {detail}")]
     Damaged { group_id: GroupId, detail: String },
+    /// Only another replica that still has these records can end this, or for a key, its next record.
+    #[error("group {group_id}: the answer depends on the entries at offsets {offsets:?}, which damage has destroyed")]
+    Lost { group_id: GroupId, offsets: Range<u64> },
     #[error("group {0} has no staged snapshot")]
     NoStagedSnapshot(GroupId),
 }

@@ -95,7 +95,7 @@ pub enum Event {
         peer: NodeId,
         outcome: TransferOutcome,
     },
-    /// A segment is damaged. Call [`crate::Storage::start_repair`]. Repeats until it is repaired.
+    /// The replica is damaged or has lost entries. Call [`crate::Storage::start_repair`]. Repeats while that lasts.
     RepairNeeded {
         group_id: GroupId,
     },

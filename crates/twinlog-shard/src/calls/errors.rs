@@ -52,7 +52,7 @@ pub(super) fn convert_storage_error(error: StorageError) -> api::Error {
         StorageError::OffsetOutOfRange { .. } | StorageError::ScanTrimmed { .. } => ErrorCode::OffsetOutOfRange,
         StorageError::ValuesTooLarge { .. } => ErrorCode::InvalidArgument,
         StorageError::TooManyReads(_) | StorageError::TooManyScans(_) => ErrorCode::Overloaded,
-        StorageError::Damaged { .. } => ErrorCode::DataDamaged,
+        StorageError::Damaged { .. } | StorageError::Lost { .. } => ErrorCode::DataDamaged,
         _ => ErrorCode::Unavailable,
     };
     api::Error::not_applied(code, error.to_string())

@@ -191,7 +191,8 @@ impl Group {
     /// Returns the offset below which every committed record is known to be on both replicas.
     pub fn get_two_copy_offset(&self, host: &Host) -> u64 {
         let log = host.get_log(self.id);
-        log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()))
+        let offset = log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()));
+        self.find_first_damaged_offset(host).map_or(offset, |damaged_offset| offset.min(damaged_offset))
     }
 }
 

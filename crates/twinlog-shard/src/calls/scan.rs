@@ -23,7 +23,10 @@ impl Group {
         });
         let limits = create_read_limits(request.max_records, request.max_bytes);
         let header = self.create_header(host);
-        match host.storage.scan_keys(self.id, ScanQuery { key_prefix: request.prefix, position, limits }) {
+        match host.storage.scan_keys(
+            self.id,
+            ScanQuery { key_prefix: request.prefix, allows_lost_keys: request.allow_lost_keys, position, limits },
+        ) {
             Ok(ticket) => {
                 host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Scan { caller, header }));
             }

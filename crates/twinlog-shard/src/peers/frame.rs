@@ -30,6 +30,11 @@ pub(crate) enum Item {
         generation: Generation,
         epoch: Epoch,
     },
+    /// The sender's replica cannot read some records from `first_offset` on, or is intact again.
+    DamageReport {
+        group_id: GroupId,
+        first_offset: Option<u64>,
+    },
 }
 
 impl Item {
@@ -37,6 +42,7 @@ impl Item {
     fn get_format_version(&self) -> FormatVersion {
         match self {
             Self::Consensus { .. } | Self::RemovalQuery { .. } | Self::RemovalApproval { .. } => FormatVersion::V1,
+            Self::DamageReport { .. } => FormatVersion::V2,
         }
     }
 }

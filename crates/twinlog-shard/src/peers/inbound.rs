@@ -61,6 +61,9 @@ impl Shard {
     fn handle_item(&mut self, sender: ProcessId, item: Item) {
         match item {
             Item::Consensus { group_id, message } => self.handle_message(sender, group_id, message),
+            Item::DamageReport { group_id, first_offset } => {
+                self.handle_damage_report(sender.replica_id.node_id, group_id, first_offset)
+            }
             Item::RemovalQuery { group_id } => self.answer_removal_query(sender.replica_id.node_id, group_id),
             Item::RemovalApproval { group_id, generation, epoch } => {
                 self.handle_removal_approval(group_id, generation, epoch)

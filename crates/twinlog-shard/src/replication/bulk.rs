@@ -115,7 +115,7 @@ impl Group {
         let last_transfer = self.streams.last_transfers.iter().find(is_completed);
         let max_bytes = last_transfer.map_or(u64::MAX, |transfer| transfer.bytes / 2);
         let segment_bytes = self.get_segment_bytes_from(host, next_index);
-        next_index < log.get_first_index()
+        next_index < log.get_first_sendable_index()
             || (next_index <= log.get_checkpoint_index()
                 && (host.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes))
     }

@@ -36,7 +36,7 @@ impl Group {
         if self.needs_transfer(host, follower, progress.next_index) && self.streams.is_transfer_due(host, follower) {
             self.queue_transfer(host, follower);
         }
-        if progress.is_commit_index_due && progress.next_index >= host.get_log(self.id).get_first_index() {
+        if progress.is_commit_index_due && progress.next_index >= host.get_log(self.id).get_first_sendable_index() {
             self.send_append(host, follower, Entries::new());
         }
     }

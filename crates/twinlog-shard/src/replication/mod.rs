@@ -181,7 +181,7 @@ impl Group {
         let backlog_bytes = log
             .get_bytes_after(progress.next_index.get_previous())
             .saturating_sub(log.get_bytes_after(backlog_end_index));
-        progress.next_index < log.get_first_index() || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
+        progress.next_index < log.get_first_sendable_index() || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
     }
 
     /// Returns whether `follower` lacks only entries that were appended while it was live (R7).

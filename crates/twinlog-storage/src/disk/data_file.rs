@@ -18,7 +18,7 @@ pub(crate) fn format_file_name(file_id: u64) -> String {
 }
 
 /// A range of a data file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Extent {
     pub file_id: u64,
     pub position: u64,

@@ -2,7 +2,7 @@
 //!
 //! Hashes are uniform, so a lookup finds its page by interpolation, and a run needs nothing in memory.
 
-use std::{cmp::Reverse, collections::BinaryHeap, io};
+use std::{cmp::Reverse, collections::BinaryHeap, io, ops::RangeInclusive};
 
 use bytes::{BufMut, Bytes};
 use siphasher::sip128::SipHasher13;
@@ -14,7 +14,7 @@ use super::pacer::Pacer;
 use super::{Disk, JobError, ReadError};
 use crate::codec::{DecodeError, compute_checksum};
 
-const ROW_BYTES: usize = 24;
+pub(super) const ROW_BYTES: usize = 24;
 const ROWS_PER_PAGE: u64 = 170;
 const CHECKSUM_BYTES: usize = 4;
 const RUN_PAGE_BYTES: u64 = ROWS_PER_PAGE * ROW_BYTES as u64 + CHECKSUM_BYTES as u64;
@@ -23,7 +23,12 @@ const MERGE_READ_PAGE_COUNT: u64 = 32;
 
 /// The keyed 128-bit hash that stands for an [`IndexKey`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct KeyHash(u64, u64);
+pub(crate) struct KeyHash(pub(super) u64, pub(super) u64);
+
+impl KeyHash {
+    pub const MIN: Self = Self(0, 0);
+    pub const MAX: Self = Self(u64::MAX, u64::MAX);
+}
 
 /// An encoded [`RowTarget`]. Of two versions of one key, the later is the greater.
 ///
@@ -83,6 +88,17 @@ impl Version {
 
 pub(crate) type KeyRow = (KeyHash, Version);
 
+pub(super) fn put_row(output: &mut Vec<u8>, (hash, version): KeyRow) {
+    for word in [hash.0, hash.1, version.to_stored_word()] {
+        output.put_u64_le(word);
+    }
+}
+
+pub(super) fn decode_row(bytes: &[u8; ROW_BYTES]) -> KeyRow {
+    let [high, low, version] = std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+    (KeyHash(high, low), Version::from_stored_word(version))
+}
+
 /// Hashes each kind of [`IndexKey`] into a key space of its own.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHasher {
@@ -141,13 +157,40 @@ impl KeyRun {
                 .ok_or_else(|| {
                     self.extent.describe_damage(DecodeError("the checksum of an index page does not match"))
                 })?;
-            let (row_words, _) = body.as_chunks::<8>().0.as_chunks::<3>();
-            rows.extend(row_words.iter().map(|words| {
-                let [high, low, version] = words.map(u64::from_le_bytes);
-                (KeyHash(high, low), Version::from_stored_word(version))
-            }));
+            rows.extend(body.as_chunks().0.iter().map(decode_row));
         }
         Ok(rows)
+    }
+
+    /// Visits the rows of the intact pages in order, and returns the hashes that the other pages may have had.
+    pub fn scan_intact_pages(
+        &self,
+        disk: &Disk,
+        pacer: &mut Pacer,
+        mut visit: impl FnMut(KeyRow),
+    ) -> Result<Vec<RangeInclusive<KeyHash>>, ReadError> {
+        let reader = match ExtentReader::open(disk, self.extent) {
+            Err(ReadError { is_damage: true, .. }) => return Ok(vec![KeyHash::MIN..=KeyHash::MAX]),
+            result => result?,
+        };
+        let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
+        for page in 0..self.get_page_count() {
+            pacer.reserve_bytes(disk, RUN_PAGE_BYTES);
+            let rows = match self.read_rows(&reader, page, 1) {
+                Err(ReadError { is_damage: true, .. }) => {
+                    gap_start = Some(previous_hash);
+                    continue;
+                }
+                result => result?,
+            };
+            for row in rows {
+                gaps.extend(gap_start.take().map(|start| start..=row.0));
+                previous_hash = row.0;
+                visit(row);
+            }
+        }
+        gaps.extend(gap_start.map(|start| start..=KeyHash::MAX));
+        Ok(gaps)
     }
 
     /// Reads and verifies the whole run, and visits its rows in order.
@@ -174,10 +217,8 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
         Self { writer, page: Vec::with_capacity(RUN_PAGE_BYTES as usize), row_count: 0 }
     }
 
-    fn push_row(&mut self, (hash, version): KeyRow) -> io::Result<()> {
-        for word in [hash.0, hash.1, version.to_stored_word()] {
-            self.page.put_u64_le(word);
-        }
+    fn push_row(&mut self, row: KeyRow) -> io::Result<()> {
+        put_row(&mut self.page, row);
         self.row_count += 1;
         if self.row_count.is_multiple_of(ROWS_PER_PAGE) { self.finish_page() } else { Ok(()) }
     }

@@ -8,9 +8,10 @@ use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyRun, write_run};
+use super::losses::{Losses, LostOffsets};
 use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
-use super::{Disk, ReadError};
+use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::{DecodeError, OpenMode};
 
@@ -35,6 +36,12 @@ pub(crate) struct Layout {
     pub compaction_offset: u64,
     /// The start offset when a compaction last went over all retained records.
     pub full_compaction_offset: u64,
+    pub losses: Losses,
+    /// While the key index is rebuilt, the runs that it had. If a segment turns out to be damaged too, their intact
+    /// pages say which keys it had.
+    pub retired_runs: Vec<KeyRun>,
+    /// The last index that `retired_runs` cover.
+    pub retired_index: LogIndex,
 }
 
 /// New segments and their key run, which continue a layout.
@@ -47,6 +54,11 @@ pub(crate) struct LayoutExtension {
 impl Layout {
     pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
         self.segments.iter().map(|segment| segment.extent).chain(self.runs.iter().map(|run| run.extent))
+    }
+
+    /// Iterates over the extents whose files must not be deleted.
+    pub fn get_retained_extents(&self) -> impl Iterator<Item = Extent> {
+        self.get_extents().chain(self.retired_runs.iter().map(|run| run.extent))
     }
 
     /// Returns the end offset of the segment before the one at `position`.
@@ -77,8 +89,24 @@ impl Layout {
 
     /// Drops the key index, which starts its rebuild.
     pub fn reset_index(&mut self) {
-        self.runs.clear();
+        let runs = std::mem::take(&mut self.runs);
+        if self.is_indexed() {
+            (self.retired_runs, self.retired_index) = (runs, self.indexed_index);
+        }
         self.indexed_index = LogIndex(0);
+    }
+
+    pub fn drop_retired_runs(&mut self) {
+        (self.retired_runs, self.retired_index) = Default::default();
+    }
+
+    /// Returns the runs that cover the most entries, and the last of those.
+    pub fn get_most_complete_index(&self) -> (&[KeyRun], LogIndex) {
+        if self.retired_index > self.indexed_index {
+            (&self.retired_runs, self.retired_index)
+        } else {
+            (&self.runs, self.indexed_index)
+        }
     }
 
     pub fn apply_extension(&mut self, extension: LayoutExtension) {
@@ -100,7 +128,15 @@ impl Layout {
         }
     }
 
-    pub fn read_entries(&self, disk: &Disk, first_index: LogIndex, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
+    pub fn read_entries(
+        &self,
+        disk: &Disk,
+        first_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadFailure> {
+        if let Some(range) = self.losses.find_range_from_index(first_index) {
+            return Err(LostOffsets(range.offsets.clone()).into());
+        }
         let mut entries = Vec::new();
         let mut collector = EntryCollector::new(&mut entries, max_bytes);
         let scan = Scan { expected_bytes: max_bytes as u64, ..Scan::new_from_index(first_index) };
@@ -108,13 +144,24 @@ impl Layout {
         Ok(entries)
     }
 
-    pub fn read_records(&self, disk: &Disk, collector: &mut RecordCollector) -> Result<(), ReadError> {
+    /// The records end before the next lost range.
+    pub fn read_records(&self, disk: &Disk, collector: &mut RecordCollector) -> Result<(), ReadFailure> {
+        let mut end_offset = u64::MAX;
+        if let Some(lost) = self.losses.find_offsets_from(collector.next_offset) {
+            if lost.0.start <= collector.next_offset {
+                return Err(lost.into());
+            }
+            end_offset = lost.0.start;
+        }
         let scan = Scan {
             start: ScanStart::Offset(collector.next_offset),
             expected_bytes: collector.limits.max_bytes as u64,
             expected_end_offset: collector.next_offset.saturating_add(collector.limits.max_records as u64),
         };
-        scan.visit_entries(disk, &self.segments, |entry| Ok(collector.push_entry(&entry)))
+        scan.visit_entries(disk, &self.segments, |entry| {
+            let flow = collector.push_entry(&entry);
+            Ok(if collector.next_offset >= end_offset { ControlFlow::Break(()) } else { flow })
+        })
     }
 
     /// Returns the part of an entry that a live row of the key index stands for, as a command of its own.

@@ -61,7 +61,9 @@ pub(crate) struct StoredReplica {
 
 impl StoredReplica {
     fn get_extents(&self) -> impl Iterator<Item = Extent> {
-        self.layout.get_extents().chain(self.staged.iter().flat_map(|staged| staged.layout.get_extents()))
+        self.layout
+            .get_retained_extents()
+            .chain(self.staged.iter().flat_map(|staged| staged.layout.get_retained_extents()))
     }
 }
 

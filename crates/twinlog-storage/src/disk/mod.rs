@@ -1,10 +1,10 @@
 //! The files of a data directory other than the WAL. Everything here blocks on I/O, so it runs in jobs.
 
 pub(crate) mod atomic_file;
-pub(crate) mod damage;
 pub(crate) mod data_file;
 pub(crate) mod key_run;
 pub(crate) mod layout;
+pub(crate) mod losses;
 pub(crate) mod manifest;
 pub(crate) mod node_file;
 pub(crate) mod orphans;
@@ -20,6 +20,7 @@ use std::{
 use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
 use data_file::Extent;
 use key_run::KeyHasher;
+use losses::LostOffsets;
 
 /// The file of zeros that holds free space for compaction.
 pub(crate) const RESERVE_FILE_NAME: &str = "reserve";
@@ -52,6 +53,24 @@ pub(crate) struct ReadError {
     /// False for a transient cause, such as a lack of file descriptors.
     pub is_damage: bool,
     pub cause: String,
+}
+
+/// Why a read for a caller has no result.
+pub(crate) enum ReadFailure {
+    Unreadable(ReadError),
+    Lost(LostOffsets),
+}
+
+impl From<ReadError> for ReadFailure {
+    fn from(error: ReadError) -> Self {
+        Self::Unreadable(error)
+    }
+}
+
+impl From<LostOffsets> for ReadFailure {
+    fn from(offsets: LostOffsets) -> Self {
+        Self::Lost(offsets)
+    }
 }
 
 /// Why a background job failed.

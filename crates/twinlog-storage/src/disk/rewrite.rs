@@ -1,14 +1,16 @@
 //! Background rewrites of one group's data: merges, the compaction of trimmed records, and index rebuilds.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
-use super::damage::{KeptDamage, drop_damage};
 use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
 use super::layout::{Layout, LayoutWriter};
-use super::pacer::Pacer;
+use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
+use super::losses::salvage::{Salvaged, salvage_segments};
+use super::losses::{Losses, LostRange, update_rows};
+use super::pacer::{Pace, Pacer};
 use super::segment::{Segment, SegmentBuilder, scan_paced};
 use super::{Disk, JobError, ReadError};
 use crate::codec::get_payload_bytes;
@@ -21,11 +23,21 @@ pub(crate) enum Task {
     /// Also moves a single segment out of a sparse file, and drops the forgotten idempotency keys of compacted entries.
     MergeSegments(Range<usize>),
     /// Drops the records below `trim_offset` that are not the latest of their key.
-    Compact { positions: Range<usize>, trim_offset: u64, tombstones: Tombstones },
+    Compact {
+        positions: Range<usize>,
+        trim_offset: u64,
+        tombstones: Tombstones,
+    },
     /// Adds the segments to the key index.
     IndexSegments(Range<usize>),
-    /// Compacts the log up to the damaged segments at `positions` without their damaged blocks, if those are obsolete.
-    DropDamage { positions: Vec<usize>, trim_offset: u64 },
+    /// Rewrites the damaged segments at `positions` without their unreadable blocks, which become lost ranges.
+    Salvage {
+        positions: Vec<usize>,
+        expired_producer_count: u64,
+    },
+    FillLostRange(Arc<FoundEntries>),
+    /// Removes the rows of lost entries that later entries supersede.
+    UpdateLostRows,
 }
 
 /// What a task has written.
@@ -44,8 +56,9 @@ pub(crate) enum TaskOutput {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
-    /// Nothing was written.
-    DamageKept(KeptDamage),
+    Salvaged(Salvaged),
+    Filled(Option<Filled>),
+    LostRows(Losses),
 }
 
 /// How far a compaction went.
@@ -63,7 +76,8 @@ impl Task {
             Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
             }
-            Self::DropDamage { positions, .. } => {
+            Self::FillLostRange(_) | Self::UpdateLostRows => 0,
+            Self::Salvage { positions, .. } => {
                 positions.iter().map(|position| layout.segments[*position].extent.length).sum()
             }
         }
@@ -78,9 +92,11 @@ impl Task {
         read_pacer: &mut Pacer,
     ) -> Result<TaskOutput, JobError> {
         let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
+        let needs_tombstones = layout.losses.needs_tombstones(layout.last_index);
         match self {
             Self::MergeRuns(positions) => {
-                let tombstones = if positions.start == 0 { Tombstones::Drop } else { Tombstones::Keep };
+                let tombstones =
+                    if positions.start == 0 && !needs_tombstones { Tombstones::Drop } else { Tombstones::Keep };
                 let has_own_file = input_bytes >= disk.config.get_large_segment_bytes();
                 if has_own_file {
                     writer.runs.close_file()?;
@@ -112,6 +128,7 @@ impl Task {
                     Ok(())
                 })?;
                 let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
+                let tombstones = if needs_tombstones { Tombstones::Keep } else { tombstones };
                 let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer)?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
@@ -129,13 +146,14 @@ impl Task {
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
                 Ok(TaskOutput::Index { indexed_index, run: write_run(&mut writer.runs, rows)? })
             }
-            Self::DropDamage { positions, trim_offset } => drop_damage(
-                layout,
-                &positions,
-                TrimPoint { start_offset: trim_offset, ..trim_point },
-                writer,
-                read_pacer,
-            ),
+            Self::Salvage { positions, expired_producer_count } => {
+                // It reads the whole log, and the group's second copy waits for it.
+                let mut pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
+                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer, &mut pacer)
+                    .map(TaskOutput::Salvaged)
+            }
+            Self::FillLostRange(found) => fill_lost_range(layout, &found, writer, read_pacer).map(TaskOutput::Filled),
+            Self::UpdateLostRows => Ok(TaskOutput::LostRows(update_rows(disk, read_pacer, layout)?)),
         }
     }
 }
@@ -170,6 +188,9 @@ impl TaskOutput {
             {
                 current.runs.extend(run);
                 current.indexed_index = indexed_index;
+                if current.is_indexed() {
+                    current.drop_retired_runs();
+                }
             }
             _ => return false,
         }
@@ -178,7 +199,7 @@ impl TaskOutput {
 }
 
 /// Writes the retained records of the trimmed `entries`, followed by the other entries.
-pub(super) fn compact_entries(
+fn compact_entries(
     layout: &Layout,
     entries: &[Entry],
     trim_point: TrimPoint,
@@ -186,9 +207,14 @@ pub(super) fn compact_entries(
     writer: &mut LayoutWriter<'_>,
 ) -> Result<(Vec<Segment>, CompactedRange), JobError> {
     let disk = writer.segments.disk;
+    // The records of a lost range may come back, so the compacted prefix ends before one that is not trimmed.
+    let is_untrimmed = |range: &&LostRange| range.offsets.end > trim_point.start_offset;
+    let last_trimmed_index =
+        layout.losses.get_ranges().iter().find(is_untrimmed).map_or(LogIndex(u64::MAX), |range| range.first_index);
     let is_kept_whole = |entry: &Entry| {
-        entry.index > layout.compacted_index
-            && get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_point.start_offset)
+        let has_untrimmed_records =
+            get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_point.start_offset);
+        entry.index > layout.compacted_index && (has_untrimmed_records || entry.index > last_trimmed_index)
     };
     let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
     let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones)?;

@@ -274,6 +274,7 @@ pub(crate) fn scan_paced<E: From<ReadError>>(
 pub(crate) struct DamagedRange {
     /// Empty if the range has no records.
     pub offsets: Range<u64>,
+    pub first_index: LogIndex,
     pub last_index: LogIndex,
 }
 
@@ -293,12 +294,14 @@ pub(crate) fn scan_intact_blocks(
         Err(ReadError { is_damage: true, .. }) => {
             return Ok(vec![DamagedRange {
                 offsets: first_offset..segment.end_offset,
+                first_index: segment.first_index,
                 last_index: segment.last_index,
             }]);
         }
         result => result?,
     };
     let (mut damaged_ranges, mut position, mut offset) = (Vec::new(), 0, first_offset);
+    let mut first_index = segment.first_index;
     for block in blocks {
         let (length, end_offset) = (block.end_position - position, block.end_offset.max(offset));
         let entries = reader.read_range(position, length).and_then(|bytes| {
@@ -306,13 +309,16 @@ pub(crate) fn scan_intact_blocks(
             entries.map_err(|error| segment.extent.describe_damage(error))
         });
         match entries {
-            Err(ReadError { is_damage: true, .. }) => {
-                damaged_ranges.push(DamagedRange { offsets: offset..end_offset, last_index: block.last_index })
-            }
+            Err(ReadError { is_damage: true, .. }) => damaged_ranges.push(DamagedRange {
+                offsets: offset..end_offset,
+                first_index,
+                last_index: block.last_index,
+            }),
             result => result?.into_iter().for_each(&mut visit),
         }
         pacer.reserve_bytes(disk, length);
         (position, offset) = (block.end_position, end_offset);
+        first_index = block.last_index.get_next();
     }
     Ok(damaged_ranges)
 }

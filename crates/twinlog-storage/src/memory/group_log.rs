@@ -127,9 +127,14 @@ impl GroupLog {
         self.memtable.get_end().index
     }
 
-    /// Returns the lowest index that can be read as an entry. A peer that needs an earlier one needs a transfer.
+    /// Returns the lowest index that compaction has not changed.
     pub fn get_first_index(&self) -> LogIndex {
         self.summary.get_compacted_index().get_next()
+    }
+
+    /// Returns the lowest index from which every entry can be read. A peer that needs an earlier one needs a transfer.
+    pub fn get_first_sendable_index(&self) -> LogIndex {
+        self.get_first_index().max(self.stored.layout.losses.get_last_index().get_next())
     }
 
     /// Returns the last index in segments. Later entries are in memory.

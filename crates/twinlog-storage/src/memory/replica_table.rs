@@ -235,6 +235,13 @@ impl ReplicaTable {
         keys.get_cache_bytes()
     }
 
+    /// Evicts all cached keys of a group.
+    pub fn clear_cache(&mut self, group_id: GroupId) {
+        // The first rotation keeps the recent keys, as the older generation.
+        self.rotate_cache(group_id);
+        self.rotate_cache(group_id);
+    }
+
     pub fn create_manifest(&self, wal_start: WalStart, durable_sequence: WriteSequence) -> Manifest {
         let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
         Manifest {

@@ -128,7 +128,7 @@ impl Storage {
         let group_id = log.get_group_id();
         let has_pass = self.compaction.passes.contains_key(&group_id)
             || plan_pass(&log.stored.layout, trim_offset, log.incarnation).is_some();
-        has_pass && !self.scrub.damaged_extents.contains_key(&group_id)
+        has_pass && !self.damage.has_damaged_segments(group_id)
     }
 
     /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
@@ -141,7 +141,7 @@ impl Storage {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let state = &mut self.compaction;
         if !state.has_task(group_id)
-            && !self.scrub.damaged_extents.contains_key(&group_id)
+            && !self.damage.has_damaged_segments(group_id)
             && let Some(task) = plan_move(&log.stored.layout, state.sparse_files.get_due_file_ids(), &self.disk.config)
         {
             state.add_task(log, task);
@@ -151,9 +151,14 @@ impl Storage {
     fn examine_group(&mut self, group_id: GroupId) {
         self.drop_obsolete_staged_data(group_id);
         self.drop_idle_staged_data(group_id);
-        let Ok(log) = self.replicas.get_log(group_id) else { return self.compaction.cancel_pass(group_id) };
         if self.compaction.has_task(group_id) {
             // The group is examined again when its task ends.
+            return;
+        }
+        let damage_task = self.plan_damage_task(group_id);
+        let Ok(log) = self.replicas.get_log(group_id) else { return self.compaction.cancel_pass(group_id) };
+        if let Some(task) = damage_task {
+            self.compaction.add_task(log, task);
             return;
         }
         let is_held = self.is_compaction_held(group_id);
@@ -167,7 +172,7 @@ impl Storage {
         };
         let trim_point = log.get_checkpoint_trim_point();
         let mut task = plan_run_merge(&layout.runs).filter(fits_on_disk);
-        if task.is_none() && !self.scrub.damaged_extents.contains_key(&group_id) {
+        if task.is_none() && !self.damage.has_damaged_segments(group_id) {
             if !layout.is_indexed() {
                 task = Some(Task::IndexSegments(select_step(
                     layout,
@@ -194,7 +199,6 @@ impl Storage {
             }
             task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
         }
-        let task = task.or_else(|| self.scrub.plan_damage_drop(group_id, layout, log.stored.checkpoint.start_offset));
         if let Some(task) = task {
             state.add_task(log, task);
         }
@@ -242,9 +246,12 @@ impl Storage {
         if matches!(&planned.task, Task::MergeRuns(positions) if positions.len() == planned.layout.runs.len()) {
             self.compaction.dead_row_trim_points.insert(group_id, planned.trim_point);
         }
-        if let Task::DropDamage { positions, trim_offset } = &planned.task {
-            return self.finish_damage_drop(group_id, &planned.layout, (positions.len(), *trim_offset), output);
-        }
+        let output = match output {
+            TaskOutput::Salvaged(salvaged) => return self.finish_salvage(group_id, &planned.layout, salvaged),
+            TaskOutput::Filled(filled) => return self.finish_fill(group_id, &planned.layout, filled),
+            TaskOutput::LostRows(losses) => return self.finish_row_update(group_id, &planned.layout, losses),
+            output => output,
+        };
         let TaskOutput::Segments { compaction: Some(CompactedRange { last_index: compacted_index, .. }), .. } = output
         else {
             self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));

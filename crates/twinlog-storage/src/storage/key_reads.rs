@@ -6,7 +6,8 @@ use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RowTarget, TrimPoi
 
 use super::{Storage, reads::Request};
 use crate::disk::key_run::{KeyHash, Version, find_versions};
-use crate::disk::{Disk, ReadError, layout::Layout};
+use crate::disk::losses::{LossKey, Losses};
+use crate::disk::{Disk, ReadFailure, layout::Layout};
 use crate::memory::key_table::StoredKey;
 use crate::{Event, KeyDetail, LatestRecord, Lookup, StorageError, Ticket, WriteSequence};
 
@@ -28,6 +29,7 @@ pub(super) struct KeyRead {
 
 struct RequestedKey {
     hash: KeyHash,
+    loss_key: LossKey,
     needs_entry: bool,
     /// False for an idempotency key, which is nearly always written next.
     is_cacheable: bool,
@@ -50,7 +52,7 @@ impl Storage {
             KeyDetail::Value { max_bytes } => (true, max_bytes),
         };
         let queries = keys.iter().map(|key| IndexQuery { key: IndexKey::Record(key.as_ref()), needs_entry });
-        let read = KeyRead { returns_records: true, ..self.create_key_read(queries, max_value_bytes) };
+        let read = KeyRead { returns_records: true, ..self.create_key_read(group_id, queries, max_value_bytes) };
         Ok(match self.start_key_read(group_id, read)? {
             Lookup::Ready(values) => Lookup::Ready(convert_to_records(values)),
             Lookup::Pending(ticket) => Lookup::Pending(ticket),
@@ -64,13 +66,21 @@ impl Storage {
         queries: &[IndexQuery<'_>],
         max_value_bytes: usize,
     ) -> Result<Lookup<IndexValues>, StorageError> {
-        let read = self.create_key_read(queries.iter().copied(), max_value_bytes);
+        let read = self.create_key_read(group_id, queries.iter().copied(), max_value_bytes);
         self.start_key_read(group_id, read)
     }
 
-    fn create_key_read<'a>(&self, queries: impl Iterator<Item = IndexQuery<'a>>, max_value_bytes: usize) -> KeyRead {
+    fn create_key_read<'a>(
+        &self,
+        group_id: GroupId,
+        queries: impl Iterator<Item = IndexQuery<'a>>,
+        max_value_bytes: usize,
+    ) -> KeyRead {
+        let no_losses = Losses::default();
+        let losses = self.get_log(group_id).map_or(&no_losses, |log| &log.stored.layout.losses);
         let keys = queries.map(|query| RequestedKey {
             hash: self.disk.key_hasher.hash_index_key(query.key),
+            loss_key: losses.hash_key(query.key),
             needs_entry: query.needs_entry,
             is_cacheable: !matches!(query.key, IndexKey::Idempotency(_)),
             stored: None,
@@ -102,7 +112,8 @@ impl Storage {
         let log = self.replicas.get_log_mut(group_id)?;
         let version = (log.incarnation, log.get_checkpoint_index());
         let is_stored_current = std::mem::replace(&mut read.stored_version, version) == version;
-        let is_disk_empty = log.stored.layout.runs.is_empty() && log.stored.layout.is_indexed();
+        let layout = &log.stored.layout;
+        let is_disk_empty = layout.runs.is_empty() && layout.is_indexed() && layout.losses.is_empty();
         let previous_cache_bytes = log.get_cache_bytes();
         read.trim_point = log.get_state().get_trim_point();
         // A full disk may have compacted up to a trim that is not applied yet.
@@ -185,11 +196,16 @@ impl RequestedKey {
 }
 
 impl KeyRead {
-    pub fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
+    pub fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadFailure> {
+        if !layout.losses.is_empty() {
+            // A row from the cache may point into a range that has been lost since.
+            self.keys.iter_mut().filter(|key| key.needs_disk).for_each(|key| key.stored = None);
+        }
         let is_unknown = |key: &RequestedKey| key.needs_disk && key.stored.is_none();
         let hashes: Vec<_> = self.keys.iter().filter(|key| is_unknown(key)).map(|key| key.hash).collect();
         let versions = find_versions(disk, &layout.runs, &hashes)?;
         for (key, version) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(versions) {
+            let version = layout.resolve_version(disk, &key.loss_key, key.hash, version, self.trim_point)?;
             key.stored = Some(StoredKey { target: version.map(Version::get_target), command: None });
         }
         let mut value_bytes = 0;

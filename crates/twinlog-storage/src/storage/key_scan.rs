@@ -14,13 +14,13 @@ use std::{collections::HashMap, ops::ControlFlow};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId};
-use twinlog_state_machine::{ReplySize, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{IndexKey, ReplySize, TrimPoint, get_entry_offsets, iterate_records};
 
 use super::{Storage, reads::Request};
 use crate::codec::get_payload_bytes;
 use crate::disk::key_run::{KeyHash, KeyHasher, Version, find_versions};
 use crate::disk::segment::{Scan, ScanStart};
-use crate::disk::{Disk, ReadError, layout::Layout};
+use crate::disk::{Disk, ReadError, layout::Layout, losses::LostOffsets};
 use crate::{GroupLog, ReadLimits, Record, StorageError, Ticket};
 
 /// Bound the work of a page whose records are mostly superseded or do not match.
@@ -44,6 +44,8 @@ pub struct ScanPosition {
 #[derive(Clone, Debug)]
 pub struct ScanQuery {
     pub key_prefix: Bytes,
+    /// Leaves out the keys whose latest record is lost, instead of failing.
+    pub allows_lost_keys: bool,
     /// `None` for the first page.
     pub position: Option<ScanPosition>,
     pub limits: ReadLimits,
@@ -115,6 +117,11 @@ impl Storage {
         read: &mut ScanRead,
         is_same_replica: bool,
     ) -> Result<Option<ScanPage>, StorageError> {
+        if let Some(LostOffsets(offsets)) = find_lost_offsets(self.replicas.get_log(group_id)?, &read.query) {
+            // A key that has been written again stops counting as lost once its new record is in the segments.
+            self.request_checkpoint();
+            return Err(StorageError::Lost { group_id, offsets });
+        }
         let log = self.replicas.get_log_mut(group_id)?;
         let step = if is_same_replica { std::mem::take(&mut read.step) } else { Step::Start };
         let next_step = match step {
@@ -141,12 +148,23 @@ fn check_position(log: &GroupLog, position: Option<ScanPosition>) -> Result<(), 
     if position.end_offset > end_offset {
         return Err(StorageError::OffsetOutOfRange { group_id, offset: position.end_offset, start_offset, end_offset });
     }
-    let required_offset = if position.is_catching_up { position.next_offset } else { position.end_offset };
+    let required_offset = position.get_required_offset();
     let start_offset = log.get_readable_offset(required_offset);
     if required_offset < start_offset {
         return Err(StorageError::ScanTrimmed { group_id, required_offset, start_offset });
     }
     Ok(())
+}
+
+/// Returns lost offsets that would make the result of the scan incomplete, unless the query accepts that.
+fn find_lost_offsets(log: &GroupLog, query: &ScanQuery) -> Option<LostOffsets> {
+    let losses = &log.stored.layout.losses;
+    // A later record may have replaced or deleted one that an earlier page has returned.
+    let later_offsets = query.position.and_then(|position| losses.find_offsets_from(position.get_required_offset()));
+    if later_offsets.is_some() || query.allows_lost_keys {
+        return later_offsets;
+    }
+    losses.find_lost_keys(log.get_state().get_trim_point())
 }
 
 fn prepare_collection(log: &GroupLog, query: &ScanQuery) -> Result<Step, StorageError> {
@@ -210,6 +228,13 @@ fn create_empty_page(log: &GroupLog, position: Option<ScanPosition>, next_offset
     }
 }
 
+impl ScanPosition {
+    /// Returns the offset from which the scan needs every record.
+    fn get_required_offset(self) -> u64 {
+        if self.is_catching_up { self.next_offset } else { self.end_offset }
+    }
+}
+
 impl ScanQuery {
     fn get_from_offset(&self) -> u64 {
         self.position.map_or(0, |position| position.next_offset)
@@ -256,7 +281,11 @@ impl Candidates {
         hashes.sort_unstable();
         let versions = find_versions(disk, &layout.runs, &hashes)?;
         self.records.retain(|(hash, record)| match hashes.binary_search(hash) {
-            Ok(index) => versions[index].and_then(Version::get_live_offset) == Some(record.offset),
+            Ok(index) => {
+                let key = layout.losses.hash_key(IndexKey::Record(&record.key));
+                let version = layout.resolve_version(disk, &key, *hash, versions[index], TrimPoint::default());
+                version.ok().flatten().and_then(Version::get_live_offset) == Some(record.offset)
+            }
             Err(_) => true,
         });
         Ok(())

@@ -22,6 +22,7 @@ pub(super) struct Counters {
     pub scrubbed_bytes: u64,
     pub detected_damage: u64,
     pub repairs: u64,
+    pub salvages: u64,
 }
 
 impl Storage {
@@ -38,11 +39,14 @@ impl Storage {
     pub fn get_metrics(&self) -> Vec<Metric> {
         let (counters, pressure) = (&self.counters, self.get_pressure());
         let (mut segment_count, mut segment_bytes, mut run_bytes, mut rebuild_count) = (0, 0, 0, 0);
+        let mut lost_offset_count = 0;
         for layout in self.replicas.get_logs().map(|log| &log.stored.layout) {
             segment_count += layout.segments.len() as u64;
             segment_bytes += layout.segments.iter().map(|segment| segment.extent.length).sum::<u64>();
             run_bytes += layout.runs.iter().map(|run| run.extent.length).sum::<u64>();
             rebuild_count += u64::from(!layout.is_indexed());
+            lost_offset_count +=
+                layout.losses.get_ranges().iter().map(|range| range.offsets.end - range.offsets.start).sum::<u64>();
         }
         #[rustfmt::skip]
         let rows = [
@@ -60,6 +64,7 @@ impl Storage {
             (Counter, "storage_scrubbed_bytes", "Bytes that the scrub verified", counters.scrubbed_bytes),
             (Counter, "storage_detected_damage", "Segments and key runs found damaged", counters.detected_damage),
             (Counter, "storage_repairs", "Repairs from a peer", counters.repairs),
+            (Counter, "storage_salvages", "Rewrites that gave up damaged blocks", counters.salvages),
             (Gauge, "storage_unflushed_bytes", "Bytes that wait for a WAL flush", pressure.unflushed_bytes),
             (Gauge, "storage_memtable_bytes", "Memory of entries not yet in segments", self.replicas.memtable_bytes),
             (Gauge, "storage_key_cache_bytes", "Memory of the key cache", self.replicas.cache_bytes),
@@ -70,7 +75,8 @@ impl Storage {
             (Gauge, "storage_key_index_bytes", "Size of the key index", run_bytes),
             (Gauge, "storage_available_bytes", "Free disk space at the last check", self.space.get_available_bytes()),
             (Gauge, "storage_disk_full", "1 while writes are refused for lack of space", pressure.is_disk_full.into()),
-            (Gauge, "storage_damaged_groups", "Replicas that wait for a repair", self.scrub.damaged_extents.len() as u64),
+            (Gauge, "storage_damaged_groups", "Replicas that wait for a repair", self.count_damaged_groups()),
+            (Gauge, "storage_lost_offsets", "Offsets whose records damage has destroyed", lost_offset_count),
             (Gauge, "storage_index_rebuilds", "Replicas whose key index is being rebuilt", rebuild_count),
             (Gauge, "storage_incoming_transfers", "Transfers and repairs being received", self.transfers.receiver.count_downloads()),
         ];

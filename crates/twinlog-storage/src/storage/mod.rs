@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod damage;
 mod file_check;
 mod key_reads;
 mod key_scan;
@@ -49,6 +50,7 @@ pub struct Storage {
     reads: reads::ReadQueue,
     compaction: compaction::CompactionState,
     scrub: scrub::ScrubState,
+    damage: damage::DamageTable,
     file_check: file_check::FileCheck,
     transfers: transfer::Transfers,
     counters: metrics::Counters,
@@ -113,6 +115,7 @@ impl Storage {
         self.cancel_transfer(group_id);
         self.discard_snapshot(group_id);
         self.transfers.forget_group(group_id);
+        self.watch_replica(group_id);
         self.publisher.is_dirty = true;
         self.write_record(group_id, record)
     }

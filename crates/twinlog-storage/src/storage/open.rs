@@ -63,6 +63,7 @@ impl Storage {
             format_version: node_file.get_format_version(),
             replicas: directory.replicas,
             file_check: Default::default(),
+            damage: Default::default(),
             reads: Default::default(),
             compaction: Default::default(),
             counters: Default::default(),
@@ -78,7 +79,7 @@ impl Storage {
             storage.write_record(GroupId(0), &WalRecord::Empty);
         }
         let group_ids = storage.replicas.list_group_ids();
-        storage.compaction.add_candidates(group_ids.iter().copied());
+        group_ids.iter().for_each(|group_id| storage.watch_replica(*group_id));
         let replicas =
             group_ids.into_iter().filter_map(|group_id| storage.resume_replica(group_id, marker_status)).collect();
         let disk_status = if directory.has_gap { DiskStatus::Old } else { marker_status };

@@ -9,7 +9,7 @@ use twinlog_consensus::{Entry, GroupId, LogIndex};
 
 use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::disk::{Disk, ReadError, layout::Layout};
+use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
 use crate::{Event, GroupLog, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence};
 
@@ -75,7 +75,7 @@ impl ReadQueue {
 
 impl Storage {
     /// Appends entries from `first_index` to `entries`: at least one if any exists, then up to `max_bytes` of payload.
-    /// Returns a ticket instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_index`].
+    /// Returns a ticket instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_sendable_index`].
     pub fn read_entries(
         &mut self,
         group_id: GroupId,
@@ -112,7 +112,7 @@ impl Storage {
         entries: &mut Vec<Entry>,
     ) -> Result<bool, StorageError> {
         let log = self.replicas.get_log(group_id)?;
-        log.check_index(first_index, log.get_first_index(), log.get_last_index().get_next())?;
+        log.check_index(first_index, log.get_first_sendable_index(), log.get_last_index().get_next())?;
         let is_in_memory = first_index > log.get_checkpoint_index();
         if is_in_memory {
             let mut collector = EntryCollector::new(entries, max_bytes);
@@ -187,14 +187,17 @@ impl Storage {
                     self.reads.waiting.push_back((read, layout))
                 }
             }
-            _ => self.delay_read(read, "the key index is being rebuilt".to_owned()),
+            _ => {
+                let (group_id, detail) = (read.group_id, "the key index is being rebuilt".to_owned());
+                self.delay_read(read, StorageError::Damaged { group_id, detail });
+            }
         }
     }
 
-    fn delay_read(&mut self, mut read: PendingRead, detail: String) {
+    fn delay_read(&mut self, mut read: PendingRead, failure: StorageError) {
         read.retry_count += 1;
         if read.retry_count > MAX_RETRY_COUNT {
-            read.failure = Some(StorageError::Damaged { group_id: read.group_id, detail });
+            read.failure = Some(failure);
             self.reads.ready.push_back(read);
         } else {
             self.reads.delayed.push(read);
@@ -222,13 +225,24 @@ impl Storage {
         self.evict_cached_keys();
     }
 
-    fn finish_disk_read(&mut self, read: PendingRead, layout: &Arc<Layout>, result: Result<(), ReadError>) {
+    fn finish_disk_read(&mut self, mut read: PendingRead, layout: &Arc<Layout>, result: Result<(), ReadFailure>) {
         self.reads.running_count -= 1;
+        let group_id = read.group_id;
+        // With another layout, a failure may only mean that a replaced file has been deleted.
+        let is_current = self.get_log(group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, layout));
         match result {
-            // With another layout, the failure may only mean that a replaced file has been deleted.
-            Err(error) if self.get_log(read.group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, layout)) => {
-                self.report_read_error(read.group_id, &error);
-                self.delay_read(read, error.to_string());
+            Err(ReadFailure::Unreadable(error)) if is_current => {
+                self.report_read_error(group_id, &error);
+                self.delay_read(read, StorageError::Damaged { group_id, detail: error.to_string() });
+            }
+            Err(ReadFailure::Lost(LostOffsets(offsets))) if is_current => {
+                let failure = StorageError::Lost { group_id, offsets };
+                if self.is_damaged(group_id) {
+                    self.delay_read(read, failure);
+                } else {
+                    read.failure = Some(failure);
+                    self.reads.ready.push_back(read);
+                }
             }
             _ => self.reads.ready.push_back(read),
         }
@@ -308,7 +322,7 @@ impl Request {
         }
     }
 
-    fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
+    fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadFailure> {
         match self {
             Self::Keys(read) => read.read_disk(disk, layout)?,
             Self::Scan(read) => read.read_disk(disk, layout)?,

@@ -1,16 +1,15 @@
-//! Finds damaged data: the scrub verifies every segment and key run, and failed reads report here too.
+//! The scrub, which verifies every segment and key run in a loop.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use twinlog_consensus::{BootId, GroupId};
 
 use super::Storage;
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacer::{Pace, Pacer};
-use crate::disk::rewrite::{Task, TaskOutput};
 use crate::disk::{Disk, ReadError, layout::Layout, segment::scan_paced};
 use crate::timer::Timer;
-use crate::{Event, Lane, StorageConfig};
+use crate::{Lane, StorageConfig};
 
 pub(super) struct ScrubState {
     /// Runs between passes.
@@ -22,46 +21,17 @@ pub(super) struct ScrubState {
     is_running: bool,
     /// Selects the group at which passes start, so that frequent restarts do not leave any unverified.
     rotation: u64,
-    /// The damaged segments that wait for a repair.
-    pub damaged_extents: BTreeMap<GroupId, Vec<Extent>>,
-    /// The number of damaged segments and the trim offset with which a group's damage could not be dropped.
-    failed_drops: BTreeMap<GroupId, (usize, u64)>,
 }
 
 impl ScrubState {
     pub fn new(config: &StorageConfig, boot_id: BootId) -> Self {
         let timer =
             if config.scrub_bytes_per_second > 0 { Timer::Starting(config.scrub_interval) } else { Timer::Stopped };
-        Self {
-            timer,
-            group_ids: Vec::new(),
-            verified_count: 0,
-            is_running: false,
-            rotation: boot_id.0,
-            damaged_extents: BTreeMap::new(),
-            failed_drops: BTreeMap::new(),
-        }
-    }
-
-    /// Returns the task that drops the group's damaged blocks. After a failure it waits for a further trim.
-    pub fn plan_damage_drop(&self, group_id: GroupId, layout: &Layout, trim_offset: u64) -> Option<Task> {
-        let extents = self.damaged_extents.get(&group_id).filter(|_| layout.is_indexed())?;
-        let positions: Vec<_> = (0..layout.segments.len())
-            .filter(|position| extents.contains(&layout.segments[*position].extent))
-            .collect();
-        let has_failed = self.failed_drops.get(&group_id) == Some(&(positions.len(), trim_offset));
-        (!positions.is_empty() && !has_failed).then_some(Task::DropDamage { positions, trim_offset })
+        Self { timer, group_ids: Vec::new(), verified_count: 0, is_running: false, rotation: boot_id.0 }
     }
 }
 
 impl Storage {
-    /// Returns whether the replica has data that it cannot read until a repair or an index rebuild ends.
-    pub fn is_damaged(&self, group_id: GroupId) -> bool {
-        self.is_wal_damaged()
-            || self.scrub.damaged_extents.contains_key(&group_id)
-            || self.get_log(group_id).is_some_and(|log| !log.stored.layout.is_indexed())
-    }
-
     pub(super) fn poll_scrub(&mut self) {
         if self.scrub.timer.poll_expiry(self.now) {
             let has_data = |group_id: &GroupId| {
@@ -91,66 +61,6 @@ impl Storage {
             storage.counters.scrubbed_bytes += step.byte_count;
             step.errors.iter().for_each(|error| storage.report_read_error(group_id, error));
         });
-    }
-
-    /// Starts the repair of a segment or the rebuild of the key index, if `error` shows damage to data in use.
-    pub(super) fn report_read_error(&mut self, group_id: GroupId, error: &ReadError) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        let layout = &log.stored.layout;
-        if !error.is_damage {
-            tracing::warn!(%group_id, %error, "a read failed");
-        } else if layout.runs.iter().any(|run| run.extent == error.extent) {
-            tracing::error!(%group_id, %error, "the key index is damaged, and is rebuilt from the log");
-            log.update_layout(Layout::reset_index);
-            self.counters.detected_damage += 1;
-            self.compaction.add_candidates([group_id]);
-        } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
-            let extents = self.scrub.damaged_extents.entry(group_id).or_default();
-            if !extents.contains(&error.extent) {
-                tracing::error!(%group_id, %error, "a segment is damaged, and is repaired from the peer");
-                extents.push(error.extent);
-                self.counters.detected_damage += 1;
-                self.events.push_back(Event::RepairNeeded { group_id });
-                self.compaction.add_candidates([group_id]);
-            }
-        }
-    }
-
-    /// Applies the output of a [`Task::DropDamage`] on `planned`. Unlike a compaction it does not wait for transfers,
-    /// which the damage keeps from ending. A receiver notices the changed prefix, and starts again.
-    pub(super) fn finish_damage_drop(
-        &mut self,
-        group_id: GroupId,
-        planned: &Layout,
-        attempt: (usize, u64),
-        output: TaskOutput,
-    ) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        if let TaskOutput::DamageKept(reason) = output {
-            if self.scrub.damaged_extents.contains_key(&group_id) {
-                tracing::warn!(%group_id, %reason, "damaged blocks stay until they are repaired or obsolete");
-                self.scrub.failed_drops.insert(group_id, attempt);
-            }
-        } else if log.update_layout(|layout| output.apply(planned, layout)) {
-            tracing::warn!(%group_id, "dropped damaged blocks that a trim has made obsolete");
-            self.counters.rewrites += 1;
-            self.compaction.cancel_pass(group_id);
-            self.update_damaged_segments(group_id);
-        }
-    }
-
-    /// Forgets the group's damaged segments that have been replaced, and asks again for the repair of the others.
-    pub(super) fn update_damaged_segments(&mut self, group_id: GroupId) {
-        let Some(extents) = self.scrub.damaged_extents.get_mut(&group_id) else { return };
-        let segments = self.replicas.get_log(group_id).map_or(&[][..], |log| &log.stored.layout.segments);
-        extents.retain(|extent| segments.iter().any(|segment| segment.extent == *extent));
-        if extents.is_empty() {
-            self.scrub.damaged_extents.remove(&group_id);
-            self.scrub.failed_drops.remove(&group_id);
-            self.compaction.add_candidates([group_id]);
-        } else {
-            self.events.push_back(Event::RepairNeeded { group_id });
-        }
     }
 }
 

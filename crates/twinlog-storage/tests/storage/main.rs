@@ -3,9 +3,11 @@
 mod catch_up;
 mod directory;
 mod disk_faults;
+mod lost_ranges;
 mod missing_files;
 mod model;
 mod node;
+mod node_pair;
 mod node_state;
 mod random_faults;
 mod reads;

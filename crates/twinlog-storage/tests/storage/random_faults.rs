@@ -2,6 +2,8 @@
 //!
 //! Jobs run in random order, and a crash can stop any of them between any two file operations.
 
+mod losses;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -49,6 +51,8 @@ struct Member {
     inbox: Vec<Bytes>,
     /// Set once either disk has had a limit. A snapshot or a repair passes on what the other member has freed.
     has_had_capacity_limit: bool,
+    /// Set once damage may have destroyed every copy of an entry.
+    loss_kind: Option<losses::LossKind>,
 }
 
 struct Simulation {
@@ -81,6 +85,7 @@ impl Member {
             node,
             model: NodeModel::default(),
             has_had_capacity_limit: false,
+            loss_kind: None,
             history,
             results: Vec::new(),
             reads: BTreeMap::new(),
@@ -104,7 +109,12 @@ impl Member {
         for (group, model) in self.model.iter().enumerate() {
             if let Some(model) = model {
                 let trim_offset = self.get_early_trim_offset(group, &committed[group]);
-                self.node.verify_group_from(get_group_id(group), &model.log, trim_offset);
+                match self.loss_kind {
+                    None => self.node.verify_group_from(get_group_id(group), &model.log, trim_offset),
+                    Some(_) => {
+                        drop(losses::read_everything(&mut self.node, get_group_id(group), &model.log, trim_offset))
+                    }
+                }
             }
         }
     }
@@ -228,11 +238,13 @@ impl Simulation {
         let ([leader, follower], group_id) = (&mut self.members, get_group_id(group));
         let next_index = follower.node.get_last_index(group_id).get_next();
         let log = leader.node.storage.get_log(group_id).unwrap();
-        if next_index < log.get_first_index()
+        if next_index < log.get_first_sendable_index()
             || (next_index <= log.get_checkpoint_index() && self.random.random_bool(0.5))
         {
-            if !std::mem::replace(&mut self.is_transferring[group], true) {
-                leader.node.storage.start_transfer(group_id, NodeId(1), Bytes::new()).unwrap();
+            if !self.is_transferring[group] {
+                let result = leader.node.storage.start_transfer(group_id, NodeId(1), Bytes::new());
+                assert!(result.is_ok() || self.coverage.contains_key("bit flips"), "{result:?}");
+                self.is_transferring[group] = result.is_ok();
             }
             return;
         }
@@ -264,7 +276,8 @@ impl Simulation {
             }
             // Reads from disk hold compaction back, so only one group has them.
             2 if group == 0 => {
-                let index = LogIndex(random.random_range(log.get_first_index().0..=log.get_last_index().0 + 1));
+                let index =
+                    LogIndex(random.random_range(log.get_first_sendable_index().0..=log.get_last_index().0 + 1));
                 let mut entries = Vec::new();
                 let lookup = storage.read_entries(group_id, index, 1000, &mut entries);
                 (
@@ -357,10 +370,12 @@ impl Simulation {
                 | Event::KeysScanned { result: Err(error), .. }
                 | Event::EntriesRead { result: Err(error), .. },
             ) => {
-                assert!(
-                    self.coverage.contains_key("bit flips") && matches!(error, StorageError::Damaged { .. }),
-                    "{error}"
-                );
+                let is_expected = match error {
+                    StorageError::Damaged { .. } => self.coverage.contains_key("bit flips"),
+                    StorageError::Lost { .. } => member.loss_kind.is_some(),
+                    _ => false,
+                };
+                assert!(is_expected, "{error}");
             }
             (_, event) => panic!("unexpected result {event:?}"),
         }
@@ -381,19 +396,21 @@ impl Simulation {
                 disk.set_capacity(Some(disk.get_used_bytes() + self.random.random_range(0..20_000)));
                 self.members.iter_mut().for_each(|member| member.has_had_capacity_limit = true);
             }
-            7 if member == FOLLOWER => {
-                let follower = &mut self.members[FOLLOWER];
-                follower.model[group] = None;
-                follower.reads.retain(|_, (read_group, _)| *read_group != group);
-                let result = follower.node.storage.remove_replica(get_group_id(group));
-                follower.record_write(result);
-            }
+            7 if member == FOLLOWER => self.remove_follower_replica(group),
             7 => {
                 self.members[LEADER].node.storage.cancel_transfer(get_group_id(group));
                 self.is_transferring[group] = false;
             }
             _ => self.members.iter().for_each(|member| member.disk.set_capacity(None)),
         }
+    }
+
+    fn remove_follower_replica(&mut self, group: usize) {
+        let follower = &mut self.members[FOLLOWER];
+        follower.model[group] = None;
+        follower.reads.retain(|_, (read_group, _)| *read_group != group);
+        let result = follower.node.storage.remove_replica(get_group_id(group));
+        follower.record_write(result);
     }
 
     /// Delivers a message, a job result or runs a job, chosen at random.
@@ -459,7 +476,7 @@ impl Simulation {
                     self.coverage.contains_key("bit flips"),
                     "data of group {group_id} was damaged without a bit flip"
                 );
-                member.node.storage.start_repair(group_id, NodeId(1 - member_index as u32));
+                member.node.storage.start_repair(group_id, &[NodeId(1 - member_index as u32)]);
             }
             Event::Failed { .. } => self.crash_member(member_index),
             Event::IndexRead { .. } => unreachable!("only verify_group reads expiries and results"),
@@ -584,7 +601,7 @@ fn convert_lookup<T>(
     }
 }
 
-fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
+fn run_seed(seed: u64, has_losses: bool) -> BTreeMap<&'static str, u64> {
     let mut simulation = Simulation {
         random: SmallRng::seed_from_u64(seed),
         members: [Member::new(LEADER), Member::new(FOLLOWER)],
@@ -605,13 +622,17 @@ fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
         simulation.crash_member(member);
     }
     simulation.verify_members();
+    if has_losses {
+        simulation.run_loss_phases();
+    }
     simulation.coverage
 }
 
-fn run_seeds(seeds: std::ops::Range<u64>) {
+fn run_seeds(seeds: std::ops::Range<u64>, has_losses: bool) {
     let mut coverage = BTreeMap::<_, u64>::new();
     for seed in seeds {
-        let counts = std::panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
+        let counts =
+            std::panic::catch_unwind(|| run_seed(seed, has_losses)).unwrap_or_else(|_| panic!("seed {seed} failed"));
         counts.into_iter().for_each(|(name, count)| *coverage.entry(name).or_default() += count);
     }
     println!("{coverage:?}");
@@ -621,7 +642,12 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn random_faults_lose_nothing() {
-    run_seeds(0..100);
+    run_seeds(0..100, false);
+}
+
+#[test]
+fn damage_to_every_copy_gives_no_wrong_answer() {
+    run_seeds(0..30, true);
 }
 
 /// `SEEDS=1000..2000 cargo test --release -p twinlog-storage many_seeds -- --ignored --nocapture`
@@ -630,5 +656,5 @@ fn random_faults_lose_nothing() {
 fn random_faults_lose_nothing_for_many_seeds() {
     let seeds = std::env::var("SEEDS").unwrap_or("100..10000".to_owned());
     let (start, end) = seeds.split_once("..").expect("SEEDS has the form START..END");
-    run_seeds(start.parse().unwrap()..end.parse().unwrap());
+    run_seeds(start.parse().unwrap()..end.parse().unwrap(), true);
 }

@@ -1,15 +1,17 @@
-//! A damaged block on a group's only copy, and the procedures of docs/runbook.md for it.
+//! Damaged blocks and missing files: what is repaired, what the status says meanwhile, and what fails if nothing can be.
 
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
+use twinlog_cluster::LostRecords;
 use twinlog_harness::wait::wait_until;
 
 use crate::*;
 
 const RECORD_COUNT: u64 = 60;
-/// The only record of the key "damaged".
+/// The latest record of the key "damaged".
 const DAMAGED_OFFSET: u64 = 10;
 
 /// Returns a value that is larger than a block, so that each record has a block of its own.
@@ -17,43 +19,87 @@ fn format_value(offset: u64) -> String {
     format!("value-{offset:04}-").repeat(1000)
 }
 
-/// Returns a cluster in which node 0 has the only copy of group 0, with a flipped bit at [`DAMAGED_OFFSET`].
-async fn start_with_damaged_copy() -> (TestCluster, Client) {
-    let settings = ["storage.small_files=true", "storage.scrub_interval=1s"];
-    let cluster = start_with_settings(&settings, ClusterSetup::default()).await;
+async fn start_cluster() -> (TestCluster, Client) {
+    let cluster =
+        start_with_settings(&["storage.small_files=true", "storage.scrub_interval=1s"], ClusterSetup::default()).await;
     let client = cluster.connect_client().await;
-    cluster.inject("kill --target node:1").await;
+    (cluster, client)
+}
+
+async fn append_records(client: &Client) {
     for offset in 0..RECORD_COUNT {
         let key = match offset {
             0 => "intact",
-            DAMAGED_OFFSET => "damaged",
+            1 | DAMAGED_OFFSET => "damaged",
             _ => "filler",
         };
         client.append(create_put(key, format_value(offset))).await.unwrap();
     }
-    // A merge can replace the file, so the bit is flipped in every copy until the node reports it.
-    let is_damaged = async || {
-        flip_value_bit(&cluster);
-        cluster.get_status().await.is_ok_and(|status| status.nodes[0].damaged_replica_count > 0)
-    };
-    wait_until("the scrub to find the damage", CONDITION_TIMEOUT, is_damaged).await.unwrap();
-    cluster.heal_faults().await.unwrap();
-    cluster.wait_for_status("only group 1 to be paired", |status| status.groups.paired == 1).await;
-    (cluster, client)
 }
 
-fn flip_value_bit(cluster: &TestCluster) {
-    let node = cluster.get_layout().processes.iter().find(|process| process.name == "node-0").unwrap();
-    let value = format_value(DAMAGED_OFFSET).into_bytes();
+fn list_files(cluster: &TestCluster, node_id: u32, suffix: &str) -> Vec<PathBuf> {
+    let node = cluster.get_layout().processes.iter().find(|process| process.name == format!("node-{node_id}")).unwrap();
     let paths = fs::read_dir(&node.data_dir).unwrap().map(|entry| entry.unwrap().path());
-    for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "data")) {
-        let contents = fs::read(&path).unwrap_or_default();
-        if let Some(position) = contents.windows(value.len()).position(|window| window == value)
-            && let Ok(file) = fs::File::options().write(true).open(&path)
-        {
-            file.write_all_at(&[value[0] ^ 1], position as u64).unwrap();
+    paths.filter(|path| path.to_string_lossy().ends_with(suffix)).collect()
+}
+
+fn delete_files(cluster: &TestCluster, node_id: u32, suffix: &str) {
+    let paths = list_files(cluster, node_id, suffix);
+    assert!(!paths.is_empty(), "no file name ends with {suffix:?}");
+    // A running node may have deleted the file itself.
+    paths.into_iter().for_each(|path| drop(fs::remove_file(path)));
+}
+
+/// Returns the data files of a node that hold the record at `offset`, and its position in each.
+fn find_record(cluster: &TestCluster, node_id: u32, offset: u64) -> Vec<(PathBuf, usize)> {
+    let value = format_value(offset).into_bytes();
+    let find_value = |path: PathBuf| {
+        let position = fs::read(&path).ok()?.windows(value.len()).position(|window| window == value)?;
+        Some((path, position))
+    };
+    list_files(cluster, node_id, ".data").into_iter().filter_map(find_value).collect()
+}
+
+async fn wait_for_segment(cluster: &TestCluster, node_id: u32, offset: u64) {
+    let is_in_segment = async || !find_record(cluster, node_id, offset).is_empty();
+    wait_until("a checkpoint to write the record", CONDITION_TIMEOUT, is_in_segment).await.unwrap();
+}
+
+/// Waits until a restart of the node would need the segment with [`DAMAGED_OFFSET`], and no longer the WAL.
+async fn wait_for_durable_segment(cluster: &TestCluster, client: &Client, node_id: u32) {
+    wait_for_segment(cluster, node_id, DAMAGED_OFFSET).await;
+    // The first new manifest may have been started before that checkpoint, and the second before its end.
+    let mut manifests = Vec::new();
+    let is_published = async || {
+        client.append(AppendRequest { group: Some(1), ..create_put("filler", format_value(0)) }).await.unwrap();
+        manifests.push(fs::read(&list_files(cluster, node_id, "manifest")[0]).unwrap());
+        manifests.dedup();
+        manifests.len() > 3
+    };
+    wait_until("three further manifests", CONDITION_TIMEOUT, is_published).await.unwrap();
+}
+
+fn flip_value_bit(cluster: &TestCluster, node_id: u32, offset: u64) {
+    for (path, position) in find_record(cluster, node_id, offset) {
+        if let Ok(file) = fs::File::options().write(true).open(&path) {
+            file.write_all_at(&[format_value(offset).as_bytes()[0] ^ 1], position as u64).unwrap();
         }
     }
+}
+
+/// Flips a bit in the record at `offset` on a node whose peer is down, and waits until the node knows.
+async fn damage_record(cluster: &TestCluster, node_id: u32, offset: u64) {
+    // A merge can replace the file, so the bit is flipped in every copy until the node reports it.
+    let is_damaged = async || {
+        flip_value_bit(cluster, node_id, offset);
+        cluster.get_status().await.is_ok_and(|status| status.nodes[node_id as usize].damaged_replica_count > 0)
+    };
+    wait_until("the scrub to find the damage", CONDITION_TIMEOUT, is_damaged).await.unwrap();
+}
+
+fn run_command(cluster: &TestCluster, arguments: &str) -> (bool, String) {
+    let output = tokio::task::block_in_place(|| cluster.run_command(&arguments.split(' ').collect::<Vec<_>>()));
+    (output.status.success(), convert_to_text(&[output.stdout, output.stderr].concat()))
 }
 
 async fn assert_readable(client: &Client, offsets: Range<u64>) {
@@ -62,62 +108,149 @@ async fn assert_readable(client: &Client, offsets: Range<u64>) {
     assert!(values.into_iter().eq(offsets.clone().map(format_value)), "the records {offsets:?} differ");
 }
 
-/// Asserts that node 0 refuses each call that needs the damaged record's value.
-async fn assert_damaged_key_is_refused(client: &Client) {
-    let get = GetRequest { group: Some(0), ..GetRequest::new(["damaged"]) };
-    let result = client.execute_on_node(0, get, CONDITION_TIMEOUT).await;
-    assert_refused(GetReply::try_from(result), ErrorCode::DataDamaged);
-    let append = create_append([NewRecord::add_to_balance("damaged", 1, None)]);
-    let result = client.execute_on_node(0, append, CONDITION_TIMEOUT).await;
-    assert_refused(AppendReply::try_from(result), ErrorCode::DataDamaged);
+/// Asserts that the group serves everything but the record at [`DAMAGED_OFFSET`] and its key.
+async fn assert_only_damaged_record_fails(client: &Client) {
+    let error = assert_refused(client.read(create_read(DAMAGED_OFFSET)).await, ErrorCode::DataDamaged);
+    assert!(error.message.contains("offsets 10..11"), "{error}");
+    assert_readable(client, 0..DAMAGED_OFFSET).await;
+    assert_readable(client, DAMAGED_OFFSET + 1..RECORD_COUNT).await;
+    assert_damaged_key_is_refused(client).await;
 }
 
-#[tokio::test]
-async fn damaged_block_is_refused_until_a_trim_gives_its_group_a_second_copy() {
-    let (cluster, client) = start_with_damaged_copy().await;
-    let status = connect_stub(&cluster, 0).read(create_read(DAMAGED_OFFSET)).await.unwrap_err();
-    assert_eq!(status.code(), tonic::Code::DataLoss);
-    assert_refused(Err::<(), _>(status), ErrorCode::DataDamaged);
-    assert_damaged_key_is_refused(&client).await;
-    assert_readable(&client, 0..DAMAGED_OFFSET).await;
-    assert_readable(&client, DAMAGED_OFFSET + 1..RECORD_COUNT).await;
-
-    // A trim alone must not make the key absent.
-    let trim_before = |before_offset| client.trim(TrimRequest { before_offset, ..Default::default() });
-    trim_before(DAMAGED_OFFSET + 1).await.unwrap();
-    let node = cluster.get_layout().processes.iter().find(|process| process.name == "node-0").unwrap();
-    let expected_line = "the damaged offsets [10..11] hold the latest records of 1 keys";
-    let is_logged = async || fs::read_to_string(&node.log_file).unwrap().contains(expected_line);
-    wait_until("the node to name the lost key count", CONDITION_TIMEOUT, is_logged).await.unwrap();
-    assert_damaged_key_is_refused(&client).await;
-    assert_eq!(client.append(create_put("damaged", "rewritten")).await.unwrap().copies, 1);
-
-    trim_before(DAMAGED_OFFSET + 2).await.unwrap();
-    cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
-    cluster.inject("wipe --target node:0").await;
-    assert_refused(client.read(create_read(DAMAGED_OFFSET)).await, ErrorCode::OffsetOutOfRange);
-    assert_readable(&client, DAMAGED_OFFSET + 2..RECORD_COUNT).await;
-    assert_eq!(get_key(&client, "intact").await, Some((0, format_value(0))));
-    assert_eq!(get_key(&client, "damaged").await, Some((RECORD_COUNT, "rewritten".to_owned())));
+async fn assert_damaged_key_is_refused(client: &Client) {
+    let get = GetRequest { group: Some(0), ..GetRequest::new(["damaged"]) };
+    assert_refused(client.get(get).await, ErrorCode::DataDamaged);
+    let addition = create_append([NewRecord::add_to_balance("damaged", 1, None)]);
+    assert_refused(client.append(addition).await, ErrorCode::DataDamaged);
+    let creation = AppendRequest { conditions: vec![Condition::require_absent("damaged")], ..create_put("other", 1) };
+    assert_refused(client.append(creation).await, ErrorCode::DataDamaged);
+    assert_eq!(get_key(client, "intact").await, Some((0, format_value(0))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn export_and_forced_recovery_replace_a_group_whose_damaged_block_must_stay() {
-    let (cluster, client) = start_with_damaged_copy().await;
-    let run_command = |arguments: &str| {
-        let output = tokio::task::block_in_place(|| cluster.run_command(&arguments.split(' ').collect::<Vec<_>>()));
-        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    };
-    let file = cluster.get_directory().join("export.jsonl").display().to_string();
-    run_command(&format!("export --group 0 --from {} --output {file}", DAMAGED_OFFSET + 1));
+async fn damaged_only_copy_gets_a_second_copy_and_only_the_damaged_record_fails() {
+    let (cluster, client) = start_cluster().await;
+    cluster.inject("kill --target node:1").await;
+    append_records(&client).await;
+    damage_record(&cluster, 0, DAMAGED_OFFSET).await;
+    cluster.heal_faults().await.unwrap();
+    let status = cluster.wait_for_status("every group to be paired", |status| status.is_fully_paired()).await;
+    assert_eq!(status.lost_records, [LostRecords { group: 0, offsets: DAMAGED_OFFSET..DAMAGED_OFFSET + 1 }]);
+    assert_only_damaged_record_fails(&client).await;
+    let (is_complete, output) = run_command(&cluster, "scan --group 0");
+    assert!(!is_complete && output.contains("offsets 10..11"), "{output}");
+    let (is_complete, output) = run_command(&cluster, "scan --group 0 --allow-lost-keys");
+    assert!(is_complete && output.contains("group 0: 2 keys") && !output.contains("damaged"));
+
+    // The second copy serves alone, and then passes the loss on to a third.
     cluster.inject("wipe --target node:0").await;
-    run_command("cluster recover --group 0 --keep-node 1 --stopped-node 0 --accept-data-loss");
+    assert_only_damaged_record_fails(&client).await;
     cluster.heal_faults().await.unwrap();
     cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    client.trim(TrimRequest { before_offset: RECORD_COUNT, ..Default::default() }).await.unwrap();
+    cluster.inject("kill --target node:1").await;
+    assert_damaged_key_is_refused(&client).await;
 
-    let stale_cursor = ReadRequest { generation: 1, ..create_read(DAMAGED_OFFSET) };
-    assert_refused(client.read(stale_cursor).await, ErrorCode::GenerationMismatch);
-    run_command(&format!("append --group 0 --records-file {file} --min-copies 2"));
-    let expected_values: Vec<_> = (DAMAGED_OFFSET + 1..RECORD_COUNT).map(format_value).collect();
-    assert!(list_values(&read_log(&client, 0).await).ends_with(&expected_values));
+    client.append(create_put("damaged", "rewritten")).await.unwrap();
+    assert_eq!(get_key(&client, "damaged").await, Some((RECORD_COUNT, "rewritten".to_owned())));
+    let is_scanned = async || run_command(&cluster, "scan --group 0").0;
+    wait_until("a scan to succeed", CONDITION_TIMEOUT, is_scanned).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_that_are_damaged_in_different_blocks_lose_nothing() {
+    let (cluster, client) = start_cluster().await;
+    append_records(&client).await;
+    wait_for_segment(&cluster, 1, DAMAGED_OFFSET + 1).await;
+    wait_for_durable_segment(&cluster, &client, 1).await;
+    cluster.inject("stop --target node:1").await;
+    flip_value_bit(&cluster, 1, DAMAGED_OFFSET + 1);
+    damage_record(&cluster, 0, DAMAGED_OFFSET).await;
+    cluster.heal_faults().await.unwrap();
+    let is_repaired = async || !find_record(&cluster, 1, DAMAGED_OFFSET + 1).is_empty();
+    wait_until("node 1 to be repaired", CONDITION_TIMEOUT, is_repaired).await.unwrap();
+    let status = cluster.wait_for_status("every group to be paired", |status| status.is_fully_paired()).await;
+    assert_eq!(status.lost_records, []);
+    assert_readable(&client, 0..RECORD_COUNT).await;
+    cluster.inject("wipe --target node:0").await;
+    assert_readable(&client, 0..RECORD_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_without_its_data_files_is_no_copy_until_it_is_repaired() {
+    let (cluster, client) = start_cluster().await;
+    append_records(&client).await;
+    wait_for_durable_segment(&cluster, &client, 1).await;
+    let stop = cluster.inject("stop --target node:1").await;
+    delete_files(&cluster, 1, ".data");
+    // The WAL and the replication work, but no repair can end.
+    let slow_files = cluster.inject("slow_disk --data-files --target node:1 --delay-ms 8000").await;
+    cluster.undo_fault(stop).await.unwrap();
+    let status = cluster.wait_for_status("node 1 to answer", |status| status.nodes[1].replica_count == 2).await;
+    assert_eq!(status.nodes[1].damaged_replica_count, 2);
+    let has_two_copies = async || client.append(create_put("filler", 1)).await.unwrap().copies == 2;
+    wait_until("node 1 to count toward commits", CONDITION_TIMEOUT, has_two_copies).await.unwrap();
+    let status = cluster.get_status().await.unwrap();
+    assert!(status.groups.paired == 0 && !status.nodes[0].is_safe_to_stop, "{status:?}");
+    assert!(!run_command(&cluster, "cluster status --safe-to-stop 0").0);
+    let is_lowered = async || client.read(create_read(0)).await.unwrap().two_copy_offset == 0;
+    wait_until("two_copy_offset to fall", CONDITION_TIMEOUT, is_lowered).await.unwrap();
+
+    cluster.undo_fault(slow_files).await.unwrap();
+    assert!(run_command(&cluster, "cluster status --wait-paired 2m --safe-to-stop 0").0);
+    cluster.inject("wipe --target node:0").await;
+    assert_readable(&client, 0..RECORD_COUNT).await;
+}
+
+/// Deletes the files of node 1 whose names end with `suffix`, and checks that it becomes a complete copy again.
+async fn check_repair_after_deletion(suffix: &str, is_stopped: bool) {
+    let (cluster, client) = start_cluster().await;
+    append_records(&client).await;
+    wait_for_durable_segment(&cluster, &client, 1).await;
+    if is_stopped {
+        cluster.inject("kill --target node:1 --reboot").await;
+    }
+    delete_files(&cluster, 1, suffix);
+    cluster.heal_faults().await.unwrap();
+    let has_files = async || ["node", "manifest", ".wal"].iter().all(|name| !list_files(&cluster, 1, name).is_empty());
+    wait_until("the node to have its files", CONDITION_TIMEOUT, has_files).await.unwrap();
+    wait_for_segment(&cluster, 1, DAMAGED_OFFSET).await;
+    assert!(run_command(&cluster, "cluster status --wait-paired 2m --safe-to-stop 0").0);
+    let has_no_orphans = async || list_files(&cluster, 1, ".orphan").is_empty();
+    wait_until("orphaned files to be deleted", CONDITION_TIMEOUT, has_no_orphans).await.unwrap();
+
+    // The copy must be on the disk, and not only in memory.
+    let kill = cluster.inject("kill --target node:1").await;
+    cluster.undo_fault(kill).await.unwrap();
+    assert!(run_command(&cluster, "cluster status --wait-paired 2m --safe-to-stop 0").0);
+    cluster.inject("wipe --target node:0").await;
+    assert_readable(&client, 0..RECORD_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_node_that_has_lost_files_is_repaired_without_an_operator() {
+    let checks = [".wal", "manifest", "node"].map(|suffix| check_repair_after_deletion(suffix, true));
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_node_that_loses_all_its_files_is_repaired_without_an_operator() {
+    check_repair_after_deletion("", false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_leader_hands_over_until_it_is_repaired() {
+    let (cluster, client) = start_cluster().await;
+    append_records(&client).await;
+    wait_for_segment(&cluster, 0, DAMAGED_OFFSET).await;
+    assert_eq!(find_leader(&client).await, 0);
+    let slow_files = cluster.inject("slow_disk --data-files --target node:0 --delay-ms 8000").await;
+    delete_files(&cluster, 0, ".data");
+    let status = cluster.wait_for_status("node 1 to lead", |status| status.nodes[1].leader_count == 2).await;
+    assert!(status.nodes[0].fault.is_none() && status.nodes[0].damaged_replica_count == 1, "{status:?}");
+    assert_readable(&client, 0..RECORD_COUNT).await;
+    cluster.undo_fault(slow_files).await.unwrap();
+    let is_restored =
+        |status: &twinlog_cluster::ClusterStatus| status.is_fully_paired() && status.displaced_leader_count == 0;
+    cluster.wait_for_status("node 0 to lead again", is_restored).await;
 }

@@ -1,12 +1,15 @@
 //! A [`Layout`] in the manifest of format version 2.
 
+use bytes::Bytes;
 use prost::Message;
 use twinlog_consensus::LogIndex;
 
+use crate::DecodeError;
 use crate::disk::{
     data_file::Extent,
     key_run::KeyRun,
     layout::Layout,
+    losses::Losses,
     segment::{IdempotencyKeys, Segment},
 };
 
@@ -30,6 +33,12 @@ pub(super) struct LayoutV2 {
     compaction_offset: u64,
     #[prost(uint64, tag = "9")]
     full_compaction_offset: u64,
+    #[prost(bytes = "bytes", tag = "20")]
+    losses: Bytes,
+    #[prost(message, repeated, tag = "21")]
+    retired_runs: Vec<KeyRunV2>,
+    #[prost(uint64, tag = "22")]
+    retired_index: u64,
 }
 
 impl From<&Layout> for LayoutV2 {
@@ -44,13 +53,18 @@ impl From<&Layout> for LayoutV2 {
             dropped_tombstone_index: layout.dropped_tombstone_index.0,
             compaction_offset: layout.compaction_offset,
             full_compaction_offset: layout.full_compaction_offset,
+            losses: layout.losses.encode(),
+            retired_runs: layout.retired_runs.iter().map(Into::into).collect(),
+            retired_index: layout.retired_index.0,
         }
     }
 }
 
-impl From<LayoutV2> for Layout {
-    fn from(stored: LayoutV2) -> Self {
-        Self {
+impl TryFrom<LayoutV2> for Layout {
+    type Error = DecodeError;
+
+    fn try_from(stored: LayoutV2) -> Result<Self, DecodeError> {
+        Ok(Self {
             segments: stored.segments.into_iter().map(Into::into).collect(),
             runs: stored.runs.into_iter().map(Into::into).collect(),
             last_index: LogIndex(stored.last_index),
@@ -60,7 +74,10 @@ impl From<LayoutV2> for Layout {
             dropped_tombstone_index: LogIndex(stored.dropped_tombstone_index),
             compaction_offset: stored.compaction_offset,
             full_compaction_offset: stored.full_compaction_offset,
-        }
+            losses: Losses::decode(&stored.losses)?,
+            retired_runs: stored.retired_runs.into_iter().map(Into::into).collect(),
+            retired_index: LogIndex(stored.retired_index),
+        })
     }
 }
 

@@ -50,6 +50,7 @@ fn create_sample_layout() -> Layout {
         dropped_tombstone_index: LogIndex(29),
         compaction_offset: 30,
         full_compaction_offset: 31,
+        ..Layout::default()
     }
 }
 

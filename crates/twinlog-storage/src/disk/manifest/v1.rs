@@ -106,6 +106,12 @@ struct LayoutV1 {
     dropped_tombstone_index: LogIndex,
     compaction_offset: u64,
     full_compaction_offset: u64,
+    #[serde(skip)]
+    losses: crate::disk::losses::Losses,
+    #[serde(skip)]
+    retired_runs: Vec<KeyRun>,
+    #[serde(skip)]
+    retired_index: LogIndex,
 }
 
 #[derive(Serialize, Deserialize)]

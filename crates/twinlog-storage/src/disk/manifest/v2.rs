@@ -112,8 +112,8 @@ impl TryFrom<StoredReplicaV2> for StoredReplica {
         Ok(Self {
             group_id: GroupId(stored.group_id),
             checkpoint: Arc::new(stored.checkpoint.try_into()?),
-            layout: Arc::new(stored.layout.into()),
-            staged: stored.staged.map(|staged| Arc::new(staged.into())),
+            layout: Arc::new(stored.layout.try_into()?),
+            staged: stored.staged.map(|staged| staged.try_into().map(Arc::new)).transpose()?,
         })
     }
 }
@@ -191,14 +191,16 @@ impl From<&StagedData> for StagedDataV2 {
     }
 }
 
-impl From<StagedDataV2> for StagedData {
-    fn from(stored: StagedDataV2) -> Self {
+impl TryFrom<StagedDataV2> for StagedData {
+    type Error = DecodeError;
+
+    fn try_from(stored: StagedDataV2) -> Result<Self, DecodeError> {
         let last_epoch = stored.last_term.zip(stored.last_subterm);
-        Self {
-            layout: stored.layout.into(),
+        Ok(Self {
+            layout: stored.layout.try_into()?,
             last_epoch: last_epoch.map(|(term, subterm)| Epoch { term: Term(term), subterm: Subterm(subterm) }),
             prefix_id: stored.prefix_id,
-        }
+        })
     }
 }
 
@@ -233,7 +235,7 @@ impl TryFrom<ArchivedReplicaV2> for ArchivedReplica {
         Ok(Self {
             sequence: WriteSequence(stored.sequence),
             group_id: GroupId(stored.group_id),
-            layout: Arc::new(stored.layout.into()),
+            layout: Arc::new(stored.layout.try_into()?),
             entries: decode_entries(&stored.entries).collect::<Result<_, _>>()?,
         })
     }

@@ -20,7 +20,7 @@ pub(in crate::storage) fn select_files_to_move(
     usage: &mut FileUsage,
 ) -> io::Result<()> {
     let mut live_bytes_by_file = BTreeMap::<u64, u64>::new();
-    for extent in manifest.replicas.iter().flat_map(|replica| replica.layout.get_extents()) {
+    for extent in manifest.replicas.iter().flat_map(|replica| replica.layout.get_retained_extents()) {
         *live_bytes_by_file.entry(extent.file_id).or_default() += extent.length;
     }
     // The extents of an archived replica never move.

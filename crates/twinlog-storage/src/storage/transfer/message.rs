@@ -76,6 +76,12 @@ pub(super) enum Message {
     RequestChunk(ChunkRequest),
     Chunk(ChunkHeader),
     ChunkUnavailable(ChunkRequest),
+    /// From version 2: an offer from a replica with lost ranges, and their encoding.
+    OfferWithLosses(Offer, Bytes),
+    /// From version 2: a chunk that is right only together with the lost ranges of such an offer.
+    PartialChunk(ChunkHeader),
+    /// From version 2: asks for the first part of a range that the replica has. The answer is a `Chunk` for that part.
+    RequestAvailableChunk(ChunkRequest),
 }
 
 impl Message {

@@ -3,9 +3,11 @@
 
 mod admission;
 mod download;
+mod loss_search;
 mod message;
 mod rate;
 mod receiver;
+mod repair;
 mod sender;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -14,10 +16,15 @@ use bytes::Bytes;
 use twinlog_consensus::{BootId, GroupId, NodeId};
 
 use super::Storage;
+use crate::disk::losses::Losses;
 use crate::timer::Timer;
 use crate::{DecodeError, Event};
 pub(super) use admission::count_exclusive_bytes;
+pub(super) use loss_search::LossSearch;
 use message::Message;
+use receiver::Chunk;
+pub(super) use repair::SegmentRepair;
+use sender::ChunkScope;
 
 /// The unit of all timeouts here. The timer runs only while there is a transfer, a hold or damage.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -76,15 +83,34 @@ impl Storage {
         let (version, group_id, message, entries) = Message::decode(&message)?;
         self.raise_format_version(version);
         match message {
-            Message::Offer(offer) => self.handle_offer(group_id, peer, offer)?,
+            Message::Offer(offer) => self.handle_offer(group_id, peer, offer, Losses::default())?,
+            Message::OfferWithLosses(offer, losses) => {
+                self.handle_offer(group_id, peer, offer, Losses::decode(&losses)?)?
+            }
             Message::Probe { transfer_id } => self.handle_probe(group_id, peer, transfer_id),
             Message::InProgress { transfer_id } => self.transfers.sender.record_progress(group_id, peer, transfer_id),
             Message::Ended { transfer_id, installed_index } => {
                 self.handle_transfer_end(group_id, peer, transfer_id, installed_index)
             }
-            Message::RequestChunk(request) => self.transfers.sender.queue_request(group_id, peer, request),
-            Message::Chunk(header) => self.handle_chunk(group_id, peer, header, entries),
-            Message::ChunkUnavailable(request) => self.handle_unavailable_chunk(group_id, peer, request),
+            Message::RequestChunk(request) => {
+                self.transfers.sender.queue_request(group_id, peer, request, ChunkScope::Whole)
+            }
+            Message::RequestAvailableChunk(request) => {
+                self.transfers.sender.queue_request(group_id, peer, request, ChunkScope::Available)
+            }
+            Message::Chunk(header) => {
+                if !self.handle_search_chunk(group_id, peer, header, &entries) {
+                    self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: false });
+                }
+            }
+            Message::PartialChunk(header) => {
+                self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: true })
+            }
+            Message::ChunkUnavailable(request) => {
+                if !self.handle_search_refusal(group_id, peer, request) {
+                    self.handle_unavailable_chunk(group_id, peer, request);
+                }
+            }
         }
         Ok(())
     }
@@ -108,9 +134,7 @@ impl Storage {
         if self.transfers.tick_timer.poll_expiry(self.now) {
             self.tick_sender();
             self.tick_receiver();
-            for group_id in self.scrub.damaged_extents.keys().copied().collect::<Vec<_>>() {
-                self.update_damaged_segments(group_id);
-            }
+            self.tick_damage();
             self.transfers.holds.retain(|group_id, tick_count| {
                 *tick_count -= 1;
                 self.compaction.add_candidates((*tick_count == 0).then_some(*group_id));
@@ -121,7 +145,7 @@ impl Storage {
         self.poll_receiver();
         let transfers = &mut self.transfers;
         let is_active = transfers.sender.has_transfers() || transfers.receiver.count_downloads() > 0;
-        if is_active || !transfers.holds.is_empty() || !self.scrub.damaged_extents.is_empty() {
+        if is_active || !transfers.holds.is_empty() || !self.damage.is_empty() {
             transfers.tick_timer.ensure_started(TICK_INTERVAL);
         }
     }

@@ -35,9 +35,11 @@ pub(super) enum Goal {
     },
 }
 
-struct Chunk {
-    header: ChunkHeader,
-    entries: Bytes,
+pub(super) struct Chunk {
+    pub header: ChunkHeader,
+    pub entries: Bytes,
+    /// True if the sender's lost ranges affect it.
+    pub is_partial: bool,
 }
 
 impl Chunk {
@@ -306,36 +308,47 @@ impl Storage {
 
     pub(super) fn handle_unavailable_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
         if self.is_expected_reply(group_id, peer, request) {
-            self.fail_download(group_id, "the sender cannot read a requested chunk");
+            self.reject_download(group_id, "the sender cannot read a requested chunk");
         }
     }
 
-    pub(super) fn handle_chunk(&mut self, group_id: GroupId, peer: NodeId, header: ChunkHeader, entries: Bytes) {
-        let request = header.request;
+    /// Ends a download that its sender cannot serve.
+    fn reject_download(&mut self, group_id: GroupId, cause: &str) {
+        let download = self.transfers.receiver.get_download(group_id);
+        let is_repair = download.is_some_and(|download| matches!(download.goal, Goal::Repair { .. }));
+        self.fail_download(group_id, cause);
+        if is_repair {
+            self.refuse_repair(group_id);
+        }
+    }
+
+    pub(super) fn handle_chunk(&mut self, group_id: GroupId, peer: NodeId, chunk: Chunk) {
+        let (header, request) = (chunk.header, chunk.header.request);
         if !self.is_expected_reply(group_id, peer, request) {
             return;
         }
         let own_generation = self.get_log(group_id).and_then(get_generation);
+        let staged = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref());
+        let expects_gap = staged.is_some_and(|staged| staged.layout.losses.get_last_index() >= request.first_index);
         let receiver = &mut self.transfers.receiver;
         receiver.end_request(group_id);
         let Some(download) = receiver.downloads.get_mut(&group_id) else { return };
-        let chunk = Chunk { header, entries };
         let is_compacted = request.first_index <= header.prefix.compacted_index;
         let mut is_valid = (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
         if let Goal::Repair { first_index, .. } = download.goal {
-            is_valid &= header.generation == own_generation;
+            is_valid &= header.generation == own_generation && !chunk.is_partial;
             if is_valid && is_compacted && first_index > LogIndex(1) {
                 return self.start_range_repair(group_id, peer, LogIndex(1), request.last_index);
             }
         }
         let prefix = *download.prefix.get_or_insert(header.prefix);
         if !is_valid {
-            self.fail_download(group_id, "a chunk does not match its request");
+            self.reject_download(group_id, "a chunk does not match its request");
             return;
         }
-        if is_compacted && prefix.id != header.prefix.id {
-            self.fail_download(group_id, "the sender has compacted its log meanwhile");
+        if (is_compacted || chunk.is_partial || expects_gap) && prefix.id != header.prefix.id {
+            self.fail_download(group_id, "the sender has compacted, lost or repaired entries meanwhile");
             return;
         }
         let byte_count = chunk.entries.len() as u64;
@@ -512,14 +525,24 @@ fn stage_chunks<'a>(
     writer.finish().map(|()| outputs)
 }
 
+/// Verifies a chunk that must have no gap unless it is compacted, and appends its entries.
+pub(super) fn decode_chunk_entries(
+    header: ChunkHeader,
+    bytes: &Bytes,
+    entries: &mut Vec<Entry>,
+) -> Result<(), DecodeError> {
+    decode_chunk(&Chunk { header, entries: bytes.clone(), is_partial: false }, entries)
+}
+
 fn decode_chunk(chunk: &Chunk, entries: &mut Vec<Entry>) -> Result<(), DecodeError> {
     if compute_checksum(&chunk.entries) != chunk.header.checksum {
         return Err(DecodeError("the checksum of a chunk does not match"));
     }
+    let may_have_gaps = chunk.is_compacted() || chunk.is_partial;
     let mut next_index = chunk.header.request.first_index;
     for entry in decode_entries(&chunk.entries) {
         let entry = entry?;
-        let last_allowed_index = if chunk.is_compacted() { chunk.header.last_index } else { next_index };
+        let last_allowed_index = if may_have_gaps { chunk.header.last_index } else { next_index };
         if !(next_index..=last_allowed_index).contains(&entry.index) {
             return Err(DecodeError("the entries of a chunk are out of order"));
         }
@@ -529,7 +552,7 @@ fn decode_chunk(chunk: &Chunk, entries: &mut Vec<Entry>) -> Result<(), DecodeErr
         next_index = entry.index.get_next();
         entries.push(entry);
     }
-    if chunk.is_compacted() || next_index == chunk.header.last_index.get_next() {
+    if may_have_gaps || next_index == chunk.header.last_index.get_next() {
         Ok(())
     } else {
         Err(DecodeError("the entries of a chunk do not end at its last index"))

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 
 use super::MAX_SILENT_TICK_COUNT;
+use super::loss_search::narrow_request;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
-use crate::codec::{compute_checksum, encode_value, put_entry};
+use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
 use crate::collector::EntryCollector;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::timer::Timer;
@@ -30,10 +31,18 @@ struct OutgoingTransfer {
     idle_tick_count: u32,
 }
 
+/// What a request accepts if the replica has only some of the entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ChunkScope {
+    /// A chunk from the first requested entry, or a refusal.
+    Whole,
+    Available,
+}
+
 #[derive(Default)]
 pub(in crate::storage) struct Sender {
     transfers: BTreeMap<GroupId, OutgoingTransfer>,
-    requests: VecDeque<(GroupId, NodeId, ChunkRequest)>,
+    requests: VecDeque<(GroupId, NodeId, ChunkRequest, ChunkScope)>,
     running_job_count: usize,
     /// The groups whose last transfer has failed. Only the first of consecutive failures is a warning.
     failed_group_ids: BTreeSet<GroupId>,
@@ -65,12 +74,13 @@ impl Sender {
         }
     }
 
-    pub(super) fn queue_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+    pub(super) fn queue_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest, scope: ChunkScope) {
         for transfer in self.transfers.values_mut().filter(|transfer| transfer.peer == peer) {
             transfer.idle_tick_count = 0;
         }
-        if self.requests.len() < MAX_QUEUED_REQUEST_COUNT && !self.requests.contains(&(group_id, peer, request)) {
-            self.requests.push_back((group_id, peer, request));
+        if self.requests.len() < MAX_QUEUED_REQUEST_COUNT && !self.requests.contains(&(group_id, peer, request, scope))
+        {
+            self.requests.push_back((group_id, peer, request, scope));
         }
     }
 }
@@ -83,14 +93,21 @@ pub(super) fn get_generation(log: &GroupLog) -> Option<Generation> {
 impl Storage {
     /// Starts or resumes sending the group's segments to `peer`, which must have a replica. The snapshot ends at
     /// [`GroupLog::get_checkpoint_index`]. `context` reaches the peer's [`Event::SnapshotStaged`]. Replaces an
-    /// earlier transfer of the group.
+    /// earlier transfer of the group. Fails while `peer` may have lost entries, which the snapshot would overwrite.
     pub fn start_transfer(&mut self, group_id: GroupId, peer: NodeId, context: Bytes) -> Result<(), StorageError> {
+        if self.needs_to_ask(group_id, peer) {
+            let detail = format!("node {peer} is being asked for the lost entries");
+            return Err(StorageError::Damaged { group_id, detail });
+        }
         let transfer_id = self.transfers.allocate_id();
         let stored = &self.replicas.get_log(group_id)?.stored;
         let mut summary = stored.checkpoint.summary.clone();
         summary.compact(stored.layout.compacted_index);
         let (state, prefix) = (stored.checkpoint.state.clone(), self.describe_prefix(&stored.layout));
-        self.send_message(group_id, peer, &Message::Offer(Offer { transfer_id, summary, state, prefix, context }));
+        let (offer, losses) = (Offer { transfer_id, summary, state, prefix, context }, &stored.layout.losses);
+        let message =
+            if losses.is_empty() { Message::Offer(offer) } else { Message::OfferWithLosses(offer, losses.encode()) };
+        self.send_message(group_id, peer, &message);
         self.transfers
             .sender
             .transfers
@@ -110,8 +127,12 @@ impl Storage {
     fn describe_prefix(&self, layout: &Layout) -> Prefix {
         let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
         let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records(0));
+        let mut identity = Vec::from(encode_value(&contents));
+        for range in layout.losses.get_ranges() {
+            put_value(&mut identity, &(range.first_index, range.last_index));
+        }
         Prefix {
-            id: xxhash_rust::xxh3::xxh3_64(&encode_value(&contents)),
+            id: xxhash_rust::xxh3::xxh3_64(&identity),
             compacted_index,
             reference_index,
             dropped_tombstone_index,
@@ -180,16 +201,23 @@ impl Storage {
     pub(super) fn poll_sender(&mut self) {
         while self.transfers.sender.rate_timer.poll_ready(self.now)
             && self.transfers.sender.running_job_count < MAX_RUNNING_JOB_COUNT
-            && let Some((group_id, peer, request)) = self.transfers.sender.requests.pop_front()
+            && let Some((group_id, peer, request, scope)) = self.transfers.sender.requests.pop_front()
         {
-            self.serve_request(group_id, peer, request);
+            self.serve_request(group_id, peer, request, scope);
         }
     }
 
-    fn serve_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
+    fn serve_request(&mut self, group_id: GroupId, peer: NodeId, mut request: ChunkRequest, scope: ChunkScope) {
         let Some(log) = self.get_log(group_id) else {
             return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
         };
+        if scope == ChunkScope::Available {
+            let Some(narrowed_request) = narrow_request(log, request) else {
+                self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                return;
+            };
+            request = narrowed_request;
+        }
         // A replica that was down may hold entries without knowing that they are committed.
         let is_committed = request.last_index <= log.get_applied_index()
             || request.last_epoch.is_some_and(|epoch| log.get_summary().get_epoch(request.last_index) == Some(epoch));
@@ -223,7 +251,10 @@ impl Storage {
             };
             memory_entries.iter().for_each(|entry| put_entry(&mut entries, entry));
             let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
-            Ok(Message::Chunk(header).encode(disk.node_file.get_format_version(), group_id, &entries))
+            let is_partial = scope == ChunkScope::Whole
+                && layout.losses.affects(request.first_index..=last_index, last_index <= layout.compacted_index);
+            let message = if is_partial { Message::PartialChunk(header) } else { Message::Chunk(header) };
+            Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
         self.start_job(Lane::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
             storage.transfers.sender.running_job_count -= 1;
@@ -234,7 +265,10 @@ impl Storage {
                 }
                 Err(error) => {
                     storage.report_read_error(group_id, &error);
-                    storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                    // Other blocks of the range may be intact. After a salvage, the repeated request gets those.
+                    if scope == ChunkScope::Whole {
+                        storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                    }
                 }
             }
         });

@@ -4,10 +4,9 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use twinlog_client::{Client, Record, ReplyHeader};
+use twinlog_client::{Client, Record, ReplyHeader, ScanRequest};
 
 use super::CommonArguments;
 use super::output_file::OutputFile;
@@ -98,7 +97,7 @@ async fn write_trimmed_keys(
     if offsets.start == 0 {
         return Ok(range);
     }
-    let mut reader = ScanReader::start(client.clone(), range.group, Bytes::new());
+    let mut reader = ScanReader::start(client.clone(), ScanRequest { group: range.group, ..ScanRequest::default() });
     while let Some(mut page) = reader.read_page().await? {
         let generation = page.header.unwrap_or_default().generation;
         let expected_generation = range.generation.filter(|generation| *generation != 0).unwrap_or(generation);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use prost::Message;
 use tempfile::SpooledTempFile;
-use twinlog_client::{Client, Error, ErrorCode, Record, ReplyHeader, ScanReply};
+use twinlog_client::{Client, Error, ErrorCode, Record, ReplyHeader, ScanReply, ScanRequest};
 
 use super::record_format::{ScanSummary, write_json_line, write_text_line};
 use super::scan_reader::ScanReader;
@@ -33,6 +33,9 @@ pub struct Arguments {
     /// Print only the keys that start with these bytes
     #[arg(long, value_name = "P")]
     prefix: Option<OsString>,
+    /// Leave out the keys whose latest record damage has destroyed, instead of failing
+    #[arg(long)]
+    allow_lost_keys: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -43,7 +46,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let group_count = client.get_metadata().groups.len() as u32;
         let groups = arguments.group.map_or_else(|| (0..group_count).collect(), |group| vec![group]);
         let scan_group = async |group: u32| {
-            let result = scan_with_retries(&client, group, &prefix).await;
+            let selection = ScanRequest {
+                group,
+                prefix: prefix.clone(),
+                allow_lost_keys: arguments.allow_lost_keys,
+                ..ScanRequest::default()
+            };
+            let result = scan_with_retries(&client, &selection).await;
             result.with_context(|| format!("the output is incomplete: cannot scan group {group}"))
         };
         let mut snapshots = stream::iter(groups).map(scan_group).buffered(CONCURRENT_GROUP_COUNT);
@@ -55,13 +64,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-async fn scan_with_retries(client: &Client, group: u32, prefix: &Bytes) -> anyhow::Result<GroupSnapshot> {
+async fn scan_with_retries(client: &Client, selection: &ScanRequest) -> anyhow::Result<GroupSnapshot> {
     let is_trimmed = |error: &anyhow::Error| {
         error.downcast_ref::<Error>().is_some_and(|error| error.code() == ErrorCode::OffsetOutOfRange)
     };
     let mut attempt_count = 1;
     loop {
-        match GroupSnapshot::collect_pages(ScanReader::start(client.clone(), group, prefix.clone())).await {
+        match GroupSnapshot::collect_pages(ScanReader::start(client.clone(), selection.clone())).await {
             Err(error) if is_trimmed(&error) && attempt_count < MAX_ATTEMPT_COUNT => attempt_count += 1,
             result => return result,
         }

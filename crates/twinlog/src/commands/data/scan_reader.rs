@@ -12,9 +12,10 @@ pub struct ScanReader {
 }
 
 impl ScanReader {
-    pub fn start(client: Client, group: u32, prefix: bytes::Bytes) -> Self {
+    /// `selection` names the group and the keys.
+    pub fn start(client: Client, selection: ScanRequest) -> Self {
         let (max_records, max_bytes) = (MAX_READ_RECORDS as u32, MAX_REPLY_BYTES as u32);
-        let request = ScanRequest { group, prefix, max_records, max_bytes, ..ScanRequest::default() };
+        let request = ScanRequest { max_records, max_bytes, ..selection };
         let mut reader = Self { client, request, next_page: None };
         reader.request_page(None);
         reader

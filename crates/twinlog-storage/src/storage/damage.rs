@@ -1,0 +1,235 @@
+//! Keeps track of damaged replicas, and gives up the blocks that no other replica has.
+//!
+//! A damaged segment is first repaired as a whole. If the other replicas cannot do that, a salvage rewrites it without
+//! its unreadable blocks. Those become lost ranges, which are asked for block by block, again and again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use twinlog_consensus::GroupId;
+use twinlog_state_machine::AppliedState;
+
+use super::Storage;
+use super::transfer::{LossSearch, SegmentRepair};
+use crate::disk::losses::{Losses, fill::Filled, salvage::Salvaged};
+use crate::disk::{ReadError, layout::Layout, rewrite::Task};
+use crate::{Event, FormatVersion, GroupLog};
+
+/// What is being done about one replica.
+#[derive(Default)]
+pub(super) struct GroupDamage {
+    pub repair: SegmentRepair,
+    pub search: LossSearch,
+    /// Lets another rewrite run between two updates of the lost rows, which every checkpoint makes due.
+    has_updated_rows: bool,
+}
+
+/// The replicas that have damaged segments, lost ranges or an incomplete key index.
+#[derive(Default)]
+pub(super) struct DamageTable {
+    groups: BTreeMap<GroupId, GroupDamage>,
+}
+
+impl DamageTable {
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub fn get(&self, group_id: GroupId) -> Option<&GroupDamage> {
+        self.groups.get(&group_id)
+    }
+
+    pub fn get_mut(&mut self, group_id: GroupId) -> Option<&mut GroupDamage> {
+        self.groups.get_mut(&group_id)
+    }
+
+    pub fn has_damaged_segments(&self, group_id: GroupId) -> bool {
+        self.get(group_id).is_some_and(|damage| damage.repair.has_segments())
+    }
+}
+
+impl Storage {
+    /// Returns whether the replica has data that it cannot read, and that a repair may still restore.
+    pub fn is_damaged(&self, group_id: GroupId) -> bool {
+        self.get_first_damaged_offset(group_id).is_some()
+    }
+
+    /// Returns an offset below which [`Self::is_damaged`] affects no record.
+    pub fn get_first_damaged_offset(&self, group_id: GroupId) -> Option<u64> {
+        let damage = self.damage.get(group_id);
+        if damage.is_none() && !self.is_wal_damaged() {
+            return None;
+        }
+        let log = self.get_log(group_id)?;
+        let layout = &log.stored.layout;
+        let mut offsets = Vec::new();
+        if self.is_wal_damaged() {
+            offsets.push(log.get_end_offset_at(log.get_checkpoint_index()));
+        }
+        if !layout.is_indexed() {
+            // Every record is there, but no key can be looked up.
+            offsets.push(u64::MAX);
+        }
+        if let Some(damage) = damage {
+            offsets
+                .extend(damage.repair.find_positions(layout).next().map(|position| layout.get_offset_before(position)));
+            if !damage.search.is_exhausted() {
+                offsets.extend(layout.losses.get_ranges().first().map(|range| range.offsets.start));
+            }
+        }
+        offsets.into_iter().min()
+    }
+
+    /// Returns the offsets of the records that this replica has given up, in ascending order.
+    pub fn list_lost_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
+        let ranges = self.get_log(group_id).map_or(&[][..], |log| log.stored.layout.losses.get_ranges());
+        ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
+    }
+
+    /// Returns the number of replicas that wait for a repair from another replica.
+    pub(super) fn count_damaged_groups(&self) -> u64 {
+        let needs_peer =
+            |group_id: &&GroupId| self.get_first_damaged_offset(**group_id).is_some_and(|offset| offset < u64::MAX);
+        self.damage.groups.keys().filter(needs_peer).count() as u64
+    }
+
+    /// Starts the repair of a segment or the rebuild of the key index, if `error` shows damage to data in use.
+    pub(super) fn report_read_error(&mut self, group_id: GroupId, error: &ReadError) {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let layout = &log.stored.layout;
+        if !error.is_damage {
+            tracing::warn!(%group_id, %error, "a read failed");
+        } else if layout.runs.iter().any(|run| run.extent == error.extent) {
+            tracing::error!(%group_id, %error, "the key index is damaged, and is rebuilt from the log");
+            log.update_layout(Layout::reset_index);
+            self.counters.detected_damage += 1;
+            self.watch_replica(group_id);
+        } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
+            let repair = &mut self.damage.groups.entry(group_id).or_default().repair;
+            let is_first = !repair.has_segments();
+            self.counters.detected_damage += u64::from(repair.add_segment(error.extent));
+            if is_first {
+                tracing::error!(%group_id, %error, "a segment is damaged, and is repaired from the peer");
+                self.watch_replica(group_id);
+            }
+        } else if log
+            .stored
+            .staged
+            .iter()
+            .any(|staged| staged.layout.get_extents().any(|extent| extent == error.extent))
+        {
+            tracing::error!(%group_id, %error, "a partly received snapshot is damaged, and is received again");
+            self.discard_snapshot(group_id);
+        }
+    }
+
+    /// Brings the table up to date with the replica's layout, and asks for a repair if one is needed.
+    pub(super) fn watch_replica(&mut self, group_id: GroupId) {
+        let Ok(log) = self.replicas.get_log(group_id) else {
+            self.damage.groups.remove(&group_id);
+            return;
+        };
+        let layout = &log.stored.layout;
+        let mut damage = self.damage.groups.remove(&group_id).unwrap_or_default();
+        damage.repair.forget_replaced_segments(layout);
+        if damage.repair.has_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
+            self.damage.groups.insert(group_id, damage);
+            self.events.push_back(Event::RepairNeeded { group_id });
+        }
+        self.compaction.add_candidates([group_id]);
+        self.needs_poll = true;
+    }
+
+    /// Like [`Self::watch_replica`], for a replica that may have lost ranges for which nobody has been asked.
+    pub(super) fn watch_new_losses(&mut self, group_id: GroupId) {
+        if let Some(damage) = self.damage.get_mut(group_id) {
+            damage.search = LossSearch::default();
+        }
+        self.watch_replica(group_id);
+    }
+
+    pub(super) fn tick_damage(&mut self) {
+        for group_id in self.damage.groups.keys().copied().collect::<Vec<_>>() {
+            if let Some(damage) = self.damage.get_mut(group_id) {
+                damage.repair.advance_tick();
+                damage.search.advance_tick();
+            }
+            self.watch_replica(group_id);
+        }
+    }
+
+    /// Returns the rewrite that the replica's damage calls for. It comes before any other.
+    pub(super) fn plan_damage_task(&mut self, group_id: GroupId) -> Option<Task> {
+        let damage = self.damage.get_mut(group_id)?;
+        let log = self.replicas.get_log_mut(group_id).ok()?;
+        let trim_point = log.get_checkpoint_trim_point();
+        if log.stored.layout.has_obsolete_losses(trim_point) {
+            tracing::info!(%group_id, "forgetting lost records that a trim has made obsolete");
+            log.update_layout(|layout| layout.forget_obsolete_losses(trim_point));
+            self.publisher.is_dirty = true;
+        }
+        let layout = &log.stored.layout;
+        if damage.repair.has_segments() {
+            let can_salvage = self.format_version >= FormatVersion::V2 && damage.repair.has_failed(layout);
+            return can_salvage.then(|| plan_salvage(log, damage));
+        }
+        // This comes second, because it may have to rewrite a damaged segment.
+        if let Some(found) = damage.search.get_found_entries() {
+            return Some(Task::FillLostRange(found));
+        }
+        damage.has_updated_rows = !damage.has_updated_rows && layout.losses.needs_update(layout.last_index);
+        damage.has_updated_rows.then_some(Task::UpdateLostRows)
+    }
+
+    pub(super) fn finish_salvage(&mut self, group_id: GroupId, planned: &Layout, salvaged: Salvaged) {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        if !log.update_layout(|layout| salvaged.apply(planned, layout)) {
+            return;
+        }
+        for range in &salvaged.new_ranges {
+            tracing::error!(
+                %group_id,
+                offsets = ?range.offsets,
+                first_index = %range.first_index,
+                last_index = %range.last_index,
+                "damaged entries are given up; reads of them and of their keys fail unless another replica has them"
+            );
+        }
+        self.counters.salvages += 1;
+        self.replicas.clear_cache(group_id);
+        self.publisher.has_new_repair = true;
+        self.compaction.cancel_pass(group_id);
+        self.watch_new_losses(group_id);
+    }
+
+    pub(super) fn finish_fill(&mut self, group_id: GroupId, planned: &Layout, filled: Option<Filled>) {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let is_done = filled.is_none_or(|filled| {
+            let is_applied = log.update_layout(|layout| filled.apply(planned, layout));
+            self.counters.repairs += u64::from(is_applied);
+            is_applied
+        });
+        if is_done && let Some(damage) = self.damage.get_mut(group_id) {
+            damage.search.finish_found_entries();
+            self.publisher.has_new_repair = true;
+            self.compaction.cancel_pass(group_id);
+            self.watch_replica(group_id);
+        }
+    }
+
+    pub(super) fn finish_row_update(&mut self, group_id: GroupId, planned: &Layout, losses: Losses) {
+        if let Ok(log) = self.replicas.get_log_mut(group_id)
+            && log.stored.layout.losses == planned.losses
+        {
+            log.update_layout(|layout| layout.losses = losses);
+        }
+    }
+}
+
+fn plan_salvage(log: &GroupLog, damage: &GroupDamage) -> Task {
+    let state = AppliedState::decode(&log.stored.checkpoint.state).expect("the state of a checkpoint has been loaded");
+    Task::Salvage {
+        positions: damage.repair.find_positions(&log.stored.layout).collect(),
+        expired_producer_count: state.get_expired_producer_count(),
+    }
+}

@@ -1,0 +1,256 @@
+//! Damage that no replica can repair as a whole: only the damaged records are lost, and those fail loudly.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_consensus::NodeId;
+use twinlog_state_machine::{Fingerprint, IndexKey, RequestId, ResultRef};
+use twinlog_storage::{
+    CommandEncoder, FileSystem, KeyDetail, ProducerId, ReadLimits, StorageConfig, StorageError, TransferOutcome,
+};
+
+use crate::node::{ALL_VALUES, GROUP, TestNode, format_key, format_value};
+use crate::node_pair::NodePair;
+
+/// Enough for a pass of the scrub, the failure of the repair, and the salvage.
+const SALVAGE_ROUND_COUNT: usize = 1200;
+
+fn create_pair(record_count: u64) -> NodePair {
+    NodePair::new(record_count, StorageConfig::new_for_simulation())
+}
+
+fn create_config_with_one_segment() -> StorageConfig {
+    StorageConfig { checkpoint_bytes: 1 << 20, segment_bytes: 1 << 20, ..StorageConfig::new_for_simulation() }
+}
+
+impl NodePair {
+    fn commit_on_both(&mut self, entry: twinlog_consensus::Entry) {
+        self.nodes.iter_mut().for_each(|node| node.commit_entry(GROUP, entry.clone()));
+    }
+
+    /// Lets node 0 find its damage, and gives node 1 a snapshot.
+    fn salvage_and_transfer(&mut self) {
+        self.run_rounds(SALVAGE_ROUND_COUNT);
+        self.start_transfer();
+        self.run_rounds(300);
+        assert_eq!(self.outcomes.pop(), Some(TransferOutcome::Completed(self.log.get_last_index())));
+        assert!(self.nodes.iter().all(|node| !node.storage.is_damaged(GROUP)));
+    }
+
+    /// Runs `check` on both nodes, and again after a trim of everything, a rebuild of the index and a power loss.
+    fn check_through_rewrites(&mut self, check: impl Fn(&mut TestNode)) {
+        self.nodes.iter_mut().for_each(&check);
+        let trim = self.log.push_command(CommandEncoder::default().encode_trim(self.log.get_next_offset()));
+        self.commit_on_both(trim);
+        for node in 0..2 {
+            self.nodes[node].run_for(Duration::from_secs(60));
+            check(&mut self.nodes[node]);
+            self.delete_index_files(node);
+            self.disks[node].lose_power(0);
+            self.nodes[node] =
+                TestNode::open_with_config(&self.disks[node], StorageConfig::new_for_simulation(), node as u32);
+            self.nodes[node].storage.commit(GROUP, self.log.get_last_index()).unwrap();
+            self.nodes[node].run_for(Duration::from_secs(5));
+            check(&mut self.nodes[node]);
+        }
+    }
+
+    fn delete_index_files(&self, node: usize) {
+        let is_segment_file = |contents: &[u8]| contents.windows(4).any(|text| text == b"key-" || text == b"expi");
+        for (name, contents) in self.disks[node].save_image().0 {
+            if name.ends_with(".data") && !is_segment_file(&contents) {
+                self.disks[node].remove_file(&name).unwrap();
+            }
+        }
+        self.disks[node].sync_directory().unwrap();
+    }
+}
+
+fn read_offset(node: &mut TestNode, key_number: u64, detail: KeyDetail) -> Result<Option<u64>, StorageError> {
+    let results = node.read_keys(GROUP, &[format_key(key_number)], detail)?;
+    Ok(results[0].as_ref().map(|record| record.offset))
+}
+
+#[track_caller]
+fn assert_key_is_lost(node: &mut TestNode, key_number: u64, offset: u64) {
+    for detail in [ALL_VALUES, KeyDetail::Version] {
+        let result = read_offset(node, key_number, detail);
+        assert!(matches!(&result, Err(StorageError::Lost { offsets, .. }) if offsets.contains(&offset)), "{result:?}");
+    }
+}
+
+#[test]
+fn only_copy_with_a_damaged_block_gets_a_second_copy_that_lacks_only_that_block() {
+    let mut pair = create_pair(100);
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..100);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 150);
+    pair.salvage_and_transfer();
+    for node in &mut pair.nodes {
+        let [lost] = &node.storage.list_lost_offsets(GROUP)[..] else { panic!("expected one lost range") };
+        assert!(lost.contains(&150) && lost.end - lost.start <= 3, "{lost:?}");
+        let limits = ReadLimits { max_records: usize::MAX, max_bytes: usize::MAX };
+        assert_eq!(node.read_records(GROUP, 0, limits).unwrap().len() as u64, lost.start);
+        let expected_error = StorageError::Lost { group_id: GROUP, offsets: lost.clone() };
+        assert_eq!(node.read_records(GROUP, lost.start, limits), Err(expected_error));
+        assert_eq!(node.read_records(GROUP, lost.end, limits).unwrap().len() as u64, 200 - lost.end);
+    }
+    // Key 50 has an older record, which must not return.
+    pair.check_through_rewrites(|node| {
+        assert_key_is_lost(node, 50, 150);
+        assert_eq!(read_offset(node, 40, ALL_VALUES), Ok(Some(140)));
+        assert_eq!(read_offset(node, 1000, ALL_VALUES), Ok(None));
+    });
+}
+
+#[test]
+fn lost_key_is_readable_once_it_is_written_or_deleted_and_the_range_is_then_forgotten() {
+    let mut pair = create_pair(100);
+    pair.damage_record(0, 50);
+    pair.salvage_and_transfer();
+    for key_number in 47..=53 {
+        let value = (key_number != 50).then(|| b"new".to_vec());
+        let entry = pair.log.push_records(&[(format_key(key_number), value)], None);
+        pair.commit_on_both(entry);
+    }
+    pair.check_through_rewrites(|node| {
+        assert_eq!(read_offset(node, 50, ALL_VALUES), Ok(None));
+        assert_eq!(read_offset(node, 51, ALL_VALUES), Ok(Some(104)));
+    });
+    for node in &mut pair.nodes {
+        assert_eq!(node.storage.list_lost_offsets(GROUP), []);
+        node.verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn lost_tombstone_does_not_revive_its_key_although_the_index_has_forgotten_it() {
+    let mut pair = create_pair(20);
+    let records = [(format_key(11), None), (format_key(20), Some(format_value(GROUP, 21)))];
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
+    // The merges of these checkpoints drop the tombstone from the index.
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 20..500);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 21);
+    pair.salvage_and_transfer();
+    pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 11, ALL_VALUES), Ok(None)));
+}
+
+#[test]
+fn lost_expiry_of_a_producer_and_lost_idempotency_key_are_never_absent() {
+    for is_index_lost in [false, true] {
+        let mut pair = create_pair(50);
+        let producer_id = ProducerId(u128::from_le_bytes(*b"expired producer"));
+        let expiry = CommandEncoder::default().encode_producer_expiry(&[producer_id]);
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_command(expiry));
+        let request_id = RequestId::IdempotencyKey(b"payment");
+        let result = ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(1)), outcome: b"" };
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(0), None)], Some(result)));
+        pair.nodes[0].put_keys(GROUP, &mut pair.log, 50..100);
+        pair.nodes[0].run_checkpoint();
+        pair.flip_bit_in(0, b"expired producer");
+        pair.flip_bit_in(0, b"payment");
+        if is_index_lost {
+            pair.delete_index_files(0);
+        }
+        pair.salvage_and_transfer();
+        pair.check_through_rewrites(|node| {
+            let expiry = node.read_index(GROUP, IndexKey::ExpiredProducer(producer_id));
+            let result = node.read_index(GROUP, IndexKey::Idempotency(b"payment"));
+            assert!(matches!(result, Err(StorageError::Lost { .. })), "{result:?}");
+            if is_index_lost {
+                assert!(matches!(expiry, Err(StorageError::Lost { .. })), "{expiry:?}");
+            } else {
+                assert!(matches!(expiry, Ok(Some(_))), "{expiry:?}");
+                assert_eq!(node.read_index(GROUP, IndexKey::Idempotency(b"new payment")), Ok(None));
+            }
+        });
+    }
+}
+
+#[test]
+fn without_the_index_every_key_that_was_not_written_since_fails() {
+    let mut pair = create_pair(100);
+    pair.damage_record(0, 50);
+    pair.delete_index_files(0);
+    pair.salvage_and_transfer();
+    let entry = pair.log.push_records(&[(format_key(10), None)], None);
+    pair.commit_on_both(entry);
+    pair.check_through_rewrites(|node| {
+        [50, 20, 1000].into_iter().for_each(|key_number| assert_key_is_lost(node, key_number, 50));
+        assert_eq!(read_offset(node, 10, ALL_VALUES), Ok(None));
+        assert_eq!(read_offset(node, 90, ALL_VALUES), Ok(Some(90)));
+        // The intact entries account for every expiry and idempotency key, so new requests are served.
+        assert_eq!(node.read_index(GROUP, IndexKey::ExpiredProducer(ProducerId(1))), Ok(None));
+        assert_eq!(node.read_index(GROUP, IndexKey::Idempotency(b"payment")), Ok(None));
+    });
+}
+
+#[test]
+fn damaged_index_page_costs_only_the_keys_of_its_hashes() {
+    let mut pair = NodePair::new(1000, create_config_with_one_segment());
+    pair.damage_record(0, 990);
+    let image = pair.disks[0].save_image().0;
+    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
+    let (name, _) = image.iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
+    pair.disks[0].flip_bit(name, 5000);
+    pair.salvage_and_transfer();
+    for node in &mut pair.nodes {
+        assert_key_is_lost(node, 990, 990);
+        let failed_count =
+            (0..1000).filter(|number| read_offset(node, *number, ALL_VALUES) != Ok(Some(*number))).count();
+        // A page has 170 rows.
+        assert!((160..180).contains(&failed_count), "{failed_count}");
+    }
+}
+
+#[test]
+fn replicas_that_are_damaged_in_different_blocks_of_a_segment_lose_nothing() {
+    for trim_offset in [0, 100] {
+        let mut pair = NodePair::new(100, create_config_with_one_segment());
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(25), None)], None));
+        pair.nodes[0].trim_group(GROUP, &mut pair.log, trim_offset);
+        pair.nodes[0].run_checkpoint();
+        pair.transfer_snapshot();
+        pair.damage_record(0, 20);
+        pair.damage_record(1, 30);
+        pair.run_rounds(SALVAGE_ROUND_COUNT);
+        for node in &mut pair.nodes {
+            assert!(!node.storage.is_damaged(GROUP) && node.storage.list_lost_offsets(GROUP).is_empty());
+            node.verify_group(GROUP, &pair.log);
+        }
+        assert!(pair.nodes[0].get_metric("salvages") + pair.nodes[1].get_metric("salvages") > 0);
+    }
+}
+
+#[test]
+fn peer_that_has_a_part_of_the_damaged_block_provides_it_before_it_gets_a_snapshot() {
+    let config = StorageConfig { block_bytes: 4096, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(100, config);
+    // The peer does not know that its entries, with the offsets up to 9, are committed.
+    pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries[..11]).unwrap();
+    pair.damage_record(0, 5);
+    pair.salvage_and_transfer();
+    for node in &mut pair.nodes {
+        assert_eq!(node.storage.list_lost_offsets(GROUP)[0].start, 10);
+        assert_eq!(read_offset(node, 5, ALL_VALUES), Ok(Some(5)));
+        assert_key_is_lost(node, 10, 10);
+    }
+}
+
+#[test]
+fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
+    let mut pair = create_pair(100);
+    pair.transfer_snapshot();
+    pair.damage_record(0, 50);
+    pair.nodes[0].run_for(Duration::from_secs(200));
+    assert_eq!(pair.nodes[0].storage.list_lost_offsets(GROUP), []);
+    pair.nodes[0].run_for(Duration::from_secs(200));
+    assert_key_is_lost(&mut pair.nodes[0], 50, 50);
+    // Neither a snapshot nor a removal may destroy the peer's copy first.
+    assert!(pair.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).is_err());
+    assert!(pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
+    pair.run_rounds(200);
+    assert!(!pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
+    pair.nodes[0].verify_group(GROUP, &pair.log);
+}

@@ -1,0 +1,80 @@
+//! Two nodes with a replica of one group, which exchange the messages of transfers and repairs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_consensus::NodeId;
+use twinlog_storage::{Event, SimulatedFileSystem, StorageConfig, TransferOutcome};
+
+use crate::model::ModelLog;
+use crate::node::{GROUP, TestNode, find_bytes, format_value};
+
+pub struct NodePair {
+    pub disks: [SimulatedFileSystem; 2],
+    pub nodes: [TestNode; 2],
+    pub log: ModelLog,
+    pub outcomes: Vec<TransferOutcome>,
+    pub delivered_messages: Vec<Bytes>,
+}
+
+impl NodePair {
+    /// Node 0 has `record_count` records in segments, and node 1 an empty replica.
+    pub fn new(record_count: u64, config: StorageConfig) -> Self {
+        let disks: [SimulatedFileSystem; 2] = Default::default();
+        let mut nodes = [0, 1].map(|node| TestNode::open_with_config(&disks[node], config.clone(), node as u32));
+        let mut log = nodes[0].create_group(GROUP);
+        nodes[0].put_keys(GROUP, &mut log, 0..record_count);
+        nodes[0].run_checkpoint();
+        nodes[1].storage.create_replica(GROUP, Bytes::from_static(b"learner")).unwrap();
+        Self { disks, nodes, log, outcomes: Vec::new(), delivered_messages: Vec::new() }
+    }
+
+    /// Exchanges messages for `round_count` rounds of 10 ms, and acts on events as the shard does.
+    pub fn run_rounds(&mut self, round_count: usize) {
+        for node in [0, 1].repeat(round_count) {
+            self.nodes[node].run_for(Duration::from_millis(10));
+            for event in std::mem::take(&mut self.nodes[node].events) {
+                match event {
+                    Event::SendTransferMessage { message, .. } => {
+                        self.delivered_messages.push(message.clone());
+                        self.nodes[1 - node].storage.handle_transfer_message(NodeId(node as u32), message).unwrap();
+                    }
+                    Event::SnapshotStaged { .. } => assert!(self.nodes[node].storage.install_snapshot(GROUP).is_ok()),
+                    Event::RepairNeeded { .. } => {
+                        self.nodes[node].storage.start_repair(GROUP, &[NodeId(1 - node as u32)])
+                    }
+                    Event::TransferEnded { outcome, .. } => self.outcomes.push(outcome),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub fn start_transfer(&mut self) {
+        self.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
+    }
+
+    /// Runs a whole transfer, checks the result, and returns the bytes that it took.
+    pub fn transfer_snapshot(&mut self) -> u64 {
+        let previous_bytes = self.nodes[1].get_metric("transfer_received_bytes");
+        self.start_transfer();
+        self.run_rounds(200);
+        assert_eq!(self.outcomes.pop(), Some(TransferOutcome::Completed(self.log.get_last_index())));
+        self.nodes[1].verify_group(GROUP, &self.log);
+        self.nodes[1].get_metric("transfer_received_bytes") - previous_bytes
+    }
+
+    pub fn flip_bit_in(&self, node: usize, pattern: &[u8]) {
+        let (name, position) = find_bytes(&self.disks[node], "data", pattern);
+        self.disks[node].flip_bit(&name, position);
+    }
+
+    pub fn damage_record(&self, node: usize, offset: u64) {
+        self.flip_bit_in(node, &format_value(GROUP, offset));
+    }
+
+    pub fn restart_receiver(&mut self) {
+        self.disks[1].lose_power(0);
+        self.nodes[1] = TestNode::open_with_config(&self.disks[1], StorageConfig::new_for_simulation(), 1);
+    }
+}
