@@ -12,7 +12,7 @@ use crate::{
     disk_space::SpaceLedger,
     node_health::find_node_faults,
     placement::{balance_leaders, split_into_racks},
-    status::{find_leader, index_replicas, is_placed},
+    status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
 };
 
 /// Bounds the number of replicas that are copied at the same time.
@@ -82,9 +82,8 @@ pub fn plan_moves(
 ) -> Result<MovePlan, ClusterError> {
     let racks = split_into_racks(&metadata.nodes)?;
     let replicas_by_group = index_replicas(metadata, reports);
-    let leaders = replicas_by_group.iter().map(find_leader).collect();
     let space = SpaceLedger::new(metadata, reports, &replicas_by_group);
-    let mut planner = Planner::new(metadata, leaders, space, limits);
+    let mut planner = Planner::new(metadata, &replicas_by_group, space, limits);
     let has_finished_moves = planner.finish_moves(metadata);
     let draining_node_ids: BTreeSet<u32> =
         metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
@@ -133,6 +132,7 @@ struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
     space: SpaceLedger<'a>,
+    replicas_by_group: &'a [GroupReplicas<'a>],
     /// The current leader of each group.
     leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
     /// The groups that the placement assigns to each node.
@@ -146,7 +146,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         metadata: &ClusterMetadata,
-        leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
+        replicas_by_group: &'a [GroupReplicas<'a>],
         space: SpaceLedger<'a>,
         limits: MoveLimits,
     ) -> Self {
@@ -154,7 +154,8 @@ impl<'a> Planner<'a> {
             plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
             limits,
             space,
-            leaders,
+            replicas_by_group,
+            leaders: replicas_by_group.iter().map(find_leader).collect(),
             groups_by_node: metadata.nodes.iter().map(|node| (node.node_id, BTreeSet::new())).collect(),
             move_counts: BTreeMap::new(),
             shared_counts: BTreeMap::new(),
@@ -195,12 +196,13 @@ impl<'a> Planner<'a> {
         self.space.add_group(placement.secondary_node_id, group);
     }
 
-    /// Ends each move whose group is paired on its new nodes. Returns true if there was one.
+    /// Ends each move whose group has two intact copies on its new nodes. Returns true if there was one.
     fn finish_moves(&mut self, metadata: &ClusterMetadata) -> bool {
         let initial_running_count = self.plan.running_count;
         for (group, placement) in metadata.groups.iter().enumerate() {
-            let is_complete = self.leaders[group]
-                .is_some_and(|(_, leader)| leader.state() == GroupState::Paired && is_placed(metadata, leader));
+            let is_complete = self.leaders[group].is_some_and(|(_, leader)| {
+                has_two_intact_copies(&self.replicas_by_group[group], leader) && is_placed(metadata, leader)
+            });
             if placement.leaving_node_id.is_some() && is_complete {
                 self.set_placement(group, GroupPlacement { leaving_node_id: None, ..*placement });
             }
@@ -272,6 +274,12 @@ impl<'a> Planner<'a> {
         let (Some(leaving_node_id), Some(staying_node_id)) = (find_member(true), find_member(false)) else {
             return MoveStart::Delayed;
         };
+        let replicas = &self.replicas_by_group[group];
+        let is_staying_damaged = replicas.get(&staying_node_id).is_some_and(|replica| replica.damaged);
+        if is_staying_damaged && replicas.contains_key(&leaving_node_id) && leader.state() == GroupState::Paired {
+            // The replica that would leave is the source of the repair.
+            return MoveStart::Delayed;
+        }
         let placement = self.plan.groups[group];
         let is_running = placement.leaving_node_id.is_some();
         let changes_running_move = is_running && placement.secondary_node_id == from_node_id;
@@ -365,6 +373,21 @@ mod tests {
         get_node(&mut reports, 0).replicas[0].set_state(GroupState::Solo);
         let plan = plan_moves(&metadata, &reports, &MoveGoal::default(), LIMITS).unwrap();
         assert_eq!((plan.started_moves.len(), plan.waiting_count), (0, 1));
+    }
+
+    #[test]
+    fn only_intact_copy_neither_starts_nor_finishes_to_leave() {
+        let mut metadata = create_metadata(2, 1);
+        metadata.nodes[2].set_state(NodeState::Draining);
+        let plan_with_damage = |metadata: &ClusterMetadata, is_damaged| {
+            let mut reports = create_healthy_reports(metadata);
+            get_node(&mut reports, 0).replicas[0].damaged = is_damaged;
+            plan_moves(metadata, &reports, &MoveGoal::default(), LIMITS).unwrap()
+        };
+        let plan = plan_with_damage(&metadata, true);
+        assert_eq!((plan.running_count, plan.waiting_count), (0, 1));
+        metadata.groups = plan_with_damage(&metadata, false).groups;
+        assert_eq!([true, false].map(|is_damaged| plan_with_damage(&metadata, is_damaged).running_count), [1, 0]);
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub struct SimulationConfig {
     pub max_value_bytes: usize,
     /// The keys of a group, besides a few hot ones. With more than 100, some appends have many records.
     pub cold_key_count: u32,
+    /// Set if damage may hit the only copy of a record.
+    pub allows_lost_records: bool,
     /// The typical one-way latency of the network. The tail reaches 20 times this value.
     pub network_latency: Duration,
     /// The typical duration of a storage job. The tail reaches 20 times this value.
@@ -69,6 +71,7 @@ impl SimulationConfig {
             idempotency_share: 0.0,
             max_value_bytes: 200,
             cold_key_count: 60,
+            allows_lost_records: false,
             network_latency: Duration::from_micros(300),
             disk_latency: Duration::from_micros(500),
             returns_conflicting_value: true,

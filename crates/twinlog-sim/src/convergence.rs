@@ -158,6 +158,9 @@ impl Simulation {
             min_copies: 2,
             ..append
         })];
+        if self.config.allows_lost_records {
+            requests.extend(self.create_overwrites(group));
+        }
         let keys: Vec<_> = history.list_keys().cloned().collect();
         let create_get =
             |keys: &[_]| Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true });
@@ -195,6 +198,9 @@ impl Simulation {
     /// Compares the node's records from `from_offset` with the history, and returns the next offset to compare.
     fn verify_records(&mut self, node_id: u32, group: u32, from_offset: u64) -> Result<u64, Violation> {
         let from_offset = from_offset.max(self.get_start_offset(group));
+        if let Some(lost_offsets) = self.find_lost_range(node_id, group, from_offset) {
+            return Ok(lost_offsets.end);
+        }
         let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
         let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };
         let expected =

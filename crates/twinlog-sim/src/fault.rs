@@ -102,6 +102,11 @@ pub enum Fault {
         node_id: u32,
         file_name_part: &'static str,
     },
+    /// Deletes a random file whose name contains `file_name_part`.
+    DeleteFile {
+        node_id: u32,
+        file_name_part: &'static str,
+    },
     /// Makes the node's wall clock jump, to be ahead of the true time by `error_ms`. The latest such fault counts.
     WrongClock {
         node_id: u32,
@@ -148,6 +153,7 @@ impl Fault {
             Self::FullDisk { .. } => "fault_full_disk",
             Self::FlushError { .. } => "fault_flush_error",
             Self::FlipBit { .. } => "fault_flip_bit",
+            Self::DeleteFile { .. } => "fault_delete_file",
             Self::WrongClock { .. } => "fault_wrong_clock",
             Self::WitnessDelay { .. } => "fault_witness_delay",
             Self::WitnessLimit { .. } => "fault_witness_limit",
@@ -202,6 +208,7 @@ impl Simulation {
                 node.flush_error_count += 1;
             }
             Fault::FlipBit { node_id, file_name_part } => self.flip_bit(node_id, file_name_part),
+            Fault::DeleteFile { node_id, file_name_part } => self.delete_file(node_id, file_name_part),
             Fault::EmptyStore => self.lose_store(StoreContents::new_empty(self.config.group_count)),
             Fault::RestoreStore => self.store.backup.clone().into_iter().for_each(|backup| self.lose_store(backup)),
             _ => {}

@@ -11,6 +11,7 @@ mod clock;
 mod config;
 mod convergence;
 mod copy;
+mod damage;
 mod disk;
 mod event;
 mod fault;

@@ -51,12 +51,14 @@ enum Action {
     Rollback,
     Copy,
     FlipBit,
+    /// Damages a data file on any node at any time, so records can be lost.
+    DamageAnyCopy,
     LoseStore,
     Recover,
 }
 
 /// Each action with the percentage of the seeds that use it.
-const ACTION_PERCENTAGES: [(Action, u32); 22] = [
+const ACTION_PERCENTAGES: [(Action, u32); 23] = [
     (Action::Cut, 80),
     (Action::Flap, 20),
     (Action::Delay, 30),
@@ -77,6 +79,7 @@ const ACTION_PERCENTAGES: [(Action, u32); 22] = [
     (Action::Wipe, 20),
     (Action::Rollback, 25),
     (Action::FlipBit, 15),
+    (Action::DamageAnyCopy, 15),
     (Action::LoseStore, 10),
     (Action::Recover, 10),
 ];
@@ -133,7 +136,15 @@ fn draw_actions(seed: u64, random: &mut SmallRng) -> Vec<Action> {
     // Damaged data can be repaired only while the peer's copy survives.
     if actions.contains(&Action::FlipBit) {
         actions.retain(|action| {
-            !matches!(action, Action::Wipe | Action::Rollback | Action::Copy | Action::Recover | Action::LoseStore)
+            !matches!(
+                action,
+                Action::Wipe
+                    | Action::Rollback
+                    | Action::Copy
+                    | Action::Recover
+                    | Action::LoseStore
+                    | Action::DamageAnyCopy
+            )
         });
     }
     // A disk from before the loss of the store has no register to be checked against (R10.1).
@@ -269,7 +280,23 @@ impl Schedule {
                 if !self.is_fully_paired() {
                     return Ok(());
                 }
-                Fault::FlipBit { node_id, file_name_part: "" }
+                if self.random.random_ratio(1, 4) {
+                    Fault::DeleteFile { node_id, file_name_part: ".data" }
+                } else {
+                    Fault::FlipBit { node_id, file_name_part: "" }
+                }
+            }
+            // Version 1 cannot store a lost range.
+            Action::DamageAnyCopy if !self.simulation.get_metadata().allows_format_version(FormatVersion::V2) => {
+                return Ok(());
+            }
+            Action::DamageAnyCopy => {
+                self.simulation.allow_lost_records();
+                if self.random.random_ratio(1, 4) {
+                    Fault::DeleteFile { node_id, file_name_part: ".data" }
+                } else {
+                    Fault::FlipBit { node_id, file_name_part: ".data" }
+                }
             }
             Action::LoseStore if self.simulation.operator.is_store_lost => {
                 self.simulation.rebuild_store();

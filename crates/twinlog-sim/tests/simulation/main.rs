@@ -2,6 +2,7 @@
 
 mod capacity;
 mod clocks;
+mod damage;
 mod rack_cut;
 mod records;
 mod regressions;

@@ -1,0 +1,53 @@
+//! Damage that may destroy the only copy of records, and what the end of a simulation requires after it.
+//!
+//! The checker verifies every answer as usual. A lost record may only make a call fail.
+
+use std::ops::Range;
+
+use rand::seq::IndexedRandom;
+use twinlog_consensus::GroupId;
+use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
+use twinlog_storage::FileSystem;
+
+use crate::Simulation;
+
+impl Simulation {
+    /// Deletes a random file of the node whose name contains `file_name_part`.
+    pub(crate) fn delete_file(&mut self, node_id: u32, file_name_part: &str) {
+        let node = &mut self.nodes[node_id as usize];
+        let mut files = node.file_system.list_files().unwrap_or_default();
+        files.retain(|(name, _)| name.contains(file_name_part));
+        if let Some((name, _)) = files.choose(&mut self.random) {
+            tracing::info!(name, "a file disappears");
+            node.is_corrupted |= node.file_system.remove_file(name).is_ok();
+        }
+    }
+
+    /// Lets the final checks accept records that both replicas report as lost. Otherwise every record must be there.
+    pub fn allow_lost_records(&mut self) {
+        self.config.allows_lost_records = true;
+    }
+
+    /// Returns the appends that overwrite or delete each key of `group`, after which none may fail any more.
+    pub(crate) fn create_overwrites(&self, group: u32) -> Vec<Request> {
+        let (generation, history) = self.checker.get_history(group as usize);
+        let create_record = |(number, key): (usize, &bytes::Bytes)| match number % 2 {
+            0 => NewRecord::put(key.clone(), "0"),
+            _ => NewRecord::delete(key.clone()),
+        };
+        let records: Vec<_> = history.list_keys().enumerate().map(create_record).collect();
+        let create_append = |records: &[NewRecord]| {
+            // The client replaces the value of the first record by the ID of the call.
+            let request = AppendRequest::new([NewRecord::put("", "")].into_iter().chain(records.iter().cloned()));
+            Request::Append(AppendRequest { group: Some(group), generation: generation.0, ..request })
+        };
+        records.chunks(20).map(create_append).collect()
+    }
+
+    /// Returns the lost range of the node's replica that holds `offset`, if the simulation allows one.
+    pub(crate) fn find_lost_range(&self, node_id: u32, group: u32, offset: u64) -> Option<Range<u64>> {
+        let process = self.get_process(node_id)?;
+        let ranges = process.shard.get_storage().list_lost_offsets(GroupId(group));
+        ranges.into_iter().find(|offsets| self.config.allows_lost_records && offsets.contains(&offset))
+    }
+}

@@ -1,0 +1,96 @@
+//! Missing files, and damage that no replica can repair.
+
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_sim::{Fault, Simulation, SimulationConfig};
+
+use crate::support::{
+    NODE_A, NODE_B, SECOND, SETTLE_TIMEOUT, TestResult, run_script, start_cluster, wait_until_paired,
+};
+
+/// Returns a configuration in which most records stay the latest of their key.
+fn create_config(seed: u64, node_count: u32) -> SimulationConfig {
+    SimulationConfig { cold_key_count: 3000, ..SimulationConfig::new(seed, node_count, 1) }
+}
+
+fn flip_data_bits(simulation: &mut Simulation, node_id: u32) {
+    for _ in 0..20 {
+        simulation.start_fault(Fault::FlipBit { node_id, file_name_part: ".data" });
+    }
+}
+
+fn delete_data_files(simulation: &mut Simulation, node_id: u32) {
+    for _ in 0..100 {
+        simulation.start_fault(Fault::DeleteFile { node_id, file_name_part: ".data" });
+    }
+}
+
+#[test]
+fn only_copy_with_damaged_blocks_pairs_again_and_gives_no_wrong_answer() -> TestResult {
+    let mut lost_range_count = 0;
+    for seed in 0..12 {
+        let mut simulation = start_cluster(create_config(seed, 2))?;
+        simulation.allow_lost_records();
+        let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+        simulation.run_for(SECOND * 3)?;
+        flip_data_bits(&mut simulation, NODE_A);
+        simulation.end_fault(wipe);
+        wait_until_paired(&mut simulation)?;
+        lost_range_count += simulation.get_cluster_status()?.lost_records.len();
+        // The second copy serves alone for a while.
+        simulation.start_fault(Fault::Kill { node_id: NODE_A });
+        simulation.run_for(SECOND * 2)?;
+        simulation.finish()?;
+    }
+    assert!(lost_range_count > 0);
+    Ok(())
+}
+
+#[test]
+fn replica_without_its_data_files_is_not_paired_until_it_is_repaired() {
+    run_script(|simulation| {
+        simulation.run_for(SECOND * 3)?;
+        let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        delete_data_files(simulation, NODE_B);
+        simulation.end_fault(kill);
+        simulation.run_until("the node has restarted", SETTLE_TIMEOUT, |simulation| {
+            Ok(simulation.get_replica(NODE_B, 0).is_some())
+        })?;
+        let status = simulation.get_cluster_status()?;
+        assert_eq!(status.nodes[NODE_B as usize].damaged_replica_count, 1);
+        assert!(!status.is_fully_paired() && !status.nodes[NODE_A as usize].is_safe_to_stop);
+        Ok(())
+    });
+}
+
+#[test]
+fn running_node_replaces_each_kind_of_file() {
+    for file_name_part in [".data", ".wal", "manifest", "node"] {
+        run_script(|simulation| {
+            simulation.run_for(SECOND * 3)?;
+            for _ in 0..5 {
+                simulation.start_fault(Fault::DeleteFile { node_id: NODE_A, file_name_part });
+            }
+            simulation.run_for(SECOND * 5)?;
+            wait_until_paired(simulation)?;
+            simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+            simulation.run_for(SECOND * 2)?;
+            simulation.start_fault(Fault::Kill { node_id: NODE_A });
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn drain_of_the_only_intact_copy_loses_nothing() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(create_config(seed, 4))?;
+        simulation.run_for(SECOND * 3)?;
+        let mut pair = simulation.find_pair(0).expect("the group is paired");
+        pair.rotate_left(seed as usize % 2);
+        delete_data_files(&mut simulation, pair[0]);
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: pair[1] }), MoveGoal::default());
+        simulation.finish()?;
+        assert!(!simulation.find_pair(0).expect("the group is paired").contains(&pair[1]));
+    }
+    Ok(())
+}
