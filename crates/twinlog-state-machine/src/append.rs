@@ -1,6 +1,7 @@
 //! Decides an append against the end of a leader's log (R16).
 
 use bytes::Bytes;
+use twinlog_consensus::LogIndex;
 use twinlog_format::FormatVersion;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
@@ -118,19 +119,20 @@ impl<'a> Append<'a> {
         let mut queries = Vec::new();
         match self.request_id {
             Some(RequestId::IdempotencyKey(key)) => {
-                queries.push(IndexQuery { key: IndexKey::Idempotency(key), needs_entry: true });
+                queries.push(IndexQuery::new(IndexKey::Idempotency(key), true));
             }
             Some(RequestId::Producer(tag)) if includes_producer => {
-                queries.push(IndexQuery { key: IndexKey::ExpiredProducer(tag.producer_id), needs_entry: false });
+                let query = IndexQuery::new(IndexKey::ExpiredProducer(tag.producer_id), false);
+                queries.push(IndexQuery { start_index: LogIndex(self.request.producer_start_index), ..query });
             }
             _ => {}
         }
         for key in self.request.conditions.iter().filter_map(api::Condition::get_key) {
-            queries.push(IndexQuery { key: IndexKey::Record(key), needs_entry: false });
+            queries.push(IndexQuery::new(IndexKey::Record(key), false));
         }
         // These come last, so that a key which a condition examines too ends up with its value.
         for record in self.request.records.iter().filter(|record| record.add.is_some()) {
-            queries.push(IndexQuery { key: IndexKey::Record(&record.key), needs_entry: true });
+            queries.push(IndexQuery::new(IndexKey::Record(&record.key), true));
         }
         queries
     }

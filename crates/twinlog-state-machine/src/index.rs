@@ -42,6 +42,8 @@ pub struct IndexQuery<'a> {
     pub key: IndexKey<'a>,
     /// False if the row itself answers the query.
     pub needs_entry: bool,
+    /// The caller knows that no entry up to this index has a row for the key, so the loss of those does not matter.
+    pub start_index: LogIndex,
 }
 
 /// What a lookup finds for a key that is not absent.
@@ -50,6 +52,12 @@ pub enum IndexValue {
     /// For an expired producer, only its presence has a meaning.
     Record(LatestRecord),
     Result(RequestResult),
+}
+
+impl<'a> IndexQuery<'a> {
+    pub fn new(key: IndexKey<'a>, needs_entry: bool) -> Self {
+        Self { key, needs_entry, start_index: LogIndex(0) }
+    }
 }
 
 impl RowTarget {

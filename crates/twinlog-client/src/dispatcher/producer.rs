@@ -17,11 +17,22 @@ pub struct Producer {
     pending: SortedDeque<(u64, CallId)>,
     /// The group has answered `PRODUCER_EXPIRED`.
     pub is_expired: bool,
+    /// The `producer_start_index` that the group had named before this producer was drawn, or 0.
+    start_index: u64,
+    /// The same for its successor.
+    pub next_start_index: u64,
 }
 
 impl Producer {
     pub fn new(id: u128) -> Self {
-        Self { id, last_sequence: 0, pending: SortedDeque::new(), is_expired: false }
+        Self {
+            id,
+            last_sequence: 0,
+            pending: SortedDeque::new(),
+            is_expired: false,
+            start_index: 0,
+            next_start_index: 0,
+        }
     }
 
     /// Gives the append in `call` this producer's ID and next sequence.
@@ -30,6 +41,7 @@ impl Producer {
         self.last_sequence += 1;
         self.pending.insert((self.last_sequence, call_id));
         (append.producer_id, append.sequence) = (format_producer_id(self.id), self.last_sequence);
+        append.producer_start_index = self.start_index;
         call.assigned_sequence = Some(self.last_sequence);
     }
 
@@ -88,6 +100,7 @@ impl Dispatcher {
         }
         let call_ids: Vec<CallId> = list_call_ids().collect();
         let mut producer = Producer::new(rand::Rng::random(&mut self.random));
+        producer.start_index = self.groups[group as usize].producer.next_start_index;
         for call_id in call_ids {
             match self.calls.get_mut(&call_id).filter(|call| !call.has_unknown_outcome()) {
                 Some(call) => producer.assign_sequence(call_id, call),

@@ -33,6 +33,7 @@ fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
         ErrorCode::TooManyUnconfirmed if has_assigned_sequence => Recovery::ReduceLoad,
         ErrorCode::SequenceGap if has_assigned_sequence => Recovery::Resend,
         ErrorCode::ProducerExpired if has_assigned_sequence => Recovery::ReplaceProducer,
+        ErrorCode::DataDamaged if has_assigned_sequence && error.producer_start_index > 0 => Recovery::ReplaceProducer,
         ErrorCode::GenerationMismatch if call.has_assigned_generation && !call.has_unknown_outcome() => {
             Recovery::Resend
         }
@@ -123,6 +124,7 @@ impl Dispatcher {
         let assigned_sequence = call.assigned_sequence;
         state.requeue_call(call_id, call);
         state.producer.is_expired |= recovery == Recovery::ReplaceProducer;
+        state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
         if let Some(header) = &error.header {
             state.observe_header(header);
         }

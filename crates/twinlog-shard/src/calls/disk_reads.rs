@@ -2,7 +2,7 @@
 
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{IndexValue, LatestRecord, Record};
+use twinlog_state_machine::{Append, IndexValue, LatestRecord, Record};
 use twinlog_storage::{StorageError, Ticket};
 
 use super::errors::convert_storage_error;
@@ -64,8 +64,23 @@ impl Shard {
     pub(crate) fn handle_index_read(&mut self, ticket: Ticket, result: Result<Vec<Option<IndexValue>>, StorageError>) {
         if let Some((group_id, DiskRead::Append(mut append))) = self.host.calls.disk_reads.remove(&ticket) {
             let result = result.map(|values| append.reads.index_values = Some(values));
-            self.resume_append(group_id, append, result.map_err(convert_storage_error));
+            let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
+            self.resume_append(group_id, append, result);
         }
+    }
+
+    /// Tells a producer whose expiry may have been lost how its successor can prove that it is newer than the loss.
+    fn convert_lookup_error(&self, group_id: GroupId, request: &api::AppendRequest, error: StorageError) -> api::Error {
+        let is_lost = matches!(error, StorageError::Lost { .. });
+        let mut error = convert_storage_error(error);
+        if let Some(log) = self.host.storage.get_log(group_id)
+            && is_lost
+            && Append::new(request).needs_expiry_lookup(log.get_state())
+            && request.producer_start_index < log.get_unknown_expiry_index().0
+        {
+            error.producer_start_index = log.get_unknown_expiry_index().0;
+        }
+        error
     }
 
     pub(crate) fn handle_records_read(&mut self, ticket: Ticket, result: Result<Vec<Record>, StorageError>) {

@@ -137,6 +137,11 @@ impl GroupLog {
         self.get_first_index().max(self.stored.layout.losses.get_last_index().get_next())
     }
 
+    /// Returns the last index at which damage may have destroyed the expiry of a producer that nothing names, or 0.
+    pub fn get_unknown_expiry_index(&self) -> LogIndex {
+        self.stored.layout.losses.get_unknown_expiry_index()
+    }
+
     /// Returns the last index in segments. Later entries are in memory.
     pub fn get_checkpoint_index(&self) -> LogIndex {
         self.memtable.get_start().index

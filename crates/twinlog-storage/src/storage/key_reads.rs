@@ -51,7 +51,7 @@ impl Storage {
             KeyDetail::Version => (false, 0),
             KeyDetail::Value { max_bytes } => (true, max_bytes),
         };
-        let queries = keys.iter().map(|key| IndexQuery { key: IndexKey::Record(key.as_ref()), needs_entry });
+        let queries = keys.iter().map(|key| IndexQuery::new(IndexKey::Record(key.as_ref()), needs_entry));
         let read = KeyRead { returns_records: true, ..self.create_key_read(group_id, queries, max_value_bytes) };
         Ok(match self.start_key_read(group_id, read)? {
             Lookup::Ready(values) => Lookup::Ready(convert_to_records(values)),
@@ -80,7 +80,7 @@ impl Storage {
         let losses = self.get_log(group_id).map_or(&no_losses, |log| &log.stored.layout.losses);
         let keys = queries.map(|query| RequestedKey {
             hash: self.disk.key_hasher.hash_index_key(query.key),
-            loss_key: losses.hash_key(query.key),
+            loss_key: losses.hash_key(query.key).with_start_index(query.start_index),
             needs_entry: query.needs_entry,
             is_cacheable: !matches!(query.key, IndexKey::Idempotency(_)),
             stored: None,

@@ -217,7 +217,7 @@ impl TestNode {
     }
 
     pub fn read_index(&mut self, group_id: GroupId, key: IndexKey<'_>) -> Result<Option<IndexValue>, StorageError> {
-        let query = IndexQuery { key, needs_entry: matches!(key, IndexKey::Idempotency(_)) };
+        let query = IndexQuery::new(key, matches!(key, IndexKey::Idempotency(_)));
         let lookup = self.storage.read_index(group_id, &[query], 0)?;
         let extract =
             |event: &Event| if let Event::IndexRead { result, .. } = event { Some(result.clone()) } else { None };

@@ -254,3 +254,46 @@ async fn damaged_leader_hands_over_until_it_is_repaired() {
         |status: &twinlog_cluster::ClusterStatus| status.is_fully_paired() && status.displaced_leader_count == 0;
     cluster.wait_for_status("node 0 to lead again", is_restored).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_expiry_without_a_key_index_refuses_the_late_retry_and_serves_new_producers() {
+    let settings = [
+        "storage.small_files=true",
+        "storage.scrub_interval=1s",
+        "shard.producer_idle_timeout=1s",
+        "shard.maintenance_interval=200ms",
+    ];
+    let cluster = start_with_settings(&settings, ClusterSetup::default()).await;
+    let client = cluster.connect_client().await;
+    let payment = AppendRequest {
+        producer_id: "payer".to_owned(),
+        sequence: 1,
+        ..create_append([NewRecord::add_to_balance("alice", 5, None)])
+    };
+    let mut stub = connect_stub(&cluster, 0);
+    stub.append(payment.clone()).await.unwrap();
+    let has_expired = async || {
+        stub.append(payment.clone()).await.is_err_and(|status| Error::from(status).code() == ErrorCode::ProducerExpired)
+    };
+    wait_until("the producer to expire", CONDITION_TIMEOUT, has_expired).await.unwrap();
+    cluster.inject("wipe --target node:1").await;
+    append_records(&client).await;
+    wait_for_durable_segment(&cluster, &client, 0).await;
+    delete_files(&cluster, 0, ".data");
+    cluster.heal_faults().await.unwrap();
+    cluster
+        .wait_for_status("both copies to have the loss", |status| {
+            status.is_fully_paired() && !status.lost_records.is_empty()
+        })
+        .await;
+
+    cluster.inject("kill --target node:0").await;
+    let client = cluster.connect_client().await;
+    assert_refused(
+        client.get(GetRequest { group: Some(0), ..GetRequest::new(["alice"]) }).await,
+        ErrorCode::DataDamaged,
+    );
+    assert!(run_command(&cluster, "append --group 0 --key alice 5").0);
+    assert_refused(connect_stub(&cluster, 1).append(payment).await, ErrorCode::DataDamaged);
+    assert_eq!(get_key(&client, "alice").await.unwrap().1, "5");
+}

@@ -65,6 +65,8 @@ pub(crate) struct Losses {
 pub(crate) struct LossKey {
     kind: KeyKind,
     hashes: Vec<(Secret, KeyHash)>,
+    /// No entry up to this index has a row for the key.
+    start_index: LogIndex,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +103,7 @@ impl LostRange {
                 unknown_rows.may_have_results && is_remembered && is_earlier
             }
         };
-        may_be_later && unknown_rows.contains_key(key)
+        may_be_later && self.last_index > key.start_index && unknown_rows.contains_key(key)
     }
 
     /// Returns what is left without the entries `indexes`, whose records are at `offsets`. Those also bound the offsets
@@ -133,6 +135,10 @@ impl UnknownRows {
 }
 
 impl LossKey {
+    pub fn with_start_index(self, start_index: LogIndex) -> Self {
+        Self { start_index, ..self }
+    }
+
     fn get_hash(&self, secret: &Secret) -> Option<KeyHash> {
         self.hashes.iter().find(|(own_secret, _)| own_secret == secret).map(|(_, hash)| *hash)
     }
@@ -162,6 +168,13 @@ impl Losses {
     /// Returns the last lost index, or 0.
     pub fn get_last_index(&self) -> LogIndex {
         self.ranges.last().map_or(LogIndex(0), |range| range.last_index)
+    }
+
+    /// Returns the last index at which the expiry of an unknown producer may have been lost, or 0.
+    pub fn get_unknown_expiry_index(&self) -> LogIndex {
+        let may_have_expiries =
+            |range: &&LostRange| range.unknown_rows.as_ref().is_some_and(|rows| rows.may_have_expiries);
+        self.ranges.iter().rfind(may_have_expiries).map_or(LogIndex(0), |range| range.last_index)
     }
 
     /// Returns the index up to which a log must reach for the rows to be right.
@@ -216,7 +229,7 @@ impl Losses {
                 hashes.push((*secret, KeyHasher::new(*secret).hash_index_key(key)));
             }
         }
-        LossKey { kind, hashes }
+        LossKey { kind, hashes, start_index: LogIndex(0) }
     }
 
     fn resolve_version(
