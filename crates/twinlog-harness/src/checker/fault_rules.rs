@@ -8,6 +8,9 @@ use crate::{
     workload::{Endpoint, FaultKind, WITNESS_PROCESS_COUNT},
 };
 
+/// The time for the copy itself, for a restart after another fault, and for the record's flush and write.
+const RECORD_MARGIN_US: u64 = 3_000_000;
+
 /// The faults, as they apply to one group.
 pub(super) struct FaultRules<'a> {
     history: &'a History,
@@ -15,7 +18,7 @@ pub(super) struct FaultRules<'a> {
     loss_windows: Vec<LossWindow>,
 }
 
-/// The writes that a lone survivor forgets when it reboots onto an old disk, which R10 cannot detect.
+/// The writes that a lone survivor forgets when it reboots onto an old disk, which neither R10 nor R17 detects.
 struct LossWindow {
     node_id: u32,
     /// From the copy to the end of the process.
@@ -24,18 +27,48 @@ struct LossWindow {
     two_copy_offset: u64,
 }
 
-/// Returns the rollbacks of `node_id` that come without a restart marker.
+/// Returns the rollbacks of `node_id` that come without a restart marker, and before its next record is certain.
 fn find_undetectable_rollbacks(history: &History, node_id: u32) -> impl Iterator<Item = &FaultRecord> {
     history.faults.iter().filter(move |record| {
         let is_marker_deleted = history.faults.iter().any(|other| {
             let overlaps = other.span_us.start <= record.span_us.end && record.span_us.start <= other.span_us.end;
             other.fault.spec.reboot && has_target(other, node_id) && overlaps
         });
-        record.fault.spec.kind == FaultKind::Rollback && has_target(record, node_id) && is_marker_deleted
+        record.fault.spec.kind == FaultKind::Rollback
+            && has_target(record, node_id)
+            && is_marker_deleted
+            && !is_shown_by_record(history, record, node_id)
     })
 }
 
-/// Returns true if a replica of the group rebooted onto an old disk.
+/// Returns true if the node was able to write its record for long enough between the copy and `rollback` (R17).
+fn is_shown_by_record(history: &History, rollback: &FaultRecord, node_id: u32) -> bool {
+    let (Some(period_us), Some(copy_us)) = (history.settings.record_period_us, rollback.copy_us) else { return false };
+    let end_us = rollback.span_us.start;
+    let obstacles =
+        history.faults.iter().filter(|record| can_delay_record(record, node_id) && record.span_us.start < end_us);
+    let mut spans_us: Vec<_> =
+        obstacles.map(|record| record.span_us.clone()).chain(std::iter::once(end_us..end_us)).collect();
+    spans_us.sort_unstable_by_key(|span| span.start);
+    let mut free_since_us = copy_us;
+    spans_us.into_iter().any(|span| {
+        let free_us = span.start.saturating_sub(free_since_us);
+        free_since_us = free_since_us.max(span.end);
+        free_us >= period_us + RECORD_MARGIN_US
+    })
+}
+
+fn can_delay_record(record: &FaultRecord, node_id: u32) -> bool {
+    let (fault, node) = (&record.fault, Endpoint::Node(node_id));
+    let is_witness_affected = (0..WITNESS_PROCESS_COUNT).map(Endpoint::Witness).any(|witness| {
+        fault.targets.contains(&witness) || fault.from.contains(&witness) || fault.to.contains(&witness)
+    });
+    is_witness_affected
+        || fault.targets.contains(&node)
+        || matches!(fault.spec.kind, FaultKind::WitnessDelay | FaultKind::WitnessLimit)
+}
+
+/// Returns true if a replica of the group rebooted onto an old disk that its record need not show.
 pub(super) fn is_rollback_undetectable(history: &History, log: &GroupLog) -> bool {
     log.node_ids.iter().any(|node_id| find_undetectable_rollbacks(history, *node_id).next().is_some())
 }

@@ -335,6 +335,27 @@ fn acknowledgement_without_the_stated_flushes_is_rejected() {
 }
 
 #[test]
+fn loss_is_not_accepted_if_the_survivor_had_time_to_write_its_record() {
+    let check_rollback = |rollback_us: u64, other_fault: Option<&str>, expected_kinds: &[ViolationKind]| {
+        let mut test = TestHistory::with_three_appends();
+        test.history.settings.record_period_us = Some(1_000_000);
+        test.get_operation(2).outcome = Outcome::SucceededSingleCopy;
+        test.get_log().records.pop();
+        test.add_fault("rollback --target node:0 --age-s 1 --reboot", rollback_us..rollback_us + 1000).copy_us =
+            Some(2800);
+        if let Some(arguments) = other_fault {
+            test.add_fault(arguments, 2_000_000..3_000_000);
+        }
+        test.assert_violations(expected_kinds);
+    };
+    check_rollback(1_000_000, None, &[]);
+    check_rollback(5_000_000, None, &[LostWrite]);
+    check_rollback(5_000_000, Some("kill --target node:1"), &[LostWrite]);
+    check_rollback(5_000_000, Some("cut --from node:0 --to witness"), &[]);
+    check_rollback(8_000_000, Some("cut --from node:0 --to witness"), &[LostWrite]);
+}
+
+#[test]
 fn loss_is_accepted_only_for_a_single_copy_write_on_a_rebooted_old_disk() {
     let build_history = |arguments: &str, outcome, copy_us| {
         let mut test = TestHistory::with_three_appends();

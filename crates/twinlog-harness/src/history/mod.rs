@@ -32,6 +32,8 @@ pub struct ClusterSettings {
     pub contact_grace_us: u64,
     /// True if the cluster trims old records by itself.
     pub has_retention: bool,
+    /// The time between two writes of a node's record (R17). `None` if the cluster's format version has no records.
+    pub record_period_us: Option<u64>,
 }
 
 /// The operations of one client, in the order in which it sent them.

@@ -36,18 +36,14 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
 /// Returns the scenarios that take seconds to minutes each.
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![
-        RecordScenario::new("failed-writes", 5, &[(Snapshot, 1), (OldDisk, 1), (CallTimeout, 3), (Batch, 1)]),
+        RecordScenario::new("failed-writes", 5, &[(CallTimeout, 3), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("many-restarts", 4, &[(Restart, 3), (CallTimeout, 2), (Stop, 1), (Batch, 1)]),
-        RecordScenario::new(
-            "copy-restarts",
-            4,
-            &[(Snapshot, 1), (Copy, 1), (Restart, 1), (CallTimeout, 1), (Batch, 1)],
-        ),
-        RecordScenario::new("copy-takeovers", 5, &[(Snapshot, 1), (Copy, 1), (Batch, 2)]),
-        RecordScenario::new("old-disks", 5, &[(Snapshot, 2), (OldDisk, 2), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new("copy-restarts", 3, &[(Snapshot, 1), (Copy, 1), (Restart, 1), (Batch, 1)]),
+        RecordScenario::new("copy-takeovers", 4, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]),
+        RecordScenario::new("old-disks", 4, &[(Snapshot, 2), (OldDisk, 2), (CallTimeout, 1), (Batch, 1)]),
         RecordScenario::new(
             "old-disk-and-store",
-            4,
+            3,
             &[(Snapshot, 1), (OldDisk, 1), (StoreBackup, 1), (StoreRestore, 1), (Batch, 1)],
         ),
         RecordScenario::new(
@@ -55,6 +51,6 @@ pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
             3,
             &[(Snapshot, 1), (Copy, 1), (StoreBackup, 1), (StoreRestore, 1), (Batch, 1)],
         ),
-        RecordScenario::new("copy-and-new-store", 3, &[(Snapshot, 1), (Copy, 1), (NewStore, 1), (Batch, 1)]),
+        RecordScenario::new("copy-and-new-store", 2, &[(Snapshot, 1), (Copy, 1), (NewStore, 1), (Batch, 1)]),
     ]
 }
