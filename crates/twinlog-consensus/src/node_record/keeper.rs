@@ -123,7 +123,7 @@ impl RecordKeeper {
 
     /// Returns the ticket for a reading that is requested at `now`, such as that of a batch of register calls.
     pub fn create_ticket(&self, now: MonotonicTime) -> RecordTicket {
-        RecordTicket { key: self.get_key(), min_counter: self.get_newest_counter(), sent_at: now }
+        RecordTicket { key: self.get_key(), newest_stamp: self.get_newest_stamp(), sent_at: now }
     }
 
     /// Returns why the process must not dial its peers. It answers those that dial it, which its replicas can do
@@ -222,9 +222,12 @@ impl RecordKeeper {
         matches!(self.store_loss, Some(StoreLoss::RolledBack { .. }))
     }
 
-    /// Returns the highest counter that the store is known to have held.
+    /// Returns the newest stamp that the store is known to have held. No reading sets `newest` to an older one.
+    pub(super) fn get_newest_stamp(&self) -> RecordStamp {
+        self.newest.as_ref().map_or(self.state.confirmed_stamp, |stored| stored.record.stamp)
+    }
+
     pub(super) fn get_newest_counter(&self) -> u64 {
-        let seen_counter = self.newest.as_ref().map_or(0, |stored| stored.record.stamp.counter);
-        seen_counter.max(self.state.confirmed_stamp.counter)
+        self.get_newest_stamp().counter
     }
 }

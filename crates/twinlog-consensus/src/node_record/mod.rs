@@ -57,8 +57,8 @@ pub struct RecordKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecordTicket {
     pub key: RecordKey,
-    /// The highest counter that the store had shown.
-    min_counter: u64,
+    /// The newest stamp that the store had shown.
+    newest_stamp: RecordStamp,
     sent_at: MonotonicTime,
 }
 

@@ -29,7 +29,10 @@ impl RecordKeeper {
             return RegisterTrust::Unknown;
         }
         self.resumed_at.take_if(|resumed_at| ticket.sent_at >= *resumed_at);
-        let stored_counter = reading.stored.as_ref().map_or(0, |stored| stored.record.stamp.counter);
+        let (stamp, previous_counter) = match &reading.stored {
+            Some(stored) => (stored.record.stamp, stored.record.previous_counter),
+            None => (RecordStamp::default(), 0),
+        };
         if !reading.has_identity {
             self.store_loss = Some(StoreLoss::IdentityMissing { store_id: ticket.key.store_id });
             self.next_read_at = context.now + self.config.period;
@@ -39,18 +42,21 @@ impl RecordKeeper {
         if self.is_revocation_due() {
             return RegisterTrust::StoreLost;
         }
-        if let Some(expected_counter) = self.find_lost_counter(ticket, reading.stored.as_ref()) {
-            self.store_loss = Some(StoreLoss::RolledBack { stored_counter, expected_counter });
+        if let Some(expected_counter) = self.find_lost_counter(ticket, stamp, previous_counter) {
+            self.store_loss = Some(StoreLoss::RolledBack { stored_counter: stamp.counter, expected_counter });
             self.next_read_at = context.now;
             return RegisterTrust::StoreLost;
         }
         // A lower counter than the newest comes from a request that a later write has overtaken.
-        if stored_counter >= self.get_newest_counter() {
+        let is_overtaken = stamp.counter < self.get_newest_counter();
+        if !is_overtaken {
             self.observe_record(context, reading.stored);
         }
         let is_trusted = match self.standing {
-            Standing::Claimed { first_counter } => stored_counter >= first_counter,
-            _ => self.is_claim_settled(),
+            Standing::Claimed { first_counter } if is_overtaken => {
+                stamp == ticket.newest_stamp && stamp.counter >= first_counter
+            }
+            _ => self.is_claim_settled() && !is_overtaken,
         };
         if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
     }
@@ -59,16 +65,15 @@ impl RecordKeeper {
         stamp == self.state.confirmed_stamp || self.state.proposed_stamps.contains(&stamp)
     }
 
-    /// Returns a counter that the store has shown, and that is not in the history of its value `stored`.
-    fn find_lost_counter(&self, ticket: RecordTicket, stored: Option<&VersionedRecord>) -> Option<u64> {
-        let (previous_counter, counter) =
-            stored.map_or((0, 0), |stored| (stored.record.previous_counter, stored.record.stamp.counter));
-        if counter < ticket.min_counter {
-            return Some(ticket.min_counter);
+    /// Returns a counter that the store has shown, and that is not in the history of its value with `stamp`.
+    fn find_lost_counter(&self, ticket: RecordTicket, stamp: RecordStamp, previous_counter: u64) -> Option<u64> {
+        if stamp.counter < ticket.newest_stamp.counter {
+            return Some(ticket.newest_stamp.counter);
         }
-        // A late write can land on the restored value. It then has a high counter, but has skipped a lower one.
-        let newest_counter = self.get_newest_counter();
-        (previous_counter < newest_counter && newest_counter < counter).then_some(newest_counter)
+        // A late write can land on the restored value. It has then skipped the lost counter, or has used it again.
+        let newest = self.get_newest_stamp();
+        let is_bypassed = previous_counter < newest.counter && newest.counter <= stamp.counter && stamp != newest;
+        is_bypassed.then_some(newest.counter)
     }
 
     fn observe_record(&mut self, context: &mut RecordContext, stored: Option<VersionedRecord>) {

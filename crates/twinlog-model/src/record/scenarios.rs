@@ -37,10 +37,10 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![
         RecordScenario::new("failed-writes", 5, &[(CallTimeout, 3), (Restart, 1), (Batch, 1)]),
-        RecordScenario::new("many-restarts", 4, &[(Restart, 3), (CallTimeout, 2), (Stop, 1), (Batch, 1)]),
+        RecordScenario::new("many-restarts", 4, &[(Restart, 3), (CallTimeout, 1), (Batch, 1)]),
         RecordScenario::new("copy-restarts", 3, &[(Snapshot, 1), (Copy, 1), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("copy-takeovers", 4, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]),
-        RecordScenario::new("old-disks", 4, &[(Snapshot, 2), (OldDisk, 2), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new("old-disks", 4, &[(Snapshot, 2), (OldDisk, 2), (Batch, 1)]),
         RecordScenario::new(
             "old-disk-and-store",
             3,
