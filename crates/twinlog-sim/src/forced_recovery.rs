@@ -164,7 +164,9 @@ impl Simulation {
 
     /// Returns whether a fault has damaged the member's storage, and the member is missing or old as a result.
     fn is_replica_destroyed(&self, member: ReplicaId, group: u32) -> bool {
-        let verification = self.find_member(member, group).map(get_verification);
+        // A disk from before a forced recovery has no replica of the current generation.
+        let replica = self.find_member(member, group).filter(|replica| !is_superseded(replica));
+        let verification = replica.map(get_verification);
         !self.has_storage(member)
             || (self.is_damaged(member.node_id.0, group) && matches!(verification, None | Some(Verification::Old)))
     }
