@@ -63,9 +63,14 @@ impl Simulation {
 
     /// Returns the sum of a counter or a gauge over the nodes that run.
     pub fn sum_metric(&mut self, name: &str) -> Result<u64, Violation> {
+        Ok(self.list_metric_values(name)?.into_iter().sum())
+    }
+
+    /// Returns a counter or a gauge of each node that answers.
+    pub fn list_metric_values(&mut self, name: &str) -> Result<Vec<u64>, Violation> {
         let statuses = self.collect_reports()?.into_values().flatten();
         let values = statuses.map(|status| status.counters.get(name).or(status.gauges.get(name)).copied());
-        values.sum::<Option<u64>>().ok_or_else(|| violation!(Stability, "the nodes have no metric {name}"))
+        values.collect::<Option<_>>().ok_or_else(|| violation!(Stability, "the nodes have no metric {name}"))
     }
 
     fn send_admin_request(&mut self, node_id: u32, request: AdminRequest) -> Result<u64, Violation> {

@@ -77,8 +77,8 @@ impl ProducerLimits {
             return Vec::new();
         }
 
-        // A lack of memory expires the producers that are far above the average first. Otherwise the least recent go.
-        let large_bytes = if target_bytes < group_bytes { 2 * group_bytes / producer_count } else { usize::MAX };
+        // A lack of memory expires the producers above an equal share first. Otherwise the least recent go.
+        let large_bytes = if target_bytes < group_bytes { self.max_group_bytes / producer_count } else { usize::MAX };
         let mut candidates: Vec<_> = state.get_producers().filter(|(id, _)| Some(*id) != requester).collect();
         candidates.sort_unstable_by_key(|(producer_id, producer)| {
             (Reverse(producer.get_memory_bytes().saturating_sub(large_bytes)), producer.get_last_index(), *producer_id)
@@ -93,5 +93,48 @@ impl ProducerLimits {
             selected_ids.push(producer_id);
         }
         selected_ids
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::LogIndex;
+    use twinlog_format::FormatVersion;
+
+    use super::*;
+    use crate::{Command, CommandHeader, ProducerTag, RequestId, ResultRef};
+
+    const LIMITS: ProducerLimits =
+        ProducerLimits { max_producer_count: 1024, max_group_bytes: 1 << 20, max_producer_bytes: usize::MAX };
+
+    fn log_result(state: &mut AppliedState, producer_number: u128, sequence: u64) {
+        let tag = ProducerTag { producer_id: ProducerId(producer_number), sequence, confirmed_sequence: 0 };
+        let result = Some(ResultRef { request_id: RequestId::Producer(tag), fingerprint: None, outcome: &[] });
+        let header = CommandHeader { result, ..CommandHeader::new(FormatVersion::V1, 0) };
+        state.apply(LogIndex(state.get_producer_bytes() as u64), &Command::Refusal { header });
+    }
+
+    #[test]
+    fn producers_that_never_confirm_are_refused_before_any_must_expire() {
+        let mut state = AppliedState::default();
+        for producer_number in 0..400 {
+            for sequence in 1.. {
+                log_result(&mut state, producer_number, sequence);
+                let producer = state.get_producer(ProducerId(producer_number)).unwrap();
+                if LIMITS.check_capacity(&state, producer, 0).is_err() {
+                    assert_eq!(LIMITS.check_capacity(&state, producer, sequence), Ok(()));
+                    break;
+                }
+            }
+            assert_eq!(LIMITS.select_excess_producers(&state, None), []);
+        }
+    }
+
+    #[test]
+    fn oversized_state_loses_its_largest_producer_and_not_an_older_small_one() {
+        let mut state = AppliedState::default();
+        log_result(&mut state, 1, 1);
+        (1..16_000).for_each(|sequence| log_result(&mut state, 2, sequence));
+        assert_eq!(LIMITS.select_excess_producers(&state, None), [ProducerId(2)]);
     }
 }

@@ -3,6 +3,7 @@
 mod capacity;
 mod clocks;
 mod damage;
+mod producers;
 mod rack_cut;
 mod records;
 mod regressions;
