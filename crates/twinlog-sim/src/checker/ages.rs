@@ -40,6 +40,8 @@ struct AgeChecker<'a> {
     config: &'a SimulationConfig,
     /// The offsets to which clients have asked to trim.
     requested_trims: &'a [u64],
+    /// A trim up to this offset was committed before a forced recovery, and the kept replica may log it again.
+    lost_trim_offset: u64,
     state: AppliedState,
     /// By first offset.
     appends: BTreeMap<u64, WriteTime>,
@@ -57,9 +59,21 @@ impl Checker {
             }
         }
         for (group_index, (group, requested_trims)) in self.groups.iter().zip(&requested_trims).enumerate() {
-            for history in group.histories.values() {
+            for (generation, history) in &group.histories {
+                let earlier_histories = group.histories.range(..generation).map(|(_, earlier)| earlier);
+                let continued =
+                    earlier_histories.filter(|earlier| earlier.entry_ids.first() == history.entry_ids.first());
+                let lost_trim_offset = continued.map(|earlier| earlier.start_offset).max().unwrap_or(0);
                 let (state, appends, producers, idempotency_keys) = Default::default();
-                let mut checker = AgeChecker { config, requested_trims, state, appends, producers, idempotency_keys };
+                let mut checker = AgeChecker {
+                    config,
+                    requested_trims,
+                    lost_trim_offset,
+                    state,
+                    appends,
+                    producers,
+                    idempotency_keys,
+                };
                 for entry_id in &history.entry_ids {
                     checker.check_entry(&group.proposals[entry_id], statistics).map_err(|violation| Violation {
                         message: format!("group {group_index}, {entry_id:?}: {}", violation.message),
@@ -115,7 +129,9 @@ impl AgeChecker<'_> {
     }
 
     fn is_trim_by_age(&self, before_offset: u64) -> bool {
-        self.config.retention.max_bytes == 0 && !self.requested_trims.contains(&before_offset)
+        self.config.retention.max_bytes == 0
+            && before_offset > self.lost_trim_offset
+            && !self.requested_trims.contains(&before_offset)
     }
 
     fn may_evict_producers(&self) -> bool {
