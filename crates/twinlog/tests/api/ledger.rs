@@ -263,3 +263,34 @@ async fn no_step_follows_one_that_has_a_single_copy() {
     let audit = ledger.run_audit().await.unwrap();
     assert_eq!((audit.balances[&solo_account], audit.balances[&paired_account], audit.amount_in_transit), (105, 95, 0));
 }
+
+#[tokio::test]
+async fn repeated_transfer_credits_nothing_while_its_logged_debit_has_one_copy() {
+    // The debit is logged before the leader gives up its peer.
+    let timeouts = ["fence_timeout=4s", "campaign_timeout=8s", "disk_stall_timeout=8s", "link_timeout=8s"];
+    let node_settings = timeouts.map(|timeout| format!("shard.{timeout}")).to_vec();
+    let options = create_options(4, GROUP_COUNT, ClusterSetup { node_settings, ..Default::default() });
+    let cluster = TestCluster::start_with_options(&options).await;
+    let client = Client::connect(&cluster.get_layout().endpoints, ClientConfig::default()).await.unwrap();
+    let (ledger, metadata) = (Ledger::new(cluster.connect_client().await), client.get_metadata());
+    let source_group = ledger.find_account_group(EXTERNAL_ACCOUNT).unwrap();
+    let request = GetRequest { group: Some(source_group), ..GetRequest::new(["key"]) };
+    let leader_node_id = client.get(request).await.unwrap().header.unwrap().leader_node_id;
+    let list_node_ids = |group: u32| metadata.groups[group as usize].list_node_ids();
+    let follower_node_id = list_node_ids(source_group).find(|node_id| *node_id != leader_node_id).unwrap();
+    let payee = find_account(&ledger, 0, |group| list_node_ids(group).all(|node_id| node_id != follower_node_id));
+    let transfer =
+        Transfer { id: "deposit".to_owned(), from: EXTERNAL_ACCOUNT.to_owned(), to: payee.clone(), amount: 5 };
+
+    cluster.inject(&format!("pause --target node:{follower_node_id}")).await;
+    let ledger_with_short_timeout = Ledger::new(client);
+    for _ in 0..2 {
+        ledger_with_short_timeout.execute_transfer(&transfer).await.unwrap_err();
+        assert_eq!(ledger.get_balance(EXTERNAL_ACCOUNT).await.unwrap(), -5);
+        assert_eq!(ledger.get_balance(&payee).await.unwrap(), 0);
+    }
+    cluster.heal_faults().await.unwrap();
+    cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    assert_eq!(ledger.execute_transfer(&transfer).await.unwrap(), TransferResult::Completed);
+    assert_eq!(ledger.get_balance(&payee).await.unwrap(), 5);
+}
