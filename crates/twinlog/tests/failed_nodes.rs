@@ -69,6 +69,24 @@ async fn node_that_is_cut_off_from_its_peers_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn node_in_a_crash_loop_is_replaced() {
+    let cluster = start_cluster().await;
+    // The node answers and pairs between its crashes, and is never down for as long as the timeout.
+    let crash_repeatedly = async {
+        loop {
+            let kill = cluster.inject("kill --target node:3").await;
+            tokio::time::sleep(DEAD_NODE_TIMEOUT / 3).await;
+            cluster.undo_fault(kill).await.unwrap();
+            tokio::time::sleep(DEAD_NODE_TIMEOUT / 6).await;
+        }
+    };
+    tokio::select! {
+        _ = wait_for_replacement(&cluster) => {}
+        () = crash_repeatedly => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rack_cut_moves_nothing() {
     let cluster = start_cluster().await;
     let metadata_version = cluster.get_status().await.unwrap().metadata_version;

@@ -37,6 +37,8 @@ pub(crate) struct Layout {
     /// The start offset when a compaction last went over all retained records.
     pub full_compaction_offset: u64,
     pub losses: Losses,
+    /// The segments that are known to be damaged. A restart would otherwise forget them until the next scrub.
+    pub damaged_extents: Vec<Extent>,
     /// While the key index is rebuilt, the runs that it had. If a segment turns out to be damaged too, their intact
     /// pages say which keys it had.
     pub retired_runs: Vec<KeyRun>,

@@ -125,13 +125,18 @@ impl Storage {
 
     /// Brings the table up to date with the replica's layout, and asks for a repair if one is needed.
     pub(super) fn watch_replica(&mut self, group_id: GroupId) {
-        let Ok(log) = self.replicas.get_log(group_id) else {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else {
             self.damage.groups.remove(&group_id);
             return;
         };
-        let layout = &log.stored.layout;
         let mut damage = self.damage.groups.remove(&group_id).unwrap_or_default();
-        damage.repair.forget_replaced_segments(layout);
+        let damaged_extents = damage.repair.update_segments(&log.stored.layout);
+        if damaged_extents != log.stored.layout.damaged_extents {
+            log.update_layout(|layout| layout.damaged_extents = damaged_extents);
+            self.publisher.is_dirty = true;
+            self.publisher.has_new_repair = true;
+        }
+        let layout = &log.stored.layout;
         if damage.repair.has_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
             self.damage.groups.insert(group_id, damage);
             self.events.push_back(Event::RepairNeeded { group_id });

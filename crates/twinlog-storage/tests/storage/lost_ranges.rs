@@ -254,3 +254,12 @@ fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
     assert!(!pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
     pair.nodes[0].verify_group(GROUP, &pair.log);
 }
+
+#[test]
+fn restart_does_not_forget_a_damaged_block() {
+    let mut pair = create_pair(100);
+    pair.damage_record(0, 50);
+    pair.nodes[0].run_for(Duration::from_secs(10));
+    pair.disks[0].lose_power(0);
+    assert!(TestNode::open(&pair.disks[0]).storage.is_damaged(GROUP));
+}

@@ -140,3 +140,38 @@ fn decode_unknown_rows(stored: UnknownRowsV2) -> Result<UnknownRows, DecodeError
         may_have_results: stored.may_have_results,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use twinlog_state_machine::RowTarget;
+
+    use super::*;
+    use crate::disk::key_run::Version;
+
+    #[test]
+    fn encoding_of_version_2_is_fixed() {
+        let hashes = vec![KeyHash(5, 6)..=KeyHash(7, 8)];
+        let unknown_rows = UnknownRows { secret: [9; 16], hashes, may_have_expiries: true, may_have_results: true };
+        let range = LostRange {
+            first_index: LogIndex(1),
+            last_index: LogIndex(2),
+            offsets: 3..4,
+            unknown_rows: Some(unknown_rows),
+        };
+        let mut losses = Losses {
+            ranges: vec![range],
+            examined_index: LogIndex(10),
+            needs_tombstone_rows: true,
+            ..Losses::default()
+        };
+        losses.insert_row([11; 16], KeyHash(12, 13), Version::new(RowTarget::Tombstone { offset: 14 }));
+        let text: String = losses.encode().iter().map(|byte| format!("{byte:02x}")).collect();
+        let expected_text = concat!(
+            "0a4208011002180320042a380a100909090909090909090909090909090912200500000000000000",
+            "06000000000000000700000000000000080000000000000018012001122c0a100b0b0b0b0b0b0b0b",
+            "0b0b0b0b0b0b0b0b12180c000000000000000d000000000000001d00000000000000180a2001"
+        );
+        assert_eq!(text, expected_text);
+        assert_eq!(Losses::decode(&losses.encode()), Ok(losses));
+    }
+}

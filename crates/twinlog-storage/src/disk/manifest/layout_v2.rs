@@ -39,6 +39,8 @@ pub(super) struct LayoutV2 {
     retired_runs: Vec<KeyRunV2>,
     #[prost(uint64, tag = "22")]
     retired_index: u64,
+    #[prost(message, repeated, tag = "23")]
+    damaged_extents: Vec<ExtentV2>,
 }
 
 impl From<&Layout> for LayoutV2 {
@@ -56,6 +58,7 @@ impl From<&Layout> for LayoutV2 {
             losses: layout.losses.encode(),
             retired_runs: layout.retired_runs.iter().map(Into::into).collect(),
             retired_index: layout.retired_index.0,
+            damaged_extents: layout.damaged_extents.iter().copied().map(Into::into).collect(),
         }
     }
 }
@@ -77,6 +80,7 @@ impl TryFrom<LayoutV2> for Layout {
             losses: Losses::decode(&stored.losses)?,
             retired_runs: stored.retired_runs.into_iter().map(Into::into).collect(),
             retired_index: LogIndex(stored.retired_index),
+            damaged_extents: stored.damaged_extents.into_iter().map(Into::into).collect(),
         })
     }
 }

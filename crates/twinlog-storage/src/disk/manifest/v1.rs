@@ -109,6 +109,8 @@ struct LayoutV1 {
     #[serde(skip)]
     losses: crate::disk::losses::Losses,
     #[serde(skip)]
+    damaged_extents: Vec<Extent>,
+    #[serde(skip)]
     retired_runs: Vec<KeyRun>,
     #[serde(skip)]
     retired_index: LogIndex,

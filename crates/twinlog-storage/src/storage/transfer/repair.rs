@@ -55,11 +55,15 @@ impl SegmentRepair {
         (0..segment_count).filter(|position| self.extents.contains(&layout.segments[*position].extent))
     }
 
-    pub fn forget_replaced_segments(&mut self, layout: &Layout) {
-        self.extents = self.find_positions(layout).map(|position| layout.segments[position].extent).collect();
-        if self.extents.is_empty() {
+    /// Adds the damaged segments that `layout` lists, forgets those that it no longer has, and returns the result.
+    pub fn update_segments(&mut self, layout: &Layout) -> Vec<Extent> {
+        self.extents.extend(&layout.damaged_extents);
+        let extents: Vec<_> = self.find_positions(layout).map(|position| layout.segments[position].extent).collect();
+        if extents.is_empty() {
             *self = Self::default();
         }
+        self.extents = extents.iter().copied().collect();
+        extents
     }
 
     pub fn advance_tick(&mut self) {
