@@ -13,6 +13,8 @@ use crate::{AppliedState, Producer, ProducerId};
 
 /// Expiring this fraction of a limit at once amortizes the sort of the producers.
 const EXPIRED_FRACTION: usize = 16;
+/// This fraction of a group's limit is left to the first results of further producers.
+const RESERVED_FRACTION: usize = 8;
 
 /// The limits on the producers of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +38,8 @@ impl ProducerLimits {
         let mut limit_bytes = self.max_producer_bytes;
         if group_bytes >= self.max_group_bytes / 2 {
             // A share is a part of the free memory, so producers that arrive one after another never use it up.
-            let free_bytes = self.max_group_bytes.saturating_sub(group_bytes);
+            let free_bytes =
+                (self.max_group_bytes - self.max_group_bytes / RESERVED_FRACTION).saturating_sub(group_bytes);
             limit_bytes = limit_bytes.min(free_bytes / (2 * state.get_producers().len()));
         }
         if producer.get_memory_bytes() <= limit_bytes && producer.get_result_count() < MAX_UNCONFIRMED_RESULTS {

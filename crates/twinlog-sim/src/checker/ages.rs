@@ -9,7 +9,7 @@ use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, ge
 use super::{Checker, Proposal};
 use crate::{SimulationConfig, Statistics, Violation, clock::convert_to_unix_ms, violation::require};
 
-/// No simulated node's share of memory for the producers of a group is smaller.
+/// No simulated node within its budget has a smaller share of memory for the producers of a group.
 const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
 
 /// When and how an entry was first appended.
@@ -135,8 +135,10 @@ impl AgeChecker<'_> {
     }
 
     fn may_evict_producers(&self) -> bool {
+        // A node that is over its budget for producers cuts each group to an equal share of half of it.
+        let share_bytes = self.config.storage.memory_budget_bytes / 32 / u64::from(self.config.group_count);
         self.state.get_producers().len() >= self.config.shard.max_producers_per_group
-            || self.state.get_producer_bytes() > MIN_PRODUCER_LIMIT_BYTES
+            || self.state.get_producer_bytes() > MIN_PRODUCER_LIMIT_BYTES.min(share_bytes as usize)
     }
 }
 
