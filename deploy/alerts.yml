@@ -100,6 +100,12 @@ groups:
         annotations:
           summary: "At its current rate, the disk of {{ $labels.instance }} is full within three days."
 
+      - alert: TwinlogRecordsLost
+        expr: delta(twinlog_storage_lost_offsets[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has given up damaged records. `twinlog cluster status` lists them."
+
       - alert: TwinlogDataDamaged
         expr: increase(twinlog_storage_detected_damage_total[1h]) > 0 or twinlog_storage_damaged_groups > 0
         labels: {severity: warning}

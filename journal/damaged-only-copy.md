@@ -3,34 +3,45 @@
 ## Problem
 
 A transfer needs every block, and a repair needs the peer. So one flipped bit on a group's only copy kept all its other
-data on one disk for ever. A trim did not help: compaction skipped a damaged group, would have failed on the block, and
-was also held back by the transfer that kept failing.
-
-A block cannot simply be skipped. It can hold three things that outlive a trim:
+data, and all later writes, on one disk. A block cannot simply be skipped, because of what outlives a trim:
 
 | Lost | Wrong answer on the new copy |
 |---|---|
-| A key's latest record | An older value, or "absent" |
+| A key's latest record | An older value, "absent", or a balance of 0 |
 | A tombstone | The deleted key returns. |
-| A producer's expiry | A late retry is applied a second time. |
+| A producer's expiry, an idempotency key | A late retry is applied a second time. |
 
 ## Options
 
-None but the chosen one was built.
-
-| Option | Why not, or why |
+| Option | Result |
 |---|---|
-| Send a placeholder for the range, which answers `DATA_DAMAGED` | The peer cannot know which keys it hides: only their hashes survive, under the sender's secret. It would have to refuse every key that was not written since, or look up each key under two secrets. Both change the disk format. |
-| A command that accepts the loss and deletes the block | Lost keys become absent, so a balance restarts at 0. That needs a new generation, which `cluster recover` already offers. |
-| Drop the block when the key index proves that compaction would drop all of it | Chosen. It needs no command, no format change and no consent, because no answer changes. |
+| Drop the block once a trim and the key index show that nothing in it is needed | Release 0.1.0. It needed no format change, but a block with one live key stayed for ever, and the runbook had nine manual steps that ended in a forced recovery. Removed. |
+| Log a command that declares the range lost | Not built. The loss would be final, although the peer that has the block may only be down. |
+| Put placeholder entries into the segments | Not built. A follower that received them as entries would apply them, and its producer table would differ. |
+| Keep lost ranges in each replica's layout, and send them with snapshots | Chosen. A range can be filled later, so giving it up too early does no harm. That removed the hardest question, which is when a peer is gone for good. |
 
-The index names the offset of each key's latest record. An expiry's row has no position, so the intact blocks are searched
-for every expiry. Tombstones need no proof: the same job compacts the log from its start, and so drops the older records.
+Only hashes of the lost keys survive, under the secret of the node that lost them. The rows therefore carry that secret,
+and a lookup in such a group hashes its key once more. A group without losses pays one emptiness test.
 
-## Costs and limits
+## What was not obvious
 
-- The readable history before the block is trimmed too, so the runbook exports it first.
-- The check reads the whole index, and up to the whole log if producers have expired. A failed check is therefore repeated
-  only after a further trim or further damage.
-- A key whose name nobody knows, a lost expiry or a damaged index keeps the block. The runbook then uses an export and a
-  forced recovery.
+- **The index forgets deleted keys before the segments do.** For a lost tombstone there can be no row, while the older
+  record is intact and would return on the new copy. The salvage therefore reads the whole log, and marks each key that the
+  segments have and the index lacks. The same holds for a range that is filled in part.
+- **Rows must be removed when a key is written again**, before its tombstone is dropped. The first design kept all
+  tombstones of such a group instead, which would never have freed an expiring record.
+- **A peer that is behind can have the first part of a block**, with writes that were acknowledged with two copies. A
+  request for whole segments cannot get those, and the snapshot would then overwrite them. Hence a second kind of request.
+- **Resetting a damaged index destroyed the evidence.** The old runs now stay until the rebuild ends. In a test with
+  1,000 keys, one bad page and one bad block make 160 to 180 keys fail instead of all older ones.
+- **An unnamed lost expiry made the group unwritable** for the Rust client, since every new producer might be the expired
+  one. A flag "first attempt" is not safe: it would revive an expired producer without its results. The index that a
+  producer was created after is.
+
+## What the seeded test found
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 18 | A new range took its first offset from the nearest intact record, so it overlapped an older range. Filling it dropped the older one's rows, and a key became absent. | Ranges bound each other's offsets, and a fill keeps the rows of every remaining range. |
+| 80 | An intact idempotency key was trusted although a range with unknown keys came after it. | The same rule as for records |
+| 299, 321 | A fill had to rewrite a damaged segment, and had priority over that segment's salvage. | The salvage comes first. |

@@ -27,6 +27,7 @@ CHECKS = {
     "exhaustive": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "short_scenarios"],
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
+    "storage": ["-p", "twinlog-storage", "--tests"],
     "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "faults", "--", "--skip", "tools::"],
 }
@@ -63,6 +64,8 @@ class Mutation:
             return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
+        if self.file.startswith("twinlog-storage/"):
+            return ["storage", "simulation"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]
 
 
