@@ -42,7 +42,7 @@ impl DiskHistory {
         let Some(write) = store.writes.last().filter(|write| self.covered_stamps.contains(&write.stamp)) else {
             return;
         };
-        if !self.is_distrusted && self.seen_stamp.is_none_or(|seen| seen.counter < write.stamp.counter) {
+        if !self.is_distrusted && !self.detects_rollback(store) {
             self.seen_stamp = Some(write.stamp);
         }
     }
@@ -68,7 +68,7 @@ impl DiskHistory {
 impl RecordWorld {
     /// Checks that the keeper raises no false alarm, after it has handled a reading of `store`.
     pub(super) fn check_alarms(&mut self, index: usize, store: &Store, outputs: &[RecordOutput]) -> Result<(), String> {
-        let was_store_restored = self.was_store_restored;
+        let (was_store_restored, was_snapshot_started) = (self.was_store_restored, self.was_snapshot_started);
         let machine = self.get_machine(index);
         if matches!(machine.keeper.get_store_loss(), Some(StoreLoss::RolledBack { .. })) && !was_store_restored {
             return Err("false alarm: the store is reported as rolled back".into());
@@ -76,6 +76,9 @@ impl RecordWorld {
         let history = &machine.get_cached_disk().history;
         for output in outputs {
             let RecordOutput::DistrustDisk(verdict) = output else { continue };
+            if !was_snapshot_started {
+                return Err("false alarm: the only copy of the disk is distrusted".into());
+            }
             let Some(write) = history.find_missing_write(store) else {
                 return Err("false alarm: a disk that lacks nothing is distrusted".into());
             };

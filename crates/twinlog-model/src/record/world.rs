@@ -163,6 +163,7 @@ pub struct RecordWorld {
     pub(super) stores: Vec<Store>,
     store_backup: Option<Store>,
     pub(super) was_store_restored: bool,
+    pub(super) was_snapshot_started: bool,
     pub(super) calls: Vec<Call>,
     run_count: u64,
 }
@@ -175,6 +176,7 @@ impl RecordWorld {
             stores: vec![Store::default()],
             store_backup: None,
             was_store_restored: false,
+            was_snapshot_started: false,
             calls: Vec::new(),
             run_count: 0,
         };
@@ -272,11 +274,13 @@ impl RecordWorld {
             RecordAction::TakeSnapshot => self.snapshot = self.machines[0].clone(),
             RecordAction::BootSnapshot { machine, has_marker } => {
                 let disk = self.snapshot.take().ok_or("there is no snapshot")?.disk;
+                self.was_snapshot_started = true;
                 self.boot_machine(machine, disk, has_marker);
             }
             RecordAction::ResumeSnapshot(index) => {
                 self.run_count += 1;
                 let machine = Machine { run_id: self.run_count, ..self.snapshot.take().ok_or("there is no snapshot")? };
+                self.was_snapshot_started = true;
                 self.replace_machine(index, Some(machine));
             }
             RecordAction::BeginStop(index) => self.get_machine(index).keeper.begin_stop(),
