@@ -21,7 +21,7 @@ const VALUE_PREFIX_BYTES: usize = 8;
 
 impl SimulationConfig {
     /// Gives some seeds disks that their load fills within seconds. It leaves the other draws of a seed as they are.
-    pub fn draw_disk_capacity(&mut self) {
+    pub(crate) fn draw_disk_capacity(&mut self) {
         let random = &mut SmallRng::seed_from_u64(self.seed.rotate_left(32));
         if !random.random_ratio(SMALL_DISK_PERCENTAGE, 100) {
             return;
@@ -29,6 +29,7 @@ impl SimulationConfig {
         self.group_count = self.group_count.min(3);
         (self.request_rate, self.max_value_bytes, self.cold_key_count) = (150.0, 600, 10);
         (self.retention.max_bytes, self.retention.max_age_ms) = (0, 0);
+        self.retention.idempotency_window_ms = 200;
         self.has_client_trims = false;
         // As with the defaults, the reserve exceeds what the peers can send before they learn of a full disk.
         (self.storage.min_free_disk_bytes, self.shard.replication_window_bytes) = (256 << 10, 8 << 10);
@@ -148,17 +149,20 @@ impl Simulation {
         let metadata_bytes = node_file_bytes + 4 * manifest_bytes + 2 * storage.segment_bytes;
         let largest_value_bytes = 30 * self.config.max_value_bytes as u64;
         let wal_bytes = 4 * storage.max_wal_file_bytes + largest_value_bytes;
-        let data_bytes: u64 = (0..self.config.group_count).map(|group| self.estimate_untrimmable_bytes(group)).sum();
+        let group_sizes = (0..self.config.group_count).map(|group| self.estimate_untrimmable_bytes(group));
+        // A snapshot is staged beside the replica that it replaces.
+        let data_bytes = group_sizes.clone().sum::<u64>() + group_sizes.max().unwrap_or(0);
         // Each file is padded to whole pages, which matters only at the sizes of a simulation.
         let padding_bytes = files.iter().filter(|(_, size)| *size == PAGE_BYTES as u64).count().min(32) * PAGE_BYTES;
         let min_bytes =
             storage.min_free_disk_bytes * 9 / 8 + metadata_bytes + wal_bytes + data_bytes + padding_bytes as u64;
 
-        // A trim is logged behind the writes that wait for space.
-        let pressure = node.process.as_ref().map(|process| process.shard.get_storage().get_pressure());
-        let unflushed_bytes = pressure.map_or(0, |pressure| pressure.unflushed_bytes);
-        if unflushed_bytes > storage.min_wal_file_bytes {
-            return min_bytes.max(node.file_system.get_used_bytes() + unflushed_bytes + metadata_bytes);
+        // A trim is logged behind the writes that wait for space, and frees only what a checkpoint has written.
+        let metrics = node.process.iter().flat_map(|process| process.shard.get_storage().get_metrics());
+        let is_unwritten = |name| ["storage_unflushed_bytes", "storage_memtable_bytes"].contains(&name);
+        let unwritten_bytes: u64 = metrics.filter(|metric| is_unwritten(metric.name)).map(|metric| metric.value).sum();
+        if unwritten_bytes > storage.min_free_disk_bytes / 2 {
+            return min_bytes.max(node.file_system.get_used_bytes() + unwritten_bytes + metadata_bytes);
         }
         min_bytes
     }
@@ -169,14 +173,18 @@ impl Simulation {
         let history = self.checker.get_history(group as usize).1;
         let latest_records = history.list_keys().filter_map(|key| history.find_latest_record(key, u64::MAX));
         let record_bytes: u64 = latest_records.map(|record| record.value.len() as u64 + OVERHEAD_BYTES).sum();
-        let live_bytes = record_bytes + history.count_expired_producers() as u64 * OVERHEAD_BYTES;
+        // At most half of the appends have an idempotency key, which outlives the run unless the window is short.
+        let has_long_window = self.config.retention.get_idempotency_window() > Duration::from_secs(10);
+        let idempotency_key_count = if has_long_window { history.append_indexes.len() / 2 } else { 0 };
+        let live_bytes =
+            record_bytes + (history.count_expired_producers() + idempotency_key_count) as u64 * OVERHEAD_BYTES;
         // Replaced records stay until they are half of the live ones, and retention keeps one segment too many.
         live_bytes * 3 / 2 + self.config.storage.segment_bytes + 2 * PAGE_BYTES as u64
     }
 
     /// Fills the memtables and sends the largest append, if the memory budget is the smallest, and neither a
     /// disk nor catch-up has a limit that is scaled to small records.
-    pub fn overload_nodes(&mut self, random: &mut impl Rng) {
+    pub(crate) fn overload_nodes(&mut self, random: &mut impl Rng) {
         if self.has_limited_disk() || self.is_catch_up_throttled() || self.config.storage.memory_budget_bytes > 1 << 20
         {
             return;

@@ -21,6 +21,8 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(15);
 const THROTTLED_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The period at which the operator looks for groups that need a forced recovery.
 const RECOVERY_DELAY: Duration = Duration::from_secs(3);
+/// The clients abandon each request within this time.
+const LOAD_DRAIN_DELAY: Duration = Duration::from_secs(6);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The gauges that return to 0 without load, unless something leaks.
 const IDLE_GAUGES: [&str; 4] =
@@ -40,12 +42,17 @@ impl Simulation {
             self.change_cluster(None, MoveGoal::default());
         }
         if self.has_limited_disk() {
-            // Further keys would outgrow the disk.
+            // Further keys would outgrow the disk, and so might the requests that the clients still repeat.
             self.set_request_rate(0.0);
+            self.run_for(LOAD_DRAIN_DELAY)?;
         }
         self.wait_until_settled()?;
         self.set_request_rate(0.0);
         (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
+        if self.has_limited_disk() {
+            // Those requests may have filled a disk again.
+            self.wait_until_settled()?;
+        }
         self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))

@@ -95,7 +95,8 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
 fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     // The schedule has its own generator, so that a change to the product leaves a seed's faults as they are.
     let mut random = SmallRng::seed_from_u64(!seed);
-    let config = SimulationConfig::draw(seed, &mut random);
+    let mut config = SimulationConfig::draw(seed, &mut random);
+    config.draw_disk_capacity();
     let actions = draw_actions(seed, &mut random);
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
@@ -104,10 +105,16 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     let action_count = schedule.random.random_range(3..max_action_count);
     // A third of the clusters that start at the oldest version stay there.
     let finalization_index = SmallRng::seed_from_u64(seed).random_range(0..action_count * 3 / 2);
+    // A third of the seeds try to overload their nodes once.
+    let mut overload_random = SmallRng::seed_from_u64(seed.rotate_left(16));
+    let overload_index = overload_random.random_range(0..action_count * 3);
     for action_index in 0..action_count {
         schedule.wait()?;
         if action_index == finalization_index && schedule.simulation.config.format_version < FormatVersion::NEWEST {
             schedule.simulation.finalize_upgrade()?;
+        }
+        if action_index == overload_index && !actions.contains(&Action::FullDisk) {
+            schedule.simulation.overload_nodes(&mut overload_random);
         }
         let action = choose(&mut schedule.random, &actions);
         schedule.perform_action(action)?;

@@ -26,7 +26,12 @@ fn full_disk_needs_a_margin_to_have_space_again() {
     let mut node = open_node(&disk);
     node.create_group(GROUP);
     node.run_checkpoint();
-    let steps = [(MIN_FREE_BYTES + 4096, false), (0, true), (MIN_FREE_BYTES + 4096, true), (2 * MIN_FREE_BYTES, false)];
+    let steps = [
+        (MIN_FREE_BYTES + (12 << 10), false),
+        (0, true),
+        (MIN_FREE_BYTES + (12 << 10), true),
+        (2 * MIN_FREE_BYTES, false),
+    ];
     for (free_bytes, is_full) in steps {
         // The second round follows the deletion of files that a full disk causes.
         for _ in 0..2 {

@@ -8,6 +8,8 @@ mod reserve_file;
 
 use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use twinlog_consensus::MonotonicTime;
+
 pub(super) use self::file_selection::select_files_to_move;
 use super::Storage;
 use super::transfer::count_exclusive_bytes;
@@ -17,6 +19,8 @@ use crate::{FileSystem, GroupLog, Lane, PAGE_BYTES, StorageConfig};
 
 /// Another program can use up the space at any time, so an idle node measures it too.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed write is repeated with the space of the reserve file before that file takes it back.
+const TRIAL_WRITE_DELAY: Duration = Duration::from_millis(1500);
 /// The margin is this fraction of `min_free_disk_bytes`.
 const MARGIN_DIVISOR: u64 = 8;
 
@@ -24,7 +28,7 @@ const MARGIN_DIVISOR: u64 = 8;
 #[derive(Clone, Copy)]
 struct Measurement {
     available_bytes: u64,
-    /// The space that the memtable and the missing part of the reserve file were going to take.
+    /// The space that the memtable, the next manifest and the missing part of the reserve file were going to take.
     unwritten_bytes: u64,
     /// The value of [`SpaceMonitor::consumed_bytes`] before the measurement.
     consumed_bytes: u64,
@@ -36,9 +40,10 @@ pub(super) struct SpaceMonitor {
     /// An upper bound of the space that the appends and transfers of this process have taken.
     consumed_bytes: u64,
     is_full: bool,
-    /// Set from a write that failed for lack of space until a trial write succeeds. The free space that the file system
-    /// reports does not show a quota or a lack of inodes.
-    has_failed_write: bool,
+    /// Set from a write that failed although the file system reported enough space, as it does under a quota or without
+    /// inodes, until a trial write succeeds: the time from which that is tried.
+    trial_write_at: Option<MonotonicTime>,
+    manifest_bytes: u64,
     is_checking: bool,
     is_check_requested: bool,
     pub timer: Timer,
@@ -65,12 +70,13 @@ impl SpaceMonitor {
             min_free_bytes: config.min_free_disk_bytes.max(1),
             measurement: Measurement {
                 available_bytes: file_system.get_available_bytes()?,
-                unwritten_bytes: memtable_bytes + target_reserve_bytes.saturating_sub(reserve_bytes),
+                unwritten_bytes: memtable_bytes + manifest_bytes + target_reserve_bytes.saturating_sub(reserve_bytes),
                 consumed_bytes: 0,
             },
             consumed_bytes: 0,
             is_full: false,
-            has_failed_write: false,
+            trial_write_at: None,
+            manifest_bytes,
             is_checking: false,
             is_check_requested: true,
             timer: Timer::Stopped,
@@ -101,7 +107,8 @@ impl SpaceMonitor {
 
     /// Returns whether `byte_count` bytes can be written that are freed again soon.
     pub fn can_borrow_bytes(&self, byte_count: u64) -> bool {
-        !self.has_failed_write && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.min_free_bytes / 2)
+        self.trial_write_at.is_none()
+            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.min_free_bytes / 2)
     }
 
     /// Returns whether `byte_count` bytes can be added for good, if that frees `replaced_bytes`.
@@ -135,6 +142,7 @@ impl SpaceMonitor {
 
     /// Sizes the reserve file for the files of a new manifest.
     pub fn record_manifest(&mut self, config: &StorageConfig, data_bytes: u64, manifest_bytes: u64) {
+        self.manifest_bytes = manifest_bytes;
         self.target_reserve_bytes = reserve_file::compute_size(config, data_bytes, manifest_bytes);
     }
 
@@ -199,7 +207,9 @@ impl Storage {
 
     /// Handles a write that has failed for lack of space.
     pub(super) fn report_full_disk(&mut self) {
-        self.space.has_failed_write = true;
+        if self.space.has_spare_bytes(0) {
+            self.space.trial_write_at = Some(self.now + TRIAL_WRITE_DELAY);
+        }
         self.enter_full_state();
         self.release_reserve();
         // The manifest is smaller once the entries that it holds as unapplied are in segments.
@@ -253,7 +263,9 @@ impl Storage {
             space.timer.ensure_started(CHECK_INTERVAL);
             match result {
                 Ok((available_bytes, reserve_bytes)) => {
-                    let unwritten_bytes = memtable_bytes + space.target_reserve_bytes.saturating_sub(reserve_bytes);
+                    let unwritten_bytes = memtable_bytes
+                        + space.manifest_bytes
+                        + space.target_reserve_bytes.saturating_sub(reserve_bytes);
                     space.measurement = Measurement { available_bytes, unwritten_bytes, consumed_bytes };
                 }
                 Err(error) => {
@@ -274,13 +286,18 @@ impl Storage {
             if !is_sized {
                 self.resize_reserve(target_bytes, 0);
             }
-        } else if space.has_failed_write && space.has_spare_bytes(space.get_margin_bytes()) {
+        } else if space.trial_write_at.is_some_and(|time| time <= self.now)
+            && space.has_spare_bytes(space.get_margin_bytes())
+        {
             self.resize_reserve(target_bytes, space.get_margin_bytes().next_multiple_of(PAGE_BYTES as u64));
-        } else if space.get_available_bytes() < target_bytes {
-            self.release_reserve();
-        } else if !space.has_spare_bytes(space.get_margin_bytes()) {
-            // The measurement explains any failed write.
-            self.space.has_failed_write = false;
+        } else {
+            if !space.has_spare_bytes(space.get_margin_bytes()) {
+                // The measurement explains any failed write.
+                self.space.trial_write_at = None;
+            }
+            if self.space.get_available_bytes() < target_bytes {
+                self.release_reserve();
+            }
         }
     }
 
@@ -293,14 +310,14 @@ impl Storage {
             reserve_file::resize_file(disk, size + trial_bytes)?;
             reserve_file::resize_file(disk, size)
         };
-        let was_write_failed = self.space.has_failed_write;
+        let trial_write_at = self.space.trial_write_at;
         self.start_job(Lane::Background, "resize reserve file", resize, move |storage, result| {
             let space = &mut storage.space;
             space.is_resizing_reserve = false;
             match result {
                 Ok(()) => {
                     space.reserve_bytes = Some(size);
-                    space.has_failed_write &= !was_write_failed;
+                    space.trial_write_at.take_if(|time| Some(*time) == trial_write_at);
                     space.request_check();
                 }
                 Err(error) => {
@@ -320,8 +337,7 @@ impl Storage {
             space.is_resizing_reserve = false;
             match result {
                 Ok(()) => {
-                    // After a failed trial write, a check at once would start the next one.
-                    space.is_check_requested |= space.reserve_bytes.is_some();
+                    space.request_check();
                     space.reserve_bytes = Some(0);
                 }
                 Err(error) => tracing::warn!(%error, "cannot delete the reserve file"),
