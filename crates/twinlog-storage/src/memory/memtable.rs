@@ -8,8 +8,10 @@ use twinlog_state_machine::get_entry_offsets;
 use super::Arena;
 use crate::codec::get_payload_bytes;
 
-/// The memory of one entry besides its payload: its slot, spare capacity and a row of the key table.
-pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 160;
+/// The memory of one entry besides its payload: its slot and spare capacity.
+const ENTRY_OVERHEAD_BYTES: u64 = 112;
+/// The memory of one record's row in the key table.
+const RECORD_OVERHEAD_BYTES: u64 = 48;
 
 /// The end of a log prefix.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,7 +26,9 @@ pub(crate) struct LogEnd {
 impl LogEnd {
     /// Returns the memory that the entries between `earlier` and `self` take.
     pub fn get_memory_since(self, earlier: Self) -> u64 {
-        self.byte_count - earlier.byte_count + (self.index.0 - earlier.index.0) * ENTRY_OVERHEAD_BYTES
+        self.byte_count - earlier.byte_count
+            + (self.index.0 - earlier.index.0) * ENTRY_OVERHEAD_BYTES
+            + (self.offset - earlier.offset) * RECORD_OVERHEAD_BYTES
     }
 }
 
@@ -164,9 +168,20 @@ fn copy_entry(entry: &Entry, arena: &mut Arena) -> Entry {
 #[cfg(test)]
 mod tests {
     use twinlog_consensus::Epoch;
+    use twinlog_state_machine::{CommandEncoder, CommandHeader, RecordRef};
 
     use super::*;
-    use crate::CommandEncoder;
+    use crate::{FormatVersion, disk::key_run::KeyRow};
+
+    #[test]
+    fn memory_of_an_entry_includes_the_rows_of_its_records() {
+        let records = [RecordRef { key: b"k", ..RecordRef::default() }; 1000];
+        let header = CommandHeader::new(FormatVersion::NEWEST, 0);
+        let payload = EntryPayload::Command(CommandEncoder::default().encode_append(header, 0, records.into_iter()));
+        let mut memtable = Memtable::new(LogEnd::default());
+        memtable.push_entry(&Entry { index: LogIndex(1), epoch: Epoch::default(), payload }, &mut Arena::default());
+        assert!(memtable.get_end().get_memory_since(memtable.get_start()) >= 1000 * size_of::<KeyRow>() as u64);
+    }
 
     #[test]
     fn only_the_latest_checkpoint_sizes_the_next_slots() {
