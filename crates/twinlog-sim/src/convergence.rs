@@ -195,6 +195,10 @@ impl Simulation {
                     {
                         next_offset = simulation.verify_records(node_id, group, next_offset)?;
                     }
+                    if next_offset < end_offset {
+                        // A late request of the load may have filled the replica's disk.
+                        simulation.free_full_disks()?;
+                    }
                     Ok(next_offset >= end_offset)
                 },
             )?;
