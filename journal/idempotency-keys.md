@@ -20,7 +20,9 @@ No option below was timed: the choices follow from the structure, and the sizes 
 | A fingerprint in version 1 | None. A repeat is compared with the logged records. | Seven bytes after the balances, which 0.1.0 would ignore. It works, but changes a frozen format. |
 
 An append without an ID has the same size in both versions, except for one byte if its value has 64 to 127 or 8,192 to 16,383
-bytes. A producer adds the 8 bytes of the fingerprint.
+bytes. A producer adds the 8 bytes of the fingerprint. To check, encode, verify and apply one append of 256 bytes with a producer
+took a median of 246 ns in 0.1.0 and 325 ns afterwards (five alternating runs of 2 million on a loaded machine: 200 to 380, and 297
+to 375). A node spends 22 µs or more on a write.
 
 Two triggers had to be added so that space is freed when writes stop: a rewrite of compacted segments whose keys are all
 forgotten, and a merge of all runs when they have twice as many rows as the segments have records and keys. The rule for a full
