@@ -66,7 +66,13 @@ impl Simulation {
             for group in 0..self.config.group_count {
                 let description = format!("every producer of group {group} expires");
                 let timeout = deadline.saturating_sub(self.now);
-                self.run_until(&description, timeout, |simulation| Ok(!simulation.has_producers(group)))?;
+                self.run_until(&description, timeout, |simulation| {
+                    if simulation.find_pair(group).is_none() {
+                        // A late request of the load may have filled a replica's disk.
+                        simulation.free_full_disks()?;
+                    }
+                    Ok(!simulation.has_producers(group))
+                })?;
             }
         }
         self.checker.check_ages(&self.config, &mut self.statistics)
