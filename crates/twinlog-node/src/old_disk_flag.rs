@@ -61,3 +61,45 @@ fn write_in_place(path: &Path, text: &str) -> std::io::Result<()> {
     file.write_all_at(text.as_bytes(), 0)?;
     file.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+    use twinlog_storage::OpenOptions;
+
+    use super::*;
+    use crate::disk::open_storage;
+
+    /// Opens the directory at format version 1, and flushes a write if `flushes`. Returns the status of the disk.
+    fn start_process(config: &NodeConfig, flushes: bool) -> Result<DiskStatus, String> {
+        let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(rand::random()), random_seed: [1; 32] };
+        let (mut storage, recovery) =
+            open_storage(config, options, None, Default::default()).map_err(|error| error.to_string())?;
+        if flushes {
+            storage.create_replica(GroupId(recovery.replicas.len() as u32), Default::default()).unwrap();
+            let mut jobs = Vec::new();
+            storage.poll_jobs(MonotonicTime(0), &mut jobs);
+            jobs.into_iter().for_each(|job| storage.complete_job(job.run()));
+        }
+        Ok(recovery.disk_status)
+    }
+
+    #[test]
+    fn flag_applies_until_a_flush_and_again_after_a_start_without_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let (data_dir, marker_file) = (directory.path().join("data"), directory.path().join("marker"));
+        let unflagged = NodeConfig { data_dir, marker_file: Some(marker_file.clone()), ..NodeConfig::default() };
+        let flagged = NodeConfig { is_old_disk: true, ..unflagged.clone() };
+        assert_eq!(start_process(&unflagged, true), Ok(DiskStatus::Intact));
+        assert_eq!(start_process(&flagged, false), Ok(DiskStatus::Old));
+        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::Old));
+        for flushes in [false, true, false] {
+            assert_eq!(start_process(&flagged, flushes), Ok(DiskStatus::Intact));
+        }
+
+        fs::remove_file(marker_file).unwrap();
+        assert!(start_process(&flagged, true).unwrap_err().contains("--old-disk was already applied"));
+        assert_eq!(start_process(&unflagged, true), Ok(DiskStatus::Unverified));
+        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::Old));
+    }
+}
