@@ -8,7 +8,7 @@ use std::{
 };
 
 use twinlog_shard::Input;
-use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, Lane};
+use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, LOOKUP_THREAD_COUNT, Lane};
 
 use crate::event::{Event, EventSender};
 
@@ -17,6 +17,7 @@ const READ_THREAD_COUNT: usize = 4;
 /// One thread pool per lane. Dropping it ends each thread after its current job.
 pub(crate) struct StorageWorkers {
     wal: ThreadPool,
+    lookup: ThreadPool,
     read: ThreadPool,
     background: ThreadPool,
 }
@@ -34,6 +35,7 @@ impl StorageWorkers {
         };
         Self {
             wal: create_pool("wal", 1),
+            lookup: create_pool("lookup", LOOKUP_THREAD_COUNT),
             read: create_pool("read", READ_THREAD_COUNT),
             background: create_pool("background", BACKGROUND_THREAD_COUNT),
         }
@@ -43,6 +45,7 @@ impl StorageWorkers {
     pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
         match job.get_lane() {
             Lane::Wal => self.wal.submit_job(job),
+            Lane::Lookup => self.lookup.submit_job(job),
             Lane::Read => self.read.submit_job(job),
             Lane::Background => self.background.submit_job(job),
         }

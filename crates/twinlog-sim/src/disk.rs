@@ -13,7 +13,11 @@ use crate::{
 impl Simulation {
     pub(crate) fn start_job(&mut self, key: ProcessKey, job: Job) {
         let get_flush_delay = |fault: &Fault| match *fault {
-            Fault::SlowDisk { node_id, delay } if node_id == key.node_id && job.get_lane() != Lane::Read => delay,
+            Fault::SlowDisk { node_id, delay }
+                if node_id == key.node_id && matches!(job.get_lane(), Lane::Wal | Lane::Background) =>
+            {
+                delay
+            }
             _ => Duration::ZERO,
         };
         let flush_delay: Duration = self.faults.values().map(get_flush_delay).sum();

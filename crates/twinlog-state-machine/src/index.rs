@@ -1,14 +1,19 @@
 //! The rows of the key index. Storage hashes their keys and keeps their targets.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
 
-use crate::command::encode_standalone_append;
+use crate::command::{encode_standalone_append, put_standalone_append};
 use crate::record::iterate_command_records;
 use crate::{
     Command, CommandHeader, LatestRecord, ProducerId, RecordAttributes, RecordRef, RequestResult, TrimPoint,
     get_command, get_command_bytes,
 };
+
+/// The longest value of a record that the key index may hold itself. Every balance is shorter.
+const MAX_INLINE_VALUE_BYTES: usize = 32;
 
 /// The key of a row. Each variant is a key space of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,12 +105,9 @@ impl RowTarget {
         let Command::Append { header, mut records } = command else { return None };
         let offsets = records.get_offsets();
         let (offset, record) = records.find(|(offset, _)| Some(*offset) == self.get_offset())?;
-        let record = RecordRef { key: &[], ..record };
-        Some(encode_standalone_append(
-            CommandHeader { result: None, ..header },
-            offsets,
-            [(offset, record)].into_iter(),
-        ))
+        let mut command = Vec::new();
+        InlineRecord { header, offsets, offset, record }.put_command(&mut command);
+        Some(command.into_boxed_slice().into())
     }
 
     /// Returns the value of a live row. `command` is that of the row's entry or the output of
@@ -145,26 +147,58 @@ impl IndexValue {
     }
 }
 
+/// A record that is small enough to be stored in its row.
+pub struct InlineRecord<'a> {
+    header: CommandHeader<'a>,
+    offsets: Range<u64>,
+    offset: u64,
+    record: RecordRef<'a>,
+}
+
+impl InlineRecord<'_> {
+    /// Appends what [`RowTarget::extract_command`] returns for the record's row.
+    pub fn put_command(&self, output: &mut Vec<u8>) {
+        let header = CommandHeader { result: None, ..self.header };
+        let records = [(self.offset, RecordRef { key: &[], ..self.record })].into_iter();
+        put_standalone_append(output, header, self.offsets.clone(), records);
+    }
+}
+
 /// Visits the rows that `entry` adds to the key index, in order.
+#[inline]
 pub fn visit_index_rows<'a>(entry: &'a Entry, mut visit: impl FnMut(IndexKey<'a>, RowTarget)) {
+    visit_inline_rows(entry, |key, target, _| visit(key, target));
+}
+
+/// Like [`visit_index_rows`], with the record of each row if it is small and does not expire.
+#[inline]
+pub fn visit_inline_rows<'a>(
+    entry: &'a Entry,
+    mut visit: impl FnMut(IndexKey<'a>, RowTarget, Option<InlineRecord<'a>>),
+) {
     let Some(command) = get_command(entry) else { return };
     if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
-        visit(IndexKey::Idempotency(key), RowTarget::Result { index: entry.index });
+        visit(IndexKey::Idempotency(key), RowTarget::Result { index: entry.index }, None);
     }
     match command {
-        Command::Append { records, .. } => {
+        Command::Append { header, records } => {
+            let offsets = records.get_offsets();
             for (offset, record) in records.filter(|(_, record)| !record.key.is_empty()) {
                 let target = match record {
                     RecordRef { is_tombstone: true, .. } => RowTarget::Tombstone { offset },
                     RecordRef { expires: true, .. } => RowTarget::ExpiringRecord { offset },
                     _ => RowTarget::Record { offset },
                 };
-                visit(IndexKey::Record(record.key), target);
+                let is_inline =
+                    matches!(target, RowTarget::Record { .. }) && record.value.len() <= MAX_INLINE_VALUE_BYTES;
+                let inline_record =
+                    is_inline.then(|| InlineRecord { header, offsets: offsets.clone(), offset, record });
+                visit(IndexKey::Record(record.key), target, inline_record);
             }
         }
         Command::ExpireProducers(producer_ids) => {
             for producer_id in producer_ids {
-                visit(IndexKey::ExpiredProducer(producer_id), RowTarget::PRODUCER_EXPIRY);
+                visit(IndexKey::ExpiredProducer(producer_id), RowTarget::PRODUCER_EXPIRY, None);
             }
         }
         _ => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// Sizes and rates. The defaults suit production; tests and simulations scale them down.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StorageConfig {
-    /// The memory of the whole node. Storage uses at most about 60% of it.
+    /// The memory of the whole node. Storage uses at most about 80% of it.
     pub memory_budget_bytes: u64,
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
@@ -16,6 +16,14 @@ pub struct StorageConfig {
     pub segment_bytes: u64,
     /// The unit of checksums and reads within a segment.
     pub block_bytes: u64,
+    /// The unit of checksums and reads within a key run.
+    pub index_page_bytes: u64,
+    /// The pages of a key run that share a filter, which is loaded and evicted as a whole.
+    pub index_partition_page_count: u64,
+    /// Replaces the share of the memory budget for the filters and page indexes of key runs.
+    pub key_filter_bytes: Option<u64>,
+    /// Replaces the share of the memory budget for the cache of keys.
+    pub key_cache_bytes: Option<u64>,
     /// Small segments of similar size are merged once there are between this many and twice as many, by group.
     pub segment_merge_count: usize,
     /// How long a file must stay mostly unused before its extents are moved. It should exceed one round of retention.
@@ -44,6 +52,10 @@ impl Default for StorageConfig {
             max_wal_file_bytes: 16 << 20,
             segment_bytes: 16 << 20,
             block_bytes: 8 << 10,
+            index_page_bytes: 4 << 10,
+            index_partition_page_count: 256,
+            key_filter_bytes: None,
+            key_cache_bytes: None,
             segment_merge_count: 32,
             move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
@@ -66,6 +78,10 @@ impl StorageConfig {
             max_wal_file_bytes: 8 << 10,
             segment_bytes: 8 << 10,
             block_bytes: 256,
+            index_page_bytes: 256,
+            index_partition_page_count: 8,
+            key_filter_bytes: Some(2 << 10),
+            key_cache_bytes: Some(2 << 10),
             segment_merge_count: 3,
             move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
@@ -80,6 +96,14 @@ impl StorageConfig {
         self.segment_bytes / 4
     }
 
+    pub(crate) fn get_key_filter_bytes(&self) -> u64 {
+        self.key_filter_bytes.unwrap_or(self.memory_budget_bytes / 16 * 3)
+    }
+
+    pub(crate) fn get_key_cache_bytes(&self) -> u64 {
+        self.key_cache_bytes.unwrap_or(self.memory_budget_bytes / 8)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), crate::OpenError> {
         let ranges = [
             ("memory_budget_bytes", self.memory_budget_bytes, 1 << 20, u64::MAX),
@@ -88,6 +112,9 @@ impl StorageConfig {
             ("max_wal_file_bytes", self.max_wal_file_bytes, self.min_wal_file_bytes, 1 << 30),
             ("segment_bytes", self.segment_bytes, 1 << 10, 256 << 20),
             ("block_bytes", self.block_bytes, 64, 1 << 20),
+            ("index_page_bytes", self.index_page_bytes, 256, 32 << 10),
+            ("index_partition_page_count", self.index_partition_page_count, 1, 4096),
+            ("key_cache_bytes", self.get_key_cache_bytes(), 256, u64::MAX),
             ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
             ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),

@@ -7,12 +7,17 @@ use crate::Storage;
 /// The number of threads with which no background job waits for a long one.
 pub const BACKGROUND_THREAD_COUNT: usize = 8;
 
+/// The most jobs of [`Lane::Lookup`] at a time.
+pub const LOOKUP_THREAD_COUNT: usize = 32;
+
 /// The kind of thread that runs a job. Storage bounds the number of jobs in flight in each lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// At most one job at a time. It is on the commit path, so give it a thread of its own.
     Wal,
-    /// Reads that a client or a peer waits for. Jobs may run in parallel and in any order.
+    /// Lookups of keys, most of which read one page. Use [`LOOKUP_THREAD_COUNT`] threads, so that they overlap.
+    Lookup,
+    /// Other reads that a client or a peer waits for. Jobs may run in parallel and in any order.
     Read,
     /// Jobs may run in parallel and in any order. Some take seconds, so use [`BACKGROUND_THREAD_COUNT`] threads.
     Background,

@@ -10,6 +10,7 @@ use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
 use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
 use crate::memory::ReplicaTable;
+use crate::memory::key_cache::KeyCache;
 use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
@@ -92,8 +93,10 @@ pub(crate) fn recover_directory(
     let disk = Arc::new(Disk {
         file_system,
         node_file,
+        key_cache: KeyCache::new(config.get_key_cache_bytes()),
         config,
         key_hasher,
+        open_files: Default::default(),
         next_file_id,
         written_bytes: 0.into(),
         demand_bytes_per_second: 0.into(),

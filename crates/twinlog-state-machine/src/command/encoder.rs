@@ -14,6 +14,7 @@ const CHECKSUM_BYTES: usize = 4;
 /// Encodes commands into shared chunks, so that most commands need no allocation.
 #[derive(Debug, Default)]
 pub struct CommandEncoder {
+    /// Empty between commands.
     scratch: Vec<u8>,
     arena: ByteArena,
 }
@@ -82,7 +83,9 @@ impl CommandEncoder {
 
     fn finish_command(&mut self) -> Bytes {
         set_checksum(&mut self.scratch);
-        self.arena.copy_bytes(&self.scratch)
+        let command = self.arena.copy_bytes(&self.scratch);
+        self.scratch.clear();
+        command
     }
 }
 
@@ -93,13 +96,23 @@ pub(crate) fn encode_standalone_append<'a>(
     records: impl Iterator<Item = (u64, RecordRef<'a>)>,
 ) -> Bytes {
     let mut output = Vec::new();
-    put_append(&mut output, header, offsets, records);
-    set_checksum(&mut output);
+    put_standalone_append(&mut output, header, offsets, records);
     output.into_boxed_slice().into()
 }
 
+/// Like [`encode_standalone_append`], but appends the command to `output`.
+pub(crate) fn put_standalone_append<'a>(
+    output: &mut Vec<u8>,
+    header: CommandHeader<'_>,
+    offsets: Range<u64>,
+    records: impl Iterator<Item = (u64, RecordRef<'a>)>,
+) {
+    let start = output.len();
+    put_append(output, header, offsets, records);
+    set_checksum(&mut output[start..]);
+}
+
 fn start_command(output: &mut Vec<u8>, kind: u8) {
-    output.clear();
     output.put_slice(&[0; CHECKSUM_BYTES]);
     output.put_u8(kind);
 }

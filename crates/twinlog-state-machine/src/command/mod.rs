@@ -10,7 +10,7 @@ use twinlog_consensus::LogIndex;
 use twinlog_format::FormatVersion;
 
 pub use self::encoder::CommandEncoder;
-pub(crate) use self::encoder::encode_standalone_append;
+pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
 pub use self::records::{LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers};
 use crate::{Fingerprint, TimeMarkCommand};

@@ -16,8 +16,8 @@ use twinlog_consensus::{
 };
 use twinlog_state_machine::{CommandHeader, Fingerprint, RequestId, ResultRef};
 use twinlog_storage::{
-    BACKGROUND_THREAD_COUNT, CommandEncoder, Event, FormatVersion, Job, JobResult, Lane, OpenOptions, ProducerId,
-    ProducerTag, RealFileSystem, RecordRef, Storage, StorageConfig, WriteSequence,
+    BACKGROUND_THREAD_COUNT, CommandEncoder, Event, FormatVersion, Job, JobResult, LOOKUP_THREAD_COUNT, Lane,
+    OpenOptions, ProducerId, ProducerTag, RealFileSystem, RecordRef, Storage, StorageConfig, WriteSequence,
 };
 
 const EPOCH: Epoch = Epoch { term: Term(1), subterm: twinlog_consensus::Subterm(0) };
@@ -25,7 +25,7 @@ const EPOCH: Epoch = Epoch { term: Term(1), subterm: twinlog_consensus::Subterm(
 pub struct Driver {
     pub storage: Storage,
     start_time: Instant,
-    lanes: [Sender<Job>; 3],
+    lanes: [Sender<Job>; 4],
     results: Receiver<JobResult>,
     jobs: Vec<Job>,
     pub running_job_count: usize,
@@ -45,7 +45,7 @@ impl Driver {
         let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(rand::random()), random_seed: rand::random() };
         let (storage, _) = Storage::open(Arc::new(file_system), config, options).expect("the directory is valid");
         let (result_sender, results) = channel();
-        let lanes = [1, 4, BACKGROUND_THREAD_COUNT].map(|thread_count| {
+        let lanes = [1, LOOKUP_THREAD_COUNT, 4, BACKGROUND_THREAD_COUNT].map(|thread_count| {
             let (sender, receiver) = channel::<Job>();
             let receiver = Arc::new(Mutex::new(receiver));
             for _ in 0..thread_count {
@@ -125,7 +125,8 @@ impl Driver {
     pub fn start_jobs(&mut self) {
         self.storage.poll_jobs(self.get_time(), &mut self.jobs);
         for job in self.jobs.drain(..) {
-            let lane = [Lane::Wal, Lane::Read, Lane::Background].iter().position(|lane| *lane == job.get_lane());
+            let lane =
+                [Lane::Wal, Lane::Lookup, Lane::Read, Lane::Background].iter().position(|lane| *lane == job.get_lane());
             self.lanes[lane.expect("every lane is listed")].send(job).expect("the threads outlive the driver");
             self.running_job_count += 1;
         }

@@ -1,6 +1,6 @@
 //! Immutable data files. Each is a sequence of extents, which hold segments or key runs of any groups.
 
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 
@@ -26,6 +26,11 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
+    /// Returns whether `other` starts within this extent.
+    pub fn contains_start_of(self, other: Self) -> bool {
+        self.file_id == other.file_id && (self.position..self.position + self.length).contains(&other.position)
+    }
+
     pub fn describe_damage(self, error: DecodeError) -> ReadError {
         ReadError { extent: self, is_damage: true, cause: error.to_string() }
     }
@@ -36,15 +41,25 @@ impl Extent {
     }
 }
 
-/// Reads one extent. It holds a file descriptor only while it exists.
+/// Reads one extent.
 pub(crate) struct ExtentReader {
-    file: Box<dyn File>,
+    file: Arc<dyn File>,
     pub extent: Extent,
 }
 
 impl ExtentReader {
     pub fn open(disk: &Disk, extent: Extent) -> Result<Self, ReadError> {
-        let file = disk.file_system.open_file(&format_file_name(extent.file_id), OpenMode::Read);
+        Self::open_with_mode(disk, extent, OpenMode::Read)
+    }
+
+    pub fn open_with_mode(disk: &Disk, extent: Extent, mode: OpenMode) -> Result<Self, ReadError> {
+        let file = disk.file_system.open_file(&format_file_name(extent.file_id), mode);
+        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?.into(), extent })
+    }
+
+    /// Uses a descriptor without read-ahead that stays open for later readers.
+    pub fn open_shared(disk: &Disk, extent: Extent) -> Result<Self, ReadError> {
+        let file = disk.open_files.open_file(&*disk.file_system, extent.file_id);
         Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?, extent })
     }
 

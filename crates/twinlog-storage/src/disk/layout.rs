@@ -7,13 +7,13 @@ use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
 use super::data_file::{DataWriter, Extent};
-use super::key_run::{KeyRun, write_run};
+use super::key_run::{KeyHash, KeyRun, RowBatch, RowRef, RunWriter};
 use super::losses::{Losses, LostOffsets};
 use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::{DecodeError, OpenMode};
+use crate::{DecodeError, FormatVersion, OpenMode};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,6 +51,14 @@ pub(crate) struct LayoutExtension {
     pub segments: Vec<Segment>,
     run: Option<KeyRun>,
     last_index: LogIndex,
+}
+
+impl LayoutExtension {
+    /// Frees the filters of an extension for a staged layout, which are outside the node's limit.
+    pub fn without_summaries(mut self) -> Self {
+        self.run.iter_mut().for_each(KeyRun::drop_summaries);
+        self
+    }
 }
 
 impl Layout {
@@ -91,11 +99,22 @@ impl Layout {
 
     /// Drops the key index, which starts its rebuild.
     pub fn reset_index(&mut self) {
+        self.drop_summaries();
         let runs = std::mem::take(&mut self.runs);
         if self.is_indexed() {
             (self.retired_runs, self.retired_index) = (runs, self.indexed_index);
         }
         self.indexed_index = LogIndex(0);
+    }
+
+    /// Frees the filters of a layout that serves no lookups.
+    pub fn drop_summaries(&mut self) {
+        self.runs.iter_mut().for_each(KeyRun::drop_summaries);
+    }
+
+    /// Returns true if memory shows that no entry in the segments has a row with `hash`.
+    pub fn is_known_absent(&self, hash: KeyHash) -> bool {
+        self.is_indexed() && self.losses.is_empty() && !self.runs.iter().any(|run| run.may_contain(hash))
     }
 
     pub fn drop_retired_runs(&mut self) {
@@ -194,37 +213,41 @@ impl Layout {
 /// Writes segments and key runs. They go to separate files, because runs are replaced much sooner.
 pub(crate) struct LayoutWriter<'a> {
     pub segments: DataWriter<'a>,
-    pub runs: DataWriter<'a>,
+    pub runs: RunWriter<'a>,
 }
 
 impl<'a> LayoutWriter<'a> {
     /// `segment_mode` decides whether the segments stay in the page cache. Key runs always do.
-    pub fn new(disk: &'a Disk, pace: Pace, segment_mode: OpenMode) -> Self {
+    pub fn new(disk: &'a Disk, pace: Pace, segment_mode: OpenMode, format_version: FormatVersion) -> Self {
         Self {
             segments: DataWriter::new(disk, pace, segment_mode),
-            runs: DataWriter::new(disk, pace, OpenMode::CreateCached),
+            runs: RunWriter::new(DataWriter::new(disk, pace, OpenMode::CreateCached), format_version),
         }
     }
 
     /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.
+    /// `visit_row` gets the latest row of each key.
     pub fn write_extension<E: std::borrow::Borrow<Entry>>(
         &mut self,
         entries: impl Iterator<Item = E>,
         expected_bytes: u64,
         last_index: LogIndex,
+        visit_row: impl FnMut(&RowRef<'_>),
     ) -> io::Result<LayoutExtension> {
         let key_hasher = self.segments.disk.key_hasher;
-        let mut rows = Vec::new();
+        let mut rows = RowBatch::default();
         let mut builder = SegmentBuilder::new(&mut self.segments, expected_bytes);
         for entry in entries {
             builder.push_entry(entry.borrow())?;
-            key_hasher.visit_rows(entry.borrow(), |row| rows.push(row));
+            rows.add_entry(&key_hasher, entry.borrow());
         }
-        Ok(LayoutExtension { segments: builder.finish()?, run: write_run(&mut self.runs, rows)?, last_index })
+        let segments = builder.finish()?;
+        let run = self.runs.write_run(rows.sort_latest_rows().inspect(visit_row))?;
+        Ok(LayoutExtension { segments, run, last_index })
     }
 
     pub fn finish(self) -> io::Result<()> {
         self.segments.finish()?;
-        self.runs.finish()
+        self.runs.file.finish()
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod layout;
 pub(crate) mod losses;
 pub(crate) mod manifest;
 pub(crate) mod node_file;
+pub(crate) mod open_files;
 pub(crate) mod orphans;
 pub(crate) mod pacer;
 pub(crate) mod rewrite;
@@ -17,6 +18,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use crate::memory::key_cache::KeyCache;
 use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
 use data_file::Extent;
 use key_run::KeyHasher;
@@ -31,6 +33,8 @@ pub(crate) struct Disk {
     pub node_file: NodeFile,
     pub config: StorageConfig,
     pub key_hasher: KeyHasher,
+    pub key_cache: KeyCache,
+    pub open_files: open_files::OpenFiles,
     pub next_file_id: AtomicU64,
     /// The bytes that background jobs have written.
     pub written_bytes: AtomicU64,

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
-use super::key_run::{KeyRow, KeyRun, Tombstones, Version, find_versions, merge_runs, write_run};
+use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions};
 use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::salvage::{Salvaged, salvage_segments};
@@ -18,7 +18,7 @@ use crate::codec::get_payload_bytes;
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
-    /// Also moves a single run out of a sparse file.
+    /// Also moves a single run out of a sparse file, or rewrites it with intact summaries in the newest format.
     MergeRuns(Range<usize>),
     /// Also moves a single segment out of a sparse file, and drops the forgotten idempotency keys of compacted entries.
     MergeSegments(Range<usize>),
@@ -99,11 +99,11 @@ impl Task {
                     if positions.start == 0 && !needs_tombstones { Tombstones::Drop } else { Tombstones::Keep };
                 let has_own_file = input_bytes >= disk.config.get_large_segment_bytes();
                 if has_own_file {
-                    writer.runs.close_file()?;
+                    writer.runs.file.close_file()?;
                 }
-                let run = merge_runs(&mut writer.runs, &layout.runs[positions.clone()], tombstones, trim_point)?;
+                let run = writer.runs.merge_runs(&layout.runs[positions.clone()], tombstones, trim_point)?;
                 if has_own_file {
-                    writer.runs.close_file()?;
+                    writer.runs.file.close_file()?;
                 }
                 Ok(TaskOutput::MergedRuns { positions, run })
             }
@@ -133,10 +133,10 @@ impl Task {
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
-                let mut rows = Vec::new();
+                let mut rows = RowBatch::default();
                 scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
                     if entry.index > layout.indexed_index {
-                        disk.key_hasher.visit_rows(&entry, |row| rows.push(row));
+                        rows.add_entry(&disk.key_hasher, &entry);
                     }
                     Ok(())
                 })?;
@@ -144,7 +144,7 @@ impl Task {
                     .segments
                     .get(positions.end)
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
-                Ok(TaskOutput::Index { indexed_index, run: write_run(&mut writer.runs, rows)? })
+                Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows())? })
             }
             Self::Salvage { positions, expired_producer_count } => {
                 // It reads the whole log, and the group's second copy waits for it.

@@ -9,6 +9,7 @@ use twinlog_state_machine::{TrimPoint, summarize_entry};
 use super::data_file::{DataWriter, Extent, ExtentReader, WRITE_BYTES};
 use super::pacer::Pacer;
 use super::{Disk, ReadError};
+use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
 
 const INDEX_ROW_BYTES: usize = 24;
@@ -204,7 +205,8 @@ impl Scan {
     ) -> Result<(), E> {
         let first = segments.partition_point(|segment| self.start.is_after(segment.last_index, segment.end_offset));
         for segment in &segments[first..] {
-            let reader = ExtentReader::open(disk, segment.extent)?;
+            let mode = if self.expected_bytes == 0 { OpenMode::ReadRandom } else { OpenMode::Read };
+            let reader = ExtentReader::open_with_mode(disk, segment.extent, mode)?;
             if self.visit_segment(&reader, &read_index(&reader, segment)?, &mut visit)?.is_break() {
                 break;
             }

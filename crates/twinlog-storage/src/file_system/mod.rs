@@ -19,6 +19,8 @@ pub const PAGE_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     Read,
+    /// Like `Read`, without read-ahead.
+    ReadRandom,
     /// Writes bypass the page cache where the file system allows it, so they must be aligned to [`PAGE_BYTES`].
     Write,
     /// Like `Write`, but creates or empties the file.
@@ -28,6 +30,10 @@ pub enum OpenMode {
 }
 
 impl OpenMode {
+    fn is_reading(self) -> bool {
+        matches!(self, Self::Read | Self::ReadRandom)
+    }
+
     fn is_creating(self) -> bool {
         matches!(self, Self::Create | Self::CreateCached)
     }
@@ -55,8 +61,8 @@ pub trait FileSystem: Send + Sync {
 }
 
 /// An open file.
-pub trait File: Send {
-    /// Fills `buffer`, or fails. Needs [`OpenMode::Read`].
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails. Needs a mode for reading.
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()>;
     /// Makes the contents and the size durable. After a failure, unflushed writes may be lost for good.

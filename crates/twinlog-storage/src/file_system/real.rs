@@ -88,7 +88,7 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 
 impl FileSystem for RealFileSystem {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let mut flags = OFlags::CLOEXEC | if mode == OpenMode::Read { OFlags::RDONLY } else { OFlags::RDWR };
+        let mut flags = OFlags::CLOEXEC | if mode.is_reading() { OFlags::RDONLY } else { OFlags::RDWR };
         flags.set(OFlags::CREATE | OFlags::TRUNC, mode.is_creating());
         let file: fs::File = rustix::fs::openat(&self.directory, name, flags, Mode::from_raw_mode(0o666))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?
@@ -97,6 +97,11 @@ impl FileSystem for RealFileSystem {
         if matches!(mode, OpenMode::Write | OpenMode::Create) {
             // A file system without direct I/O refuses the flag. Buffered writes are equally correct.
             let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+        }
+        #[cfg(target_os = "linux")]
+        if mode == OpenMode::ReadRandom {
+            // The call is advice, and a failure only costs bandwidth.
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         }
         Ok(Box::new(RealFile { file, is_cached: mode == OpenMode::CreateCached }))
     }

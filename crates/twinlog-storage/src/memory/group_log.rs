@@ -7,6 +7,7 @@ use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, pref
 use twinlog_state_machine::{AppliedState, LogView, RowTarget, TrimPoint, get_command_bytes, verify_entry};
 
 use super::Arena;
+use super::key_cache::CacheId;
 use super::key_table::KeyTable;
 use super::memtable::{LogEnd, Memtable, Slot};
 use crate::collector::RecordCollector;
@@ -41,6 +42,7 @@ pub struct GroupLog {
     /// True if the replica has changed since its state was last captured for a checkpoint.
     pub(super) is_dirty: bool,
     pub(crate) keys: Option<Box<KeyTable>>,
+    pub(crate) cache_id: CacheId,
     pub(crate) hard_state: Bytes,
     pub(crate) disk_status: DiskStatus,
     /// The write that created the replica or installed its snapshot. Results of jobs for an earlier one are void.
@@ -49,7 +51,7 @@ pub struct GroupLog {
 }
 
 impl GroupLog {
-    pub(super) fn load(stored: StoredReplica, arena: &mut Arena) -> Result<Self, DecodeError> {
+    pub(super) fn load(stored: StoredReplica, cache_id: CacheId, arena: &mut Arena) -> Result<Self, DecodeError> {
         let checkpoint = stored.checkpoint.clone();
         let state = AppliedState::decode(&checkpoint.state)?;
         if checkpoint.summary.validate().is_err() || checkpoint.summary.get_last_index() != stored.layout.last_index {
@@ -63,6 +65,7 @@ impl GroupLog {
             applied,
             is_dirty: false,
             keys: None,
+            cache_id,
             hard_state: checkpoint.hard_state.clone(),
             disk_status: checkpoint.disk_status,
             incarnation: checkpoint.sequence,
@@ -228,10 +231,6 @@ impl GroupLog {
         self.memtable.get_end().get_memory_since(self.memtable.get_start())
     }
 
-    pub(crate) fn get_cache_bytes(&self) -> u64 {
-        self.keys.as_ref().map_or(0, |keys| keys.get_cache_bytes())
-    }
-
     /// Fails unless `index` is in `minimum..=maximum`.
     pub(crate) fn check_index(
         &self,
@@ -337,12 +336,7 @@ impl GroupLog {
         &mut self,
         sequence: WriteSequence,
         arena: &mut Arena,
-        key_hasher: &KeyHasher,
     ) -> (Checkpoint, Arc<Vec<Slot>>) {
-        if self.get_cache_bytes() > 0 {
-            // The entries must invalidate the cache before they leave memory.
-            self.index_keys(key_hasher);
-        }
         let frozen = self.memtable.freeze(self.applied.index, arena);
         if let Some(keys) = &mut self.keys {
             keys.freeze();

@@ -2,6 +2,7 @@
 
 mod arena;
 mod group_log;
+pub(crate) mod key_cache;
 pub(crate) mod key_table;
 pub(crate) mod memtable;
 mod replica_table;

@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId, LogIndex};
 use twinlog_state_machine::AppliedState;
 
+use super::key_cache::CacheId;
 use super::memtable::Slot;
 use super::{Arena, GroupLog};
 use crate::disk::key_run::KeyHasher;
@@ -28,7 +29,7 @@ pub(crate) struct ReplicaTable {
     pub memtable_bytes: u64,
     /// The part of `memtable_bytes` that is applied, and that a checkpoint can therefore free.
     applied_memtable_bytes: u64,
-    pub cache_bytes: u64,
+    last_cache_id: CacheId,
     producer_bytes: u64,
     /// The memory of the entries that were applied since the last checkpoint started.
     pub applied_bytes: u64,
@@ -57,7 +58,7 @@ impl ReplicaTable {
             garbage: Vec::new(),
             memtable_bytes: 0,
             applied_memtable_bytes: 0,
-            cache_bytes: 0,
+            last_cache_id: CacheId::default(),
             producer_bytes: 0,
             applied_bytes: 0,
             has_new_trim: false,
@@ -120,7 +121,7 @@ impl ReplicaTable {
 
     /// Creates or replaces a replica.
     pub fn insert_replica(&mut self, stored: StoredReplica) -> Result<(), DecodeError> {
-        let log = GroupLog::load(stored, &mut self.arena)?;
+        let log = GroupLog::load(stored, self.allocate_cache_id(), &mut self.arena)?;
         let _ = self.remove_replica(log.get_group_id());
         self.memtable_bytes += log.get_memtable_bytes();
         self.producer_bytes += count_producer_bytes(&log);
@@ -132,7 +133,6 @@ impl ReplicaTable {
         let log = self.logs.remove(&group_id).ok_or(StorageError::UnknownGroup(group_id))?;
         self.memtable_bytes -= log.get_memtable_bytes();
         self.applied_memtable_bytes -= count_applied_bytes(&log);
-        self.cache_bytes -= log.get_cache_bytes();
         self.producer_bytes -= count_producer_bytes(&log);
         self.garbage.push(log);
         Ok(())
@@ -141,7 +141,9 @@ impl ReplicaTable {
     pub fn archive_replica(&mut self, group_id: GroupId, sequence: WriteSequence) -> Result<(), StorageError> {
         let log = self.get_log(group_id)?;
         let entries = log.memtable.get_entries_after(LogIndex(0)).cloned().collect();
-        let archived = ArchivedReplica { sequence, group_id, layout: log.stored.layout.clone(), entries };
+        let mut layout = log.stored.layout.clone();
+        Arc::make_mut(&mut layout).drop_summaries();
+        let archived = ArchivedReplica { sequence, group_id, layout, entries };
         if self.archived.iter().all(|earlier| earlier.sequence != sequence) {
             self.archived.push(Arc::new(archived));
         }
@@ -203,9 +205,16 @@ impl ReplicaTable {
         let log = self.logs.get_mut(&group_id).filter(|log| log.is_dirty)?;
         log.is_dirty = false;
         let start = log.memtable.get_start();
-        let (checkpoint, slots) = log.capture_checkpoint(sequence, &mut self.arena, &self.key_hasher);
+        let (checkpoint, slots) = log.capture_checkpoint(sequence, &mut self.arena);
         let byte_count = log.memtable.get_end_at(log.get_applied_index()).byte_count - start.byte_count;
-        Some(Capture { group_id, incarnation: log.incarnation, checkpoint: Arc::new(checkpoint), slots, byte_count })
+        Some(Capture {
+            group_id,
+            incarnation: log.incarnation,
+            cache_id: log.cache_id,
+            checkpoint: Arc::new(checkpoint),
+            slots,
+            byte_count,
+        })
     }
 
     /// Replaces the frozen entries of a replica by the segments that hold them.
@@ -226,20 +235,17 @@ impl ReplicaTable {
         self.garbage.push(Box::new((capture.slots, frozen_keys, previous_checkpoint)));
     }
 
-    /// Evicts the keys of a group that were not used since the previous call. Returns the memory of the rest.
-    pub fn rotate_cache(&mut self, group_id: GroupId) -> u64 {
-        let Some(keys) = self.logs.get_mut(&group_id).and_then(|log| log.keys.as_mut()) else { return 0 };
-        self.cache_bytes -= keys.get_cache_bytes();
-        self.garbage.push(Box::new(keys.rotate_cache()));
-        self.cache_bytes += keys.get_cache_bytes();
-        keys.get_cache_bytes()
-    }
-
     /// Evicts all cached keys of a group.
     pub fn clear_cache(&mut self, group_id: GroupId) {
-        // The first rotation keeps the recent keys, as the older generation.
-        self.rotate_cache(group_id);
-        self.rotate_cache(group_id);
+        let cache_id = self.allocate_cache_id();
+        if let Some(log) = self.logs.get_mut(&group_id) {
+            log.cache_id = cache_id;
+        }
+    }
+
+    fn allocate_cache_id(&mut self) -> CacheId {
+        self.last_cache_id = self.last_cache_id.get_next();
+        self.last_cache_id
     }
 
     pub fn create_manifest(&self, wal_start: WalStart, durable_sequence: WriteSequence) -> Manifest {
@@ -266,6 +272,7 @@ fn count_applied_bytes(log: &GroupLog) -> u64 {
 pub(crate) struct Capture {
     pub group_id: GroupId,
     incarnation: WriteSequence,
+    pub cache_id: CacheId,
     pub checkpoint: Arc<Checkpoint>,
     pub slots: Arc<Vec<Slot>>,
     pub byte_count: u64,

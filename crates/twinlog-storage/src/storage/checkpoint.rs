@@ -12,11 +12,11 @@ use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 use super::{RETRY_DELAY, Storage};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
+use crate::disk::{Disk, key_run::RowRef, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{Lane, OpenMode};
+use crate::{FormatVersion, Lane, OpenMode};
 
 const GROUPS_PER_POLL: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -183,8 +183,9 @@ impl Storage {
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
         let written_bytes = self.checkpoint.written_bytes.clone();
+        let format_version = self.format_version;
         let write = move |disk: &Disk| {
-            let result = write_captures(disk, &mut captures, &written_bytes);
+            let result = write_captures(disk, format_version, &mut captures, &written_bytes);
             (captures, result)
         };
         self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
@@ -225,17 +226,20 @@ impl Storage {
 
 fn write_captures(
     disk: &Disk,
+    format_version: FormatVersion,
     captures: &mut [Capture],
     written_bytes: &AtomicU64,
 ) -> io::Result<Vec<LayoutExtension>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
-    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint, OpenMode::CreateCached);
+    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint, OpenMode::CreateCached, format_version);
     let write_capture = |capture: &Capture| {
         let entries = capture.slots.iter().map(|slot| &slot.entry).inspect(|entry| {
             written_bytes.fetch_add(get_payload_bytes(entry) as u64, Relaxed);
         });
-        writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index())
+        // Until the capture is released, lookups find these keys in the memtable and do not use the cache for them.
+        let update_cache = |row: &RowRef<'_>| disk.key_cache.update_row(capture.cache_id, *row);
+        writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index(), update_cache)
     };
     let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;
     writer.finish().map(|()| extensions)

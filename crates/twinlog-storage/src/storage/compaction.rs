@@ -12,7 +12,7 @@ use twinlog_state_machine::TrimPoint;
 
 use super::rewrite_plans::{
     CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
-    plan_pass, plan_refusal_pass, plan_run_merge, plan_segment_merge, select_step,
+    plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
 use super::{RETRY_DELAY, Storage, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
@@ -22,7 +22,7 @@ use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
 use crate::timer::Timer;
-use crate::{GroupLog, Lane, OpenMode, WriteSequence};
+use crate::{FormatVersion, GroupLog, Lane, OpenMode, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -197,6 +197,7 @@ impl Storage {
             if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
                 task = plan_dead_row_drop(layout);
             }
+            task = task.or_else(|| plan_run_rewrite(&layout.runs, self.format_version).filter(fits_on_disk));
             task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
         }
         if let Some(task) = task {
@@ -209,8 +210,9 @@ impl Storage {
         self.compaction.batch_bytes = 0;
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
+        let format_version = self.format_version;
         let run = move |disk: &Disk| {
-            let result = run_batch(disk, &mut batch);
+            let result = run_batch(disk, format_version, &mut batch);
             (batch, result)
         };
         self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
@@ -285,10 +287,14 @@ impl Storage {
     }
 }
 
-fn run_batch(disk: &Disk, batch: &mut [PlannedTask]) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
+fn run_batch(
+    disk: &Disk,
+    format_version: FormatVersion,
+    batch: &mut [PlannedTask],
+) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
     // The small outputs come first, so that they share one file.
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
-    let mut writer = LayoutWriter::new(disk, Pace::Compaction, OpenMode::CreateCached);
+    let mut writer = LayoutWriter::new(disk, Pace::Compaction, OpenMode::CreateCached, format_version);
     let mut read_pacer = Pacer::new(Pace::Compaction);
     let run_task = |planned: &PlannedTask| match planned.task.clone().run(
         &planned.layout,

@@ -104,6 +104,13 @@ impl Storage {
             log.update_layout(Layout::reset_index);
             self.counters.detected_damage += 1;
             self.watch_replica(group_id);
+        } else if let Some(position) = layout.runs.iter().position(|run| run.extent.contains_start_of(error.extent)) {
+            if !layout.runs[position].has_damaged_summary {
+                tracing::error!(%group_id, %error, "a key filter is damaged, and is rebuilt from its run");
+                log.update_layout(|layout| layout.runs[position].has_damaged_summary = true);
+                self.counters.detected_damage += 1;
+                self.compaction.add_candidates([group_id]);
+            }
         } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
             let repair = &mut self.damage.groups.entry(group_id).or_default().repair;
             let is_first = !repair.has_segments();

@@ -5,14 +5,11 @@ use twinlog_consensus::{GroupId, LogIndex};
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RowTarget, TrimPoint};
 
 use super::{Storage, reads::Request};
-use crate::disk::key_run::{KeyHash, Version, find_versions};
+use crate::disk::key_run::{KeyHash, Version, find_rows};
 use crate::disk::losses::{LossKey, Losses};
 use crate::disk::{Disk, ReadFailure, layout::Layout};
-use crate::memory::key_table::StoredKey;
+use crate::memory::key_cache::StoredKey;
 use crate::{Event, KeyDetail, LatestRecord, Lookup, StorageError, Ticket, WriteSequence};
-
-/// Bounds the time that growing one group's cache table can take.
-const MAX_RECENT_KEY_COUNT: usize = 28_000;
 
 type IndexValues = Vec<Option<IndexValue>>;
 
@@ -103,7 +100,8 @@ impl Storage {
         Ok(Lookup::Ready(results))
     }
 
-    /// Answers from the memtable, from what a job has read and from the cache. Otherwise marks the keys that need a job.
+    /// Answers from the memtable, from what a job has read, from the cache and from the filters. Otherwise marks the keys
+    /// that need a job.
     pub(super) fn read_memory_keys(
         &mut self,
         group_id: GroupId,
@@ -112,12 +110,10 @@ impl Storage {
         let log = self.replicas.get_log_mut(group_id)?;
         let version = (log.incarnation, log.get_checkpoint_index());
         let is_stored_current = std::mem::replace(&mut read.stored_version, version) == version;
-        let layout = &log.stored.layout;
-        let is_disk_empty = layout.runs.is_empty() && layout.is_indexed() && layout.losses.is_empty();
-        let previous_cache_bytes = log.get_cache_bytes();
         read.trim_point = log.get_state().get_trim_point();
         // A full disk may have compacted up to a trim that is not applied yet.
         read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
+        let cache = &self.disk.key_cache;
         let mut results = Vec::with_capacity(read.keys.len());
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);
@@ -132,42 +128,25 @@ impl Storage {
                 continue;
             }
             match &key.stored {
-                Some(stored) if was_read && key.is_cacheable => keys.cache_key(key.hash, stored.clone()),
+                Some(stored) if was_read && key.is_cacheable => cache.insert_key(log.cache_id, key.hash, stored),
                 Some(_) => {}
-                None if is_disk_empty => key.stored = Some(StoredKey { target: None, command: None }),
-                None => key.stored = keys.get_cached_key(key.hash),
+                None => {
+                    if key.is_cacheable {
+                        key.stored = cache.get_key(log.cache_id, key.hash);
+                    }
+                    if key.stored.is_none() && log.stored.layout.is_known_absent(key.hash) {
+                        key.stored = Some(StoredKey { target: None, command: None });
+                    }
+                }
             }
             key.needs_disk = key.stored.is_none() || key.get_unread_target(read.trim_point).is_some();
             results.push(key.get_stored_value(read.trim_point));
-        }
-        let cache_bytes = log.get_cache_bytes();
-        let is_cache_large = log.keys.as_ref().is_some_and(|keys| keys.get_recent_key_count() >= MAX_RECENT_KEY_COUNT);
-        self.replicas.cache_bytes = self.replicas.cache_bytes + cache_bytes - previous_cache_bytes;
-        if previous_cache_bytes == 0 && cache_bytes > 0 {
-            self.reads.cached_group_ids.push_back(group_id);
-        }
-        if is_cache_large {
-            self.replicas.rotate_cache(group_id);
         }
 
         if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
             return Err(StorageError::ValuesTooLarge { group_id, max_bytes: read.max_value_bytes });
         }
         Ok(read.keys.iter().all(|key| !key.needs_disk).then_some(results))
-    }
-
-    /// Rotates the cache of a few groups while the cache exceeds its share of the budget.
-    pub(super) fn evict_cached_keys(&mut self) {
-        const GROUPS_PER_POLL: usize = 32;
-        for _ in 0..GROUPS_PER_POLL {
-            if self.replicas.cache_bytes <= self.disk.config.memory_budget_bytes / 8 {
-                break;
-            }
-            let Some(group_id) = self.reads.cached_group_ids.pop_front() else { break };
-            if self.replicas.rotate_cache(group_id) > 0 {
-                self.reads.cached_group_ids.push_back(group_id);
-            }
-        }
     }
 }
 
@@ -203,10 +182,12 @@ impl KeyRead {
         }
         let is_unknown = |key: &RequestedKey| key.needs_disk && key.stored.is_none();
         let hashes: Vec<_> = self.keys.iter().filter(|key| is_unknown(key)).map(|key| key.hash).collect();
-        let versions = find_versions(disk, &layout.runs, &hashes)?;
-        for (key, version) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(versions) {
-            let version = layout.resolve_version(disk, &key.loss_key, key.hash, version, self.trim_point)?;
-            key.stored = Some(StoredKey { target: version.map(Version::get_target), command: None });
+        let rows = find_rows(disk, &layout.runs, &hashes)?;
+        for (key, row) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(rows) {
+            let indexed_version = row.as_ref().map(|row| row.version);
+            let version = layout.resolve_version(disk, &key.loss_key, key.hash, indexed_version, self.trim_point)?;
+            let command = row.filter(|row| Some(row.version) == version).and_then(|row| row.command);
+            key.stored = Some(StoredKey { target: version.map(Version::get_target), command });
         }
         let mut value_bytes = 0;
         for key in self.keys.iter_mut().filter(|key| key.needs_disk) {

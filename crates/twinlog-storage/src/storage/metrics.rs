@@ -39,11 +39,16 @@ impl Storage {
     pub fn get_metrics(&self) -> Vec<Metric> {
         let (counters, pressure) = (&self.counters, self.get_pressure());
         let (mut segment_count, mut segment_bytes, mut run_bytes, mut rebuild_count) = (0, 0, 0, 0);
-        let mut lost_offset_count = 0;
+        let (mut lost_offset_count, mut filter_bytes, mut needed_filter_bytes) = (0, 0, 0);
         for layout in self.replicas.get_logs().map(|log| &log.stored.layout) {
             segment_count += layout.segments.len() as u64;
             segment_bytes += layout.segments.iter().map(|segment| segment.extent.length).sum::<u64>();
             run_bytes += layout.runs.iter().map(|run| run.extent.length).sum::<u64>();
+            for run in &layout.runs {
+                let cost = run.estimate_summary_cost();
+                filter_bytes += run.get_resident_bytes();
+                needed_filter_bytes += cost.partition_count * (cost.page_index_bytes + cost.filter_bytes);
+            }
             rebuild_count += u64::from(!layout.is_indexed());
             lost_offset_count +=
                 layout.losses.get_ranges().iter().map(|range| range.offsets.end - range.offsets.start).sum::<u64>();
@@ -67,9 +72,11 @@ impl Storage {
             (Counter, "storage_salvages", "Rewrites that gave up damaged blocks", counters.salvages),
             (Gauge, "storage_unflushed_bytes", "Bytes that wait for a WAL flush", pressure.unflushed_bytes),
             (Gauge, "storage_memtable_bytes", "Memory of entries not yet in segments", self.replicas.memtable_bytes),
-            (Gauge, "storage_key_cache_bytes", "Memory of the key cache", self.replicas.cache_bytes),
+            (Gauge, "storage_key_cache_bytes", "Memory of the key cache", self.disk.key_cache.get_allocated_bytes()),
+            (Gauge, "storage_key_filter_bytes", "Memory of the filters and page indexes of key runs", filter_bytes),
+            (Gauge, "storage_key_filter_needed_bytes", "Memory that all of them would take", needed_filter_bytes),
             (Gauge, "storage_producer_bytes", "Memory of producers and their results", self.replicas.get_producer_bytes()),
-(Gauge, "storage_wal_file_bytes", "Size of the WAL files", self.wal.get_file_bytes()),
+            (Gauge, "storage_wal_file_bytes", "Size of the WAL files", self.wal.get_file_bytes()),
             (Gauge, "storage_segments", "Segments of all replicas", segment_count),
             (Gauge, "storage_segment_bytes", "Size of all segments", segment_bytes),
             (Gauge, "storage_key_index_bytes", "Size of the key index", run_bytes),

@@ -4,6 +4,7 @@ mod checkpoint;
 mod compaction;
 mod damage;
 mod file_check;
+mod key_filters;
 mod key_reads;
 mod key_scan;
 mod metrics;
@@ -48,6 +49,7 @@ pub struct Storage {
     publisher: publish::Publisher,
     space: space::SpaceMonitor,
     reads: reads::ReadQueue,
+    key_filters: key_filters::FilterResidency,
     compaction: compaction::CompactionState,
     scrub: scrub::ScrubState,
     damage: damage::DamageTable,
@@ -77,6 +79,7 @@ impl Storage {
             self.disk.node_file.raise_format_version(version);
             // From version 2 on, the manifest can restore the node file.
             self.publisher.is_dirty = true;
+            self.compaction.add_candidates(self.replicas.list_group_ids());
             self.needs_poll = true;
         }
     }
@@ -188,6 +191,7 @@ impl Storage {
             self.poll_scrub();
             self.poll_file_check();
             self.poll_publisher();
+            self.poll_key_filters();
         }
         if !self.replicas.garbage.is_empty() {
             let garbage = std::mem::take(&mut self.replicas.garbage);

@@ -65,6 +65,7 @@ impl Storage {
             file_check: Default::default(),
             damage: Default::default(),
             reads: Default::default(),
+            key_filters: Default::default(),
             compaction: Default::default(),
             counters: Default::default(),
             events: VecDeque::new(),

@@ -88,6 +88,7 @@ impl Storage {
 
     fn start_manifest_write(&mut self, manifest: Manifest, first_protected_file_id: u64) {
         self.publisher.is_writing = true;
+        self.key_filters.request_update();
         let wal_start = manifest.wal_start;
         let is_disk_full = self.space.is_full();
         let publish = move |disk: &Disk| {
@@ -128,7 +129,9 @@ impl Storage {
         let delete = move |disk: &Disk| {
             let mut pacer = Pacer::new(pace);
             file_ids.into_iter().try_for_each(|file_id| {
-                match pacer.remove_file(disk, &data_file::format_file_name(file_id)) {
+                let result = pacer.remove_file(disk, &data_file::format_file_name(file_id));
+                disk.open_files.close_file(file_id);
+                match result {
                     // A manifest can list a file that the previous job was still deleting.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                     result => result,

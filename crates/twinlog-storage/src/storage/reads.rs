@@ -11,12 +11,14 @@ use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
-use crate::{Event, GroupLog, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence};
+use crate::{
+    Event, GroupLog, LOOKUP_THREAD_COUNT, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence,
+};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
 /// Bounds the memory of results that wait for the shard.
 const MAX_RUNNING_READ_COUNT: usize = 32;
-/// Leaves read threads to the lookups that appends wait for, and bounds the memory of scans.
+/// Leaves read threads to the reads of records and entries, and bounds the memory of scans.
 const MAX_ACTIVE_SCAN_COUNT: usize = 2;
 const MAX_WAITING_SCAN_COUNT: usize = 256;
 /// A read of damaged data waits this many times for a repair or an index rebuild before it fails.
@@ -40,13 +42,29 @@ struct PendingRead {
     failure: Option<StorageError>,
 }
 
+/// The reads of one lane.
+#[derive(Default)]
+struct JobQueue {
+    running_count: usize,
+    /// Reads that wait for a job, with the layout that they were evaluated against.
+    waiting: VecDeque<(PendingRead, Arc<Layout>)>,
+}
+
+impl JobQueue {
+    fn take_next_read(&mut self, max_running_count: usize) -> Option<(PendingRead, Arc<Layout>)> {
+        if self.running_count >= max_running_count {
+            return None;
+        }
+        self.waiting.pop_front().inspect(|_| self.running_count += 1)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReadQueue {
     last_ticket: u64,
     pending_count: usize,
-    running_count: usize,
-    /// Reads that wait for a job, with the layout that they were evaluated against.
-    waiting: VecDeque<(PendingRead, Arc<Layout>)>,
+    lookups: JobQueue,
+    other_reads: JobQueue,
     /// Reads that are evaluated at the next `poll_event`.
     ready: VecDeque<PendingRead>,
     delayed: Vec<PendingRead>,
@@ -54,13 +72,15 @@ pub(super) struct ReadQueue {
     waiting_scans: VecDeque<PendingRead>,
     active_scan_count: usize,
     pub retry_timer: Timer,
-    /// The groups that have cached keys, in the order of eviction. A group whose replica was replaced can repeat.
-    pub cached_group_ids: VecDeque<GroupId>,
 }
 
 impl ReadQueue {
     pub fn has_results(&self) -> bool {
         !self.ready.is_empty()
+    }
+
+    fn get_job_queue(&mut self, lane: Lane) -> &mut JobQueue {
+        if lane == Lane::Lookup { &mut self.lookups } else { &mut self.other_reads }
     }
 
     fn activate_scans(&mut self) {
@@ -181,10 +201,11 @@ impl Storage {
             Some(layout) if layout.is_indexed() || !read.request.needs_key_index() => {
                 // A checkpoint voids the result of a key read. If a repeated read waited behind a queue that is longer
                 // than the time between checkpoints, no read would ever complete.
+                let queue = self.reads.get_job_queue(read.request.get_lane());
                 if std::mem::replace(&mut read.is_repeated, true) {
-                    self.reads.waiting.push_front((read, layout))
+                    queue.waiting.push_front((read, layout))
                 } else {
-                    self.reads.waiting.push_back((read, layout))
+                    queue.waiting.push_back((read, layout))
                 }
             }
             _ => {
@@ -209,24 +230,25 @@ impl Storage {
         if self.reads.retry_timer.poll_expiry(self.now) {
             self.reads.ready.extend(self.reads.delayed.drain(..));
         }
-        while self.reads.running_count < MAX_RUNNING_READ_COUNT
-            && let Some((mut read, layout)) = self.reads.waiting.pop_front()
-        {
-            self.reads.running_count += 1;
+        self.start_read_jobs(Lane::Lookup, LOOKUP_THREAD_COUNT);
+        self.start_read_jobs(Lane::Read, MAX_RUNNING_READ_COUNT);
+    }
+
+    fn start_read_jobs(&mut self, lane: Lane, max_running_count: usize) {
+        while let Some((mut read, layout)) = self.reads.get_job_queue(lane).take_next_read(max_running_count) {
             self.counters.disk_reads += 1;
             let run = move |disk: &Disk| {
                 let result = read.request.read_disk(disk, &layout);
                 (read, layout, result)
             };
-            self.start_job(Lane::Read, "read segments", run, |storage, (read, layout, result)| {
+            self.start_job(lane, "read segments", run, |storage, (read, layout, result)| {
                 storage.finish_disk_read(read, &layout, result)
             });
         }
-        self.evict_cached_keys();
     }
 
     fn finish_disk_read(&mut self, mut read: PendingRead, layout: &Arc<Layout>, result: Result<(), ReadFailure>) {
-        self.reads.running_count -= 1;
+        self.reads.get_job_queue(read.request.get_lane()).running_count -= 1;
         let group_id = read.group_id;
         // With another layout, a failure may only mean that a replaced file has been deleted.
         let is_current = self.get_log(group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, layout));
@@ -314,6 +336,10 @@ impl GroupLog {
 }
 
 impl Request {
+    fn get_lane(&self) -> Lane {
+        if matches!(self, Self::Keys(_)) { Lane::Lookup } else { Lane::Read }
+    }
+
     fn needs_key_index(&self) -> bool {
         match self {
             Self::Keys(_) => true,

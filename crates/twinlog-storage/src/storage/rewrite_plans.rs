@@ -9,7 +9,7 @@ use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::Layout;
 use crate::disk::rewrite::Task;
 use crate::disk::segment::Segment;
-use crate::{StorageConfig, WriteSequence};
+use crate::{FormatVersion, StorageConfig, WriteSequence};
 
 const MIN_MERGED_RUN_COUNT: usize = 4;
 const MAX_MERGED_RUN_COUNT: usize = 64;
@@ -38,6 +38,12 @@ pub(super) fn plan_run_merge(runs: &[KeyRun]) -> Option<Task> {
         run.row_count <= later_row_count
     })?;
     Some(Task::MergeRuns(start.max(runs.len().saturating_sub(MAX_MERGED_RUN_COUNT))..runs.len()))
+}
+
+/// Rewrites a run whose summaries are damaged or not stored, so that a start need not compute them from its pages.
+pub(super) fn plan_run_rewrite(runs: &[KeyRun], format_version: FormatVersion) -> Option<Task> {
+    let position = runs.iter().rposition(|run| run.needs_rewrite(format_version))?;
+    Some(Task::MergeRuns(position..position + 1))
 }
 
 /// Merges all runs if most of their rows are dead, as after the expiry of records or idempotency keys.

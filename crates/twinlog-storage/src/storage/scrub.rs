@@ -98,7 +98,7 @@ fn verify_extent(
     // A cached copy would hide damage on the device.
     reader.evict_cache();
     if let Some(run_position) = position.checked_sub(layout.segments.len()) {
-        return layout.runs[run_position].scan_paced(disk, pacer, drop);
+        return layout.runs[run_position].verify_paced(&reader, disk, pacer);
     }
     let result = scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
     // Old segments would push the key index out of the page cache.

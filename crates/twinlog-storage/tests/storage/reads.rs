@@ -26,7 +26,7 @@ fn key_lookup_reflects_writes_during_its_disk_read() {
         let (mut node, mut log) = create_node();
         assert!(matches!(node.storage.read_keys(GROUP, &[format_key(1)], ALL_VALUES), Ok(Lookup::Pending(_))));
         node.storage.poll_jobs(node.now, &mut node.jobs);
-        let stale_result = node.jobs.extract_if(.., |job| job.get_lane() == Lane::Read).next().unwrap().run();
+        let stale_result = node.jobs.extract_if(.., |job| job.get_lane() == Lane::Lookup).next().unwrap().run();
         node.put_keys(GROUP, &mut log, [1]);
         if has_checkpoint {
             node.run_checkpoint();

@@ -11,7 +11,7 @@ use twinlog_state_machine::{RowTarget, get_entry_offsets, visit_index_rows};
 
 use super::{KeyKind, LossKey, Losses, LostRange, get_own_secret};
 use crate::codec::get_payload_bytes;
-use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, Version, find_versions, write_run};
+use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Version, find_versions};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacer::Pacer;
 use crate::disk::segment::{Segment, SegmentBuilder, scan_paced};
@@ -127,7 +127,7 @@ pub(crate) fn fill_lost_range(
         let mut indexed_versions = find_versions(disk, &layout.runs, &hashes)?.into_iter();
         rows.retain(|(_, version)| indexed_versions.next().flatten() < Some(*version));
     }
-    let run = write_run(&mut writer.runs, rows)?;
+    let run = writer.runs.write_run(RowBatch::from_iter(rows).sort_latest_rows())?;
     Ok(Some(Filled { positions, segments, run, losses, last_index, compaction: found.compaction }))
 }
 

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use prost::Message;
 use twinlog_consensus::LogIndex;
 
-use crate::DecodeError;
 use crate::disk::{
     data_file::Extent,
-    key_run::KeyRun,
+    key_run::{Geometry, KeyRun},
     layout::Layout,
     losses::Losses,
     segment::{IdempotencyKeys, Segment},
 };
+use crate::{DecodeError, FormatVersion};
 
 #[derive(Message)]
 pub(super) struct LayoutV2 {
@@ -69,7 +69,7 @@ impl TryFrom<LayoutV2> for Layout {
     fn try_from(stored: LayoutV2) -> Result<Self, DecodeError> {
         Ok(Self {
             segments: stored.segments.into_iter().map(Into::into).collect(),
-            runs: stored.runs.into_iter().map(Into::into).collect(),
+            runs: stored.runs.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             last_index: LogIndex(stored.last_index),
             indexed_index: LogIndex(stored.indexed_index),
             compacted_index: LogIndex(stored.compacted_index),
@@ -78,7 +78,7 @@ impl TryFrom<LayoutV2> for Layout {
             compaction_offset: stored.compaction_offset,
             full_compaction_offset: stored.full_compaction_offset,
             losses: Losses::decode(&stored.losses)?,
-            retired_runs: stored.retired_runs.into_iter().map(Into::into).collect(),
+            retired_runs: stored.retired_runs.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             retired_index: LogIndex(stored.retired_index),
             damaged_extents: stored.damaged_extents.into_iter().map(Into::into).collect(),
         })
@@ -155,17 +155,46 @@ struct KeyRunV2 {
     extent: ExtentV2,
     #[prost(uint64, tag = "2")]
     row_count: u64,
+    /// Absent for a run of version 1.
+    #[prost(message, optional, tag = "3")]
+    geometry: Option<GeometryV2>,
+}
+
+#[derive(Message)]
+struct GeometryV2 {
+    #[prost(uint32, tag = "1")]
+    page_bytes: u32,
+    #[prost(uint32, tag = "2")]
+    partition_page_count: u32,
+    #[prost(uint64, tag = "3")]
+    total_page_bytes: u64,
 }
 
 impl From<&KeyRun> for KeyRunV2 {
     fn from(run: &KeyRun) -> Self {
-        Self { extent: run.extent.into(), row_count: run.row_count }
+        let geometry = (run.geometry.format_version >= FormatVersion::V2).then_some(GeometryV2 {
+            page_bytes: run.geometry.page_bytes as u32,
+            partition_page_count: run.geometry.partition_page_count as u32,
+            total_page_bytes: run.geometry.total_page_bytes,
+        });
+        Self { extent: run.extent.into(), row_count: run.row_count, geometry }
     }
 }
 
-impl From<KeyRunV2> for KeyRun {
-    fn from(stored: KeyRunV2) -> Self {
-        Self { extent: stored.extent.into(), row_count: stored.row_count }
+impl TryFrom<KeyRunV2> for KeyRun {
+    type Error = DecodeError;
+
+    fn try_from(stored: KeyRunV2) -> Result<Self, DecodeError> {
+        let geometry = stored.geometry.map_or(Geometry::new_v1(stored.extent.length), |geometry| Geometry {
+            format_version: FormatVersion::V2,
+            page_bytes: geometry.page_bytes.into(),
+            partition_page_count: geometry.partition_page_count.into(),
+            total_page_bytes: geometry.total_page_bytes,
+        });
+        if geometry.page_bytes == 0 || geometry.partition_page_count == 0 {
+            return Err(DecodeError("page_bytes or partition_page_count of a key run is 0"));
+        }
+        Ok(Self::new(stored.extent.into(), stored.row_count, geometry))
     }
 }
 

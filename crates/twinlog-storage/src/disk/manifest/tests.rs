@@ -6,7 +6,7 @@ use twinlog_consensus::{
 
 use super::*;
 use crate::disk::{
-    key_run::KeyRun,
+    key_run::{Geometry, KeyRun},
     segment::{IdempotencyKeys, Segment},
 };
 use crate::golden::assert_golden_bytes;
@@ -42,7 +42,7 @@ fn create_sample_layout() -> Layout {
     };
     Layout {
         segments: vec![segment, Segment { timestamps_ms: None, ..segment }],
-        runs: vec![KeyRun { extent: Extent { file_id: 21, position: 22, length: 23 }, row_count: 24 }],
+        runs: vec![KeyRun::new(Extent { file_id: 21, position: 22, length: 23 }, 24, Geometry::new_v1(23))],
         last_index: LogIndex(25),
         indexed_index: LogIndex(26),
         compacted_index: LogIndex(27),

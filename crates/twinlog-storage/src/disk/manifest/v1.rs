@@ -10,7 +10,7 @@ use twinlog_consensus::{Entry, Epoch, GroupId, LogIndex, LogSummary};
 use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, WalStart};
 use crate::disk::{
     data_file::Extent,
-    key_run::KeyRun,
+    key_run::{Geometry, KeyRun},
     layout::Layout,
     segment::{IdempotencyKeys, Segment},
 };
@@ -26,7 +26,6 @@ twinlog_format::implement_serde!(
     ArchivedReplica => ArchivedReplicaV1,
     Layout => LayoutV1,
     Segment => SegmentV1,
-    KeyRun => KeyRunV1,
     Extent => ExtentV1,
 );
 
@@ -132,10 +131,23 @@ struct SegmentV1 {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "KeyRun")]
 struct KeyRunV1 {
     extent: Extent,
     row_count: u64,
+}
+
+impl Serialize for KeyRun {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        assert_eq!(self.geometry, Geometry::new_v1(self.extent.length), "format version 1 cannot store {self:?}");
+        KeyRunV1 { extent: self.extent, row_count: self.row_count }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyRun {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let KeyRunV1 { extent, row_count } = KeyRunV1::deserialize(deserializer)?;
+        Ok(Self::new(extent, row_count, Geometry::new_v1(extent.length)))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
-use crate::{Command, DecodeError, Event, Lane, OpenMode, Storage, WriteSequence};
+use crate::{Command, DecodeError, Event, FormatVersion, Lane, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -448,9 +448,10 @@ impl Storage {
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
         let pace = Pace::Fixed(self.update_transfer_rate());
+        let format_version = self.format_version;
         let stage = move |disk: &Disk| {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
-            (downloads, stage_chunks(disk, pace, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
+            (downloads, stage_chunks(disk, pace, format_version, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
         };
         self.start_job(Lane::Background, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
@@ -481,7 +482,7 @@ impl Storage {
         download.is_staging = false;
         download.staging_bytes = 0;
         for (extension, prefix) in parts {
-            staged.layout.apply_extension(extension);
+            staged.layout.apply_extension(extension.without_summaries());
             if let Some(prefix) = prefix {
                 (staged.layout.compacted_index, staged.layout.reference_index) =
                     (staged.layout.last_index, prefix.reference_index);
@@ -504,9 +505,10 @@ type StagedPart = (LayoutExtension, Option<Prefix>);
 fn stage_chunks<'a>(
     disk: &Disk,
     pace: Pace,
+    format_version: FormatVersion,
     downloads: impl Iterator<Item = &'a [Chunk]>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, pace, OpenMode::Create);
+    let mut writer = LayoutWriter::new(disk, pace, OpenMode::Create, format_version);
     let mut stage_download = |chunks: &[Chunk]| {
         let mut parts = Vec::new();
         for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {
@@ -516,7 +518,7 @@ fn stage_chunks<'a>(
                 return Ok(None);
             }
             let (last, byte_count) = (&part[part.len() - 1], part.iter().map(|chunk| chunk.entries.len() as u64).sum());
-            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index)?;
+            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, |_| {})?;
             parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
         }
         Ok(Some(parts))

@@ -1,0 +1,148 @@
+//! The pages of a run, and their positions. `docs/storage.md` describes both format versions.
+
+use std::ops::Range;
+
+use bytes::BufMut;
+
+use super::filter::BLOCK_BYTES;
+use super::row::{HASH_BYTES, KeyHash, ROW_BYTES, RowRef, Version, decode_row, put_row};
+use crate::FormatVersion;
+use crate::codec::{DecodeError, Decoder, compute_checksum, put_varint};
+
+pub(super) const CHECKSUM_BYTES: usize = 4;
+const V1_PAGE_BYTES: u64 = (170 * ROW_BYTES + CHECKSUM_BYTES) as u64;
+const V1_PARTITION_PAGE_COUNT: u64 = 256;
+/// The length of the rows and the checksum.
+const V2_PAGE_FOOTER_BYTES: usize = 2 + CHECKSUM_BYTES;
+/// The bytes of pages for each byte that is reserved for their filter. That is 10 bits for a row of 20 bytes.
+const PAGE_BYTES_PER_FILTER_BYTE: u64 = 16;
+
+/// The sizes from which the position of each page of a run follows.
+///
+/// A run is a sequence of partitions. In version 2, the pages of a partition are followed by its summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Geometry {
+    pub format_version: FormatVersion,
+    pub page_bytes: u64,
+    pub partition_page_count: u64,
+    /// The size of all pages. Only the last page is shorter than `page_bytes`.
+    pub total_page_bytes: u64,
+}
+
+impl Geometry {
+    pub fn new_v1(total_page_bytes: u64) -> Self {
+        Self {
+            format_version: FormatVersion::V1,
+            page_bytes: V1_PAGE_BYTES,
+            partition_page_count: V1_PARTITION_PAGE_COUNT,
+            total_page_bytes,
+        }
+    }
+
+    pub(super) fn has_stored_summaries(&self) -> bool {
+        self.format_version >= FormatVersion::V2
+    }
+
+    pub(super) fn get_page_count(&self) -> u64 {
+        self.total_page_bytes.div_ceil(self.page_bytes)
+    }
+
+    pub(super) fn get_partition_count(&self) -> u64 {
+        self.get_page_count().div_ceil(self.partition_page_count)
+    }
+
+    pub(super) fn get_partition_pages(&self, partition: u64) -> Range<u64> {
+        partition * self.partition_page_count..((partition + 1) * self.partition_page_count).min(self.get_page_count())
+    }
+
+    /// Returns the size of the part of a summary before its filter.
+    pub(super) fn get_page_index_bytes(page_count: u64) -> u64 {
+        (HASH_BYTES + size_of::<u32>() + CHECKSUM_BYTES) as u64 + page_count * size_of::<u32>() as u64
+    }
+
+    /// Returns the space between two partitions. It is a multiple of the page size, so that pages stay aligned.
+    pub(super) fn get_summary_space_bytes(&self) -> u64 {
+        if !self.has_stored_summaries() {
+            return 0;
+        }
+        let filter_bytes = self.partition_page_count * self.page_bytes / PAGE_BYTES_PER_FILTER_BYTE;
+        let other_bytes = Self::get_page_index_bytes(self.partition_page_count) + (BLOCK_BYTES + CHECKSUM_BYTES) as u64;
+        (filter_bytes + other_bytes).next_multiple_of(self.page_bytes)
+    }
+
+    /// Returns the size of the largest filter that fits between two partitions.
+    pub(super) fn get_max_filter_bytes(&self) -> usize {
+        if !self.has_stored_summaries() {
+            return usize::MAX;
+        }
+        let space_bytes = self.get_summary_space_bytes() - Self::get_page_index_bytes(self.partition_page_count);
+        (space_bytes as usize - CHECKSUM_BYTES) / BLOCK_BYTES * BLOCK_BYTES
+    }
+
+    /// Returns the bytes of `pages`, which are in one partition, relative to the extent.
+    pub(super) fn locate_pages(&self, pages: Range<u64>) -> Range<u64> {
+        let summary_bytes = pages.start / self.partition_page_count * self.get_summary_space_bytes();
+        let end = (pages.end * self.page_bytes).min(self.total_page_bytes);
+        summary_bytes + pages.start * self.page_bytes..summary_bytes + end
+    }
+
+    /// Returns the most bytes of rows in a page.
+    pub(super) fn get_page_capacity(&self) -> usize {
+        match self.format_version {
+            FormatVersion::V1 => self.page_bytes as usize - CHECKSUM_BYTES,
+            FormatVersion::V2 => self.page_bytes as usize - V2_PAGE_FOOTER_BYTES,
+        }
+    }
+
+    pub(super) fn put_row(&self, output: &mut Vec<u8>, row: RowRef<'_>) {
+        if self.format_version == FormatVersion::V1 {
+            put_row(output, (row.hash, row.version));
+            return;
+        }
+        output.put_slice(&row.hash.to_bytes());
+        put_varint(output, row.version.to_bits() << 1 | u64::from(!row.command.is_empty()));
+        if !row.command.is_empty() {
+            twinlog_codec::put_prefixed_bytes(output, row.command);
+        }
+    }
+
+    #[inline]
+    pub(super) fn read_row<'a>(&self, decoder: &mut Decoder<'a>) -> Result<RowRef<'a>, DecodeError> {
+        if self.format_version == FormatVersion::V1 {
+            let (hash, version) = decode_row(&decoder.read_array()?);
+            return Ok(RowRef { hash, version, command: &[] });
+        }
+        let hash = KeyHash::from_bytes(decoder.read_array()?);
+        let header = decoder.read_varint()?;
+        let command = if header & 1 == 1 { decoder.read_prefixed_bytes()? } else { &[] };
+        Ok(RowRef { hash, version: Version::from_bits(header >> 1), command })
+    }
+
+    /// Turns the rows in `page` into a page.
+    pub(super) fn seal_page(&self, page: &mut Vec<u8>, is_last: bool) {
+        if self.format_version >= FormatVersion::V2 {
+            let row_bytes = page.len();
+            if !is_last {
+                page.resize(self.get_page_capacity(), 0);
+            }
+            page.put_u16_le(row_bytes as u16);
+        }
+        page.put_u32_le(compute_checksum(page));
+    }
+
+    /// Returns the encoded rows of `page`, of which there is at least one.
+    pub(super) fn verify_page<'a>(&self, page: &'a [u8]) -> Result<&'a [u8], DecodeError> {
+        let mut rows = strip_checksum(page);
+        if self.format_version >= FormatVersion::V2 {
+            let body = rows.and_then(<[u8]>::split_last_chunk);
+            rows = body.and_then(|(rows, length)| rows.get(..u16::from_le_bytes(*length).into()));
+        }
+        rows.filter(|rows| !rows.is_empty()).ok_or(DecodeError("the checksum of an index page does not match"))
+    }
+}
+
+/// Returns what precedes the checksum at the end of `bytes`, if that matches.
+pub(super) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (compute_checksum(body) == u32::from_le_bytes(*checksum)).then_some(body)
+}

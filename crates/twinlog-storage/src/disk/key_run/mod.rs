@@ -1,0 +1,136 @@
+//! The key index on disk: immutable runs of rows, sorted by the hash of their key.
+
+mod filter;
+mod format;
+mod row;
+mod search;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+
+pub(crate) use self::format::Geometry;
+pub(crate) use self::row::{
+    HASH_BYTES, KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row,
+};
+pub(crate) use self::search::{find_rows, find_versions};
+pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
+pub(crate) use self::writer::{RunWriter, Tombstones};
+use super::data_file::{Extent, ExtentReader};
+use super::pacer::Pacer;
+use super::{Disk, ReadError};
+use crate::FormatVersion;
+use crate::codec::Decoder;
+
+/// The number of pages in one read of a merge or a scrub.
+const SCAN_PAGE_COUNT: u64 = 64;
+
+/// The location of a run, and what is in memory of it.
+#[derive(Clone)]
+pub(crate) struct KeyRun {
+    pub extent: Extent,
+    pub row_count: u64,
+    pub geometry: Geometry,
+    pub summaries: ResidentSummaries,
+    /// True if a stored summary could not be read. The pages are enough to write the run again.
+    pub has_damaged_summary: bool,
+}
+
+impl PartialEq for KeyRun {
+    fn eq(&self, other: &Self) -> bool {
+        (self.extent, self.row_count, self.geometry) == (other.extent, other.row_count, other.geometry)
+    }
+}
+
+impl Eq for KeyRun {}
+
+impl fmt::Debug for KeyRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "KeyRun({:?}, {} rows, {:?})", self.extent, self.row_count, self.geometry)
+    }
+}
+
+impl KeyRun {
+    pub fn new(extent: Extent, row_count: u64, geometry: Geometry) -> Self {
+        Self { extent, row_count, geometry, summaries: ResidentSummaries::default(), has_damaged_summary: false }
+    }
+
+    /// Returns whether a copy of the run in `format_version` would have stored summaries that this one lacks.
+    pub fn needs_rewrite(&self, format_version: FormatVersion) -> bool {
+        self.has_damaged_summary || self.geometry.format_version < format_version
+    }
+
+    pub fn drop_summaries(&mut self) {
+        self.summaries = ResidentSummaries::default();
+    }
+
+    /// Reads `pages`, which are in one partition, without verifying them.
+    fn read_pages(&self, reader: &ExtentReader, pages: Range<u64>) -> Result<Bytes, ReadError> {
+        let bytes = self.geometry.locate_pages(pages);
+        reader.read_range(bytes.start, bytes.end - bytes.start)
+    }
+
+    /// Verifies `page` and visits its rows in order.
+    fn visit_page_rows<'a>(&self, page: &'a [u8], mut visit: impl FnMut(RowRef<'a>)) -> Result<(), ReadError> {
+        let describe_damage = |error| self.extent.describe_damage(error);
+        let mut decoder = Decoder::new(self.geometry.verify_page(page).map_err(describe_damage)?);
+        while !decoder.remaining.is_empty() {
+            visit(self.geometry.read_row(&mut decoder).map_err(describe_damage)?);
+        }
+        Ok(())
+    }
+
+    /// Visits the rows of the intact pages in order, and returns the hashes that the other pages may have had.
+    pub fn scan_intact_pages(
+        &self,
+        disk: &Disk,
+        pacer: &mut Pacer,
+        mut visit: impl FnMut(KeyRow),
+    ) -> Result<Vec<RangeInclusive<KeyHash>>, ReadError> {
+        let reader = match ExtentReader::open(disk, self.extent) {
+            Err(ReadError { is_damage: true, .. }) => return Ok(vec![KeyHash::MIN..=KeyHash::MAX]),
+            result => result?,
+        };
+        let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
+        for page_number in 0..self.geometry.get_page_count() {
+            pacer.reserve_bytes(disk, self.geometry.page_bytes);
+            let result = self.read_pages(&reader, page_number..page_number + 1).and_then(|page| {
+                self.visit_page_rows(&page, |row| {
+                    gaps.extend(gap_start.take().map(|start| start..=row.hash));
+                    previous_hash = row.hash;
+                    visit((row.hash, row.version));
+                })
+            });
+            match result {
+                Err(ReadError { is_damage: true, .. }) => gap_start = Some(previous_hash),
+                result => result?,
+            }
+        }
+        gaps.extend(gap_start.map(|start| start..=KeyHash::MAX));
+        Ok(gaps)
+    }
+
+    /// Reads and verifies the whole run. Damage to a page takes precedence over damage to a summary.
+    pub fn verify_paced(&self, reader: &ExtentReader, disk: &Disk, pacer: &mut Pacer) -> Result<(), ReadError> {
+        let mut summary_result = Ok(());
+        for partition in 0..self.geometry.get_partition_count() {
+            let pages = self.geometry.get_partition_pages(partition);
+            for first_page in pages.clone().step_by(SCAN_PAGE_COUNT as usize) {
+                let bytes = self.read_pages(reader, first_page..pages.end.min(first_page + SCAN_PAGE_COUNT))?;
+                pacer.reserve_bytes(disk, bytes.len() as u64);
+                bytes
+                    .chunks(self.geometry.page_bytes as usize)
+                    .try_for_each(|page| self.visit_page_rows(page, drop))?;
+            }
+            if self.geometry.has_stored_summaries() && summary_result.is_ok() {
+                summary_result = self.read_summary(reader, partition, true).map(drop);
+            }
+        }
+        summary_result
+    }
+}

@@ -1,0 +1,106 @@
+//! Lookups in runs.
+
+use bytes::Bytes;
+
+use super::{KeyHash, KeyRun, Version};
+use crate::disk::data_file::ExtentReader;
+use crate::disk::{Disk, ReadError};
+
+/// The latest row of a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct FoundRow {
+    pub version: Version,
+    /// The inline record, if the row has one.
+    pub command: Option<Bytes>,
+}
+
+/// Returns the latest row of each of `hashes` in `runs`, which are ordered from old to new.
+/// Hashes in ascending order share page reads.
+pub(crate) fn find_rows(disk: &Disk, runs: &[KeyRun], hashes: &[KeyHash]) -> Result<Vec<Option<FoundRow>>, ReadError> {
+    let mut rows = vec![None; hashes.len()];
+    for run in runs.iter().rev() {
+        let mut search = RunSearch { disk, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
+        for (hash, row) in hashes.iter().zip(&mut rows) {
+            if row.is_none() && run.may_contain(*hash) {
+                *row = search.find_row(*hash)?;
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// Like [`find_rows`], without the inline records.
+pub(crate) fn find_versions(
+    disk: &Disk,
+    runs: &[KeyRun],
+    hashes: &[KeyHash],
+) -> Result<Vec<Option<Version>>, ReadError> {
+    Ok(find_rows(disk, runs, hashes)?.into_iter().map(|row| row.map(|row| row.version)).collect())
+}
+
+struct PageRow {
+    hash: KeyHash,
+    version: Version,
+    command_start: u16,
+    command_bytes: u16,
+}
+
+/// A search in one run, which remembers the last page that it read.
+struct RunSearch<'a> {
+    disk: &'a Disk,
+    run: &'a KeyRun,
+    page_number: Option<u64>,
+    page: Bytes,
+    page_rows: Vec<PageRow>,
+}
+
+impl RunSearch<'_> {
+    fn find_row(&mut self, hash: KeyHash) -> Result<Option<FoundRow>, ReadError> {
+        // The hash can only be in `pages`, whose hashes lie in `low_hash..=high_hash`.
+        let mut pages = self.run.find_candidate_pages(hash).unwrap_or(0..self.run.geometry.get_page_count());
+        let (mut low_hash, mut high_hash) = (0, u64::MAX);
+        while !pages.is_empty() {
+            let page_number = self.page_number.filter(|number| pages.contains(number)).unwrap_or_else(|| {
+                let scaled_distance = u128::from(hash.0 - low_hash) * u128::from(pages.end - pages.start);
+                pages.start + (scaled_distance / (u128::from(high_hash - low_hash) + 1)) as u64
+            });
+            self.load_page(page_number)?;
+            match self.page_rows.binary_search_by_key(&hash, |row| row.hash) {
+                Ok(position) => return Ok(Some(self.copy_row(&self.page_rows[position]))),
+                Err(0) => (pages.end, high_hash) = (page_number, self.page_rows[0].hash.0),
+                Err(count) if count == self.page_rows.len() => {
+                    (pages.start, low_hash) = (page_number + 1, self.page_rows[count - 1].hash.0);
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn load_page(&mut self, page_number: u64) -> Result<(), ReadError> {
+        if self.page_number == Some(page_number) {
+            return Ok(());
+        }
+        let reader = ExtentReader::open_shared(self.disk, self.run.extent)?;
+        self.page = self.run.read_pages(&reader, page_number..page_number + 1)?;
+        self.page_rows.clear();
+        self.page_rows.reserve(self.page.len() / size_of::<KeyHash>());
+        self.run.visit_page_rows(&self.page, |row| {
+            let command_start =
+                row.command.first().map_or(0, |byte| (&raw const *byte).addr() - self.page.as_ptr().addr());
+            self.page_rows.push(PageRow {
+                hash: row.hash,
+                version: row.version,
+                command_start: command_start as u16,
+                command_bytes: row.command.len() as u16,
+            });
+        })?;
+        self.page_number = Some(page_number);
+        Ok(())
+    }
+
+    fn copy_row(&self, row: &PageRow) -> FoundRow {
+        let command = &self.page[row.command_start.into()..][..row.command_bytes.into()];
+        FoundRow { version: row.version, command: (!command.is_empty()).then(|| Bytes::copy_from_slice(command)) }
+    }
+}

@@ -1,0 +1,282 @@
+//! What a node keeps in memory of a run: for each partition a page index and a filter.
+//!
+//! Hashes are uniform, so all partitions of a run are equally useful. The first ones are resident, as many as the memory
+//! allows. A summary only saves reads: without a filter a lookup reads one page, and without a page index a few.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::BufMut;
+
+use super::filter::KeyFilter;
+use super::format::{CHECKSUM_BYTES, Geometry, strip_checksum};
+use super::{KeyHash, KeyRun};
+use crate::codec::{DecodeError, Decoder, compute_checksum};
+use crate::disk::data_file::{Extent, ExtentReader};
+use crate::disk::{Disk, ReadError, pacer::Pacer};
+
+const BITS_PER_KEY: usize = 10;
+/// The false positives of a group's runs add up. Most runs have one partition, and together they have few of the rows.
+const SMALL_RUN_BITS_PER_KEY: usize = 16;
+/// The memory of a [`PartitionSummary`] and the headers of its allocations.
+const PARTITION_OVERHEAD_BYTES: u64 = 160;
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct PartitionSummary {
+    last_hash: KeyHash,
+    /// The prefix of the last hash of each page.
+    page_prefixes: Arc<[u32]>,
+    filter: Option<KeyFilter>,
+}
+
+impl PartitionSummary {
+    pub fn get_filter_bytes(&self) -> u64 {
+        self.filter.as_ref().map_or(0, KeyFilter::get_byte_count) as u64
+    }
+
+    pub fn drop_filter(&mut self) {
+        self.filter = None;
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = self.last_hash.to_bytes().to_vec();
+        output.put_u32_le(self.get_filter_bytes() as u32);
+        self.page_prefixes.iter().for_each(|prefix| output.put_u32_le(*prefix));
+        output.put_u32_le(compute_checksum(&output));
+        let filter_start = output.len();
+        self.filter.iter().for_each(|filter| filter.encode(&mut output));
+        output.put_u32_le(compute_checksum(&output[filter_start..]));
+        output
+    }
+
+    /// Decodes the page index at the start of `bytes`, and the filter if anything follows.
+    fn decode(bytes: &[u8], page_index_bytes: usize) -> Option<Self> {
+        let (page_index, rest) = bytes.split_at_checked(page_index_bytes)?;
+        let mut decoder = Decoder::new(strip_checksum(page_index)?);
+        let last_hash = KeyHash::from_bytes(decoder.read_array().ok()?);
+        let filter_bytes = decoder.read_u32().ok()? as usize;
+        let page_prefixes = decoder.remaining.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)).collect();
+        let filter = match rest {
+            [] => None,
+            _ => Some(KeyFilter::decode(strip_checksum(rest.get(..filter_bytes + CHECKSUM_BYTES)?)?)?),
+        };
+        Some(Self { last_hash, page_prefixes, filter })
+    }
+}
+
+/// Builds the summaries of consecutive partitions from their rows.
+#[derive(Default)]
+pub(super) struct SummaryBuilder {
+    hashes: Vec<KeyHash>,
+    page_prefixes: Vec<u32>,
+}
+
+impl SummaryBuilder {
+    pub fn push_hash(&mut self, hash: KeyHash) {
+        self.hashes.push(hash);
+    }
+
+    pub fn finish_page(&mut self) {
+        self.page_prefixes.extend(self.hashes.last().map(|hash| hash.get_prefix()));
+    }
+
+    pub fn get_page_count(&self) -> u64 {
+        self.page_prefixes.len() as u64
+    }
+
+    pub fn finish_partition(&mut self, geometry: &Geometry, is_whole_run: bool) -> PartitionSummary {
+        let filter_bytes = if is_whole_run {
+            self.hashes.len() * SMALL_RUN_BITS_PER_KEY / 8
+        } else {
+            (self.hashes.len() * BITS_PER_KEY / 8).min(geometry.get_max_filter_bytes())
+        };
+        let summary = PartitionSummary {
+            last_hash: *self.hashes.last().expect("a partition has at least one row"),
+            page_prefixes: self.page_prefixes.drain(..).collect(),
+            filter: Some(KeyFilter::build(&self.hashes, filter_bytes)),
+        };
+        self.hashes.clear();
+        summary
+    }
+}
+
+/// The summaries of the first partitions of a run. They are not stored in the manifest, and not part of a run's identity.
+#[derive(Clone, Default)]
+pub(crate) struct ResidentSummaries {
+    pub(super) partitions: Arc<[PartitionSummary]>,
+}
+
+/// The numbers of partitions whose page index and whose filter are in memory. The first is at least the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Residency {
+    pub page_index_count: u64,
+    pub filter_count: u64,
+}
+
+/// The approximate memory that the summary of each partition of a run takes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SummaryCost {
+    pub partition_count: u64,
+    pub page_index_bytes: u64,
+    pub filter_bytes: u64,
+}
+
+impl KeyRun {
+    /// Returns false if memory shows that the run has no row with `hash`.
+    #[inline]
+    pub fn may_contain(&self, hash: KeyHash) -> bool {
+        let partitions = &self.summaries.partitions;
+        match partitions.get(partitions.partition_point(|partition| partition.last_hash < hash)) {
+            Some(partition) => partition.filter.as_ref().is_none_or(|filter| filter.may_contain(hash)),
+            None => (partitions.len() as u64) < self.geometry.get_partition_count(),
+        }
+    }
+
+    /// Returns the pages that may have `hash`, if its page index is resident. That is nearly always a single page.
+    pub(super) fn find_candidate_pages(&self, hash: KeyHash) -> Option<Range<u64>> {
+        let partition = self.summaries.partitions.partition_point(|partition| partition.last_hash < hash);
+        let prefixes = &self.summaries.partitions.get(partition)?.page_prefixes;
+        let pages = self.geometry.get_partition_pages(partition as u64);
+        let first_page = prefixes.partition_point(|prefix| *prefix < hash.get_prefix()) as u64;
+        let last_page = prefixes.partition_point(|prefix| *prefix <= hash.get_prefix()) as u64;
+        Some(pages.start + first_page..pages.end.min(pages.start + last_page + 1))
+    }
+
+    pub fn get_residency(&self) -> Residency {
+        let partitions = &self.summaries.partitions;
+        let filter_count = partitions.partition_point(|partition| partition.filter.is_some());
+        Residency { page_index_count: partitions.len() as u64, filter_count: filter_count as u64 }
+    }
+
+    pub fn get_resident_bytes(&self) -> u64 {
+        let count_bytes = |partition: &PartitionSummary| {
+            PARTITION_OVERHEAD_BYTES + size_of_val(&*partition.page_prefixes) as u64 + partition.get_filter_bytes()
+        };
+        self.summaries.partitions.iter().map(count_bytes).sum()
+    }
+
+    pub fn estimate_summary_cost(&self) -> SummaryCost {
+        let partition_count = self.geometry.get_partition_count().max(1);
+        let bits_per_key = if partition_count == 1 { SMALL_RUN_BITS_PER_KEY } else { BITS_PER_KEY } as u64;
+        let prefix_bytes = self.geometry.get_page_count() * size_of::<u32>() as u64;
+        SummaryCost {
+            partition_count,
+            page_index_bytes: PARTITION_OVERHEAD_BYTES + prefix_bytes.div_ceil(partition_count),
+            filter_bytes: (self.row_count * bits_per_key).div_ceil(8 * partition_count).max(1),
+        }
+    }
+
+    /// Reads and verifies the stored summary of `partition`. If it is damaged, the error names only a part of the run.
+    pub(super) fn read_summary(
+        &self,
+        reader: &ExtentReader,
+        partition: u64,
+        needs_filter: bool,
+    ) -> Result<PartitionSummary, ReadError> {
+        let pages = self.geometry.get_partition_pages(partition);
+        let page_index_bytes = Geometry::get_page_index_bytes(pages.end - pages.start);
+        let start = self.geometry.locate_pages(pages).end;
+        let length = if !needs_filter {
+            page_index_bytes
+        } else if partition + 1 == self.geometry.get_partition_count() {
+            self.extent.length.saturating_sub(start)
+        } else {
+            self.geometry.get_summary_space_bytes()
+        };
+        let extent = Extent { position: self.extent.position + start, length, ..self.extent };
+        let bytes = reader.read_range(start, length).map_err(|error| ReadError { extent, ..error })?;
+        PartitionSummary::decode(&bytes, page_index_bytes as usize)
+            .ok_or_else(|| extent.describe_damage(DecodeError("the checksum of a key filter does not match")))
+    }
+
+    /// Builds the summary of `partition` from its pages.
+    fn compute_summary(&self, reader: &ExtentReader, partition: u64) -> Result<PartitionSummary, ReadError> {
+        let mut builder = SummaryBuilder::default();
+        let pages = self.read_pages(reader, self.geometry.get_partition_pages(partition))?;
+        for page in pages.chunks(self.geometry.page_bytes as usize) {
+            self.visit_page_rows(page, |row| builder.push_hash(row.hash))?;
+            builder.finish_page();
+        }
+        Ok(builder.finish_partition(&self.geometry, self.geometry.get_partition_count() == 1))
+    }
+}
+
+/// Changes which summaries of runs are resident, with a bounded number of bytes read.
+pub(crate) struct SummaryLoader<'a> {
+    disk: &'a Disk,
+    pacer: Pacer,
+    remaining_bytes: u64,
+    errors: Vec<ReadError>,
+}
+
+impl<'a> SummaryLoader<'a> {
+    pub fn new(disk: &'a Disk, pacer: Pacer, max_bytes: u64) -> Self {
+        Self { disk, pacer, remaining_bytes: max_bytes, errors: Vec::new() }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.remaining_bytes == 0
+    }
+
+    /// Returns the failed reads since the previous call.
+    pub fn take_errors(&mut self) -> Vec<ReadError> {
+        std::mem::take(&mut self.errors)
+    }
+
+    /// Returns the summaries of `run` with the residency `target`, or with less after an error or at the limit of bytes.
+    pub fn load_summaries(&mut self, run: &KeyRun, target: Residency) -> ResidentSummaries {
+        let kept = run.summaries.partitions.iter().take(target.page_index_count as usize);
+        let mut partitions: Vec<_> = kept.cloned().collect();
+        for partition in 0..target.page_index_count {
+            let needs_filter = partition < target.filter_count;
+            let position = partition as usize;
+            let is_resident = partitions.get(position).is_some_and(|summary| summary.filter.is_some() || !needs_filter);
+            if is_resident {
+                continue;
+            }
+            if self.is_exhausted() {
+                break;
+            }
+            match self.load_summary(run, partition, needs_filter) {
+                Ok(summary) if position < partitions.len() => partitions[position] = summary,
+                Ok(summary) => partitions.push(summary),
+                Err(error) => {
+                    self.errors.push(error);
+                    break;
+                }
+            }
+        }
+        partitions.iter_mut().skip(target.filter_count as usize).for_each(PartitionSummary::drop_filter);
+        ResidentSummaries { partitions: partitions.into() }
+    }
+
+    fn load_summary(
+        &mut self,
+        run: &KeyRun,
+        partition: u64,
+        needs_filter: bool,
+    ) -> Result<PartitionSummary, ReadError> {
+        let reader = ExtentReader::open_shared(self.disk, run.extent)?;
+        if run.geometry.has_stored_summaries() {
+            match run.read_summary(&reader, partition, needs_filter) {
+                Ok(summary) => {
+                    self.charge_read(summary.get_filter_bytes() + run.geometry.page_bytes);
+                    return Ok(summary);
+                }
+                Err(error) if error.is_damage => self.errors.push(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let bytes = run.geometry.locate_pages(run.geometry.get_partition_pages(partition));
+        self.charge_read(bytes.end - bytes.start);
+        let mut summary = run.compute_summary(&reader, partition)?;
+        if !needs_filter {
+            summary.drop_filter();
+        }
+        Ok(summary)
+    }
+
+    fn charge_read(&mut self, byte_count: u64) {
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+        self.pacer.reserve_bytes(self.disk, byte_count);
+    }
+}
