@@ -199,8 +199,8 @@ fn damaged_index_page_costs_only_the_keys_of_its_hashes() {
         assert_key_is_lost(node, 990, 990);
         let failed_count =
             (0..1000).filter(|number| read_offset(node, *number, ALL_VALUES) != Ok(Some(*number))).count();
-        // A page has 170 rows.
-        assert!((160..180).contains(&failed_count), "{failed_count}");
+        // A page has 13 or 14 rows, and the damaged block has a few more records.
+        assert!((13..=20).contains(&failed_count), "{failed_count}");
     }
 }
 
