@@ -36,6 +36,7 @@ struct Disk {
     restart_marker: Vec<u8>,
     capacity_bytes: Option<u64>,
     fails_next_flush: bool,
+    read_count: u64,
     /// The number of further changes that succeed.
     remaining_operation_count: Option<u64>,
 }
@@ -167,6 +168,11 @@ impl SimulatedFileSystem {
         lock(&self.disk).get_used_bytes()
     }
 
+    /// Returns the number of reads of files so far.
+    pub fn get_read_count(&self) -> u64 {
+        lock(&self.disk).read_count
+    }
+
     /// Copies the files as a running process sees them.
     pub fn save_image(&self) -> DiskImage {
         let disk = lock(&self.disk);
@@ -247,6 +253,7 @@ struct SimulatedFile {
 
 impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        lock(&self.disk).read_count += 1;
         let inode = lock(&self.inode);
         let bytes = inode.contents.get(position as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

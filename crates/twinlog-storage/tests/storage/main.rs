@@ -3,6 +3,7 @@
 mod catch_up;
 mod directory;
 mod disk_faults;
+mod key_index;
 mod lost_ranges;
 mod missing_files;
 mod model;

@@ -1,0 +1,140 @@
+//! The number of reads of a lookup, and its answers when filters are missing, damaged or not stored.
+
+use std::{sync::Arc, time::Duration};
+
+use twinlog_consensus::{BootId, MonotonicTime, NodeId};
+use twinlog_storage::{FormatVersion, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
+
+use crate::model::ModelLog;
+use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
+
+const KEY_COUNT: u64 = 10_000;
+const LOOKUP_COUNT: u64 = 1000;
+
+fn create_config(key_filter_bytes: u64) -> StorageConfig {
+    StorageConfig {
+        checkpoint_bytes: 1 << 20,
+        segment_bytes: 1 << 20,
+        key_filter_bytes: Some(key_filter_bytes),
+        index_page_bytes: 1 << 10,
+        scrub_interval: Duration::from_secs(600),
+        ..StorageConfig::new_for_simulation()
+    }
+}
+
+/// Opens the directory without raising its format version, and loads its filters.
+fn open_node(disk: &SimulatedFileSystem, config: StorageConfig) -> TestNode {
+    let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(1), random_seed: [0; 32] };
+    let (storage, recovery) = Storage::open(Arc::new(disk.clone()), config, options).unwrap();
+    let mut node = TestNode { storage, recovery, now: MonotonicTime(0), jobs: Vec::new(), events: Default::default() };
+    node.run_jobs();
+    node
+}
+
+/// Returns a disk with one run, in which each key has its number as its value.
+fn create_disk(format_version: FormatVersion) -> (SimulatedFileSystem, ModelLog) {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk, create_config(1 << 20));
+    node.storage.raise_format_version(format_version);
+    let mut log = node.create_group(GROUP);
+    for first_number in (0..KEY_COUNT).step_by(100) {
+        let create_record = |number: u64| (format_key(number), Some(number.to_string().into_bytes()));
+        let records: Vec<_> = (first_number..first_number + 100).map(create_record).collect();
+        node.commit_entry(GROUP, log.push_records(&records, None));
+    }
+    node.run_checkpoint();
+    (disk, log)
+}
+
+/// Checks the answers for `LOOKUP_COUNT` keys from `first_number`, and returns the number of file reads.
+fn count_lookup_reads(node: &mut TestNode, disk: &SimulatedFileSystem, first_number: u64) -> u64 {
+    let previous_read_count = disk.get_read_count();
+    for number in first_number..first_number + LOOKUP_COUNT {
+        let record = node.read_keys(GROUP, &[format_key(number)], ALL_VALUES).unwrap().remove(0);
+        assert_eq!(record.map(|record| record.value), (number < KEY_COUNT).then(|| number.to_string().into()));
+    }
+    disk.get_read_count() - previous_read_count
+}
+
+#[test]
+fn small_value_takes_one_read_and_an_absent_key_none() {
+    let (disk, _) = create_disk(FormatVersion::V2);
+    let mut node = open_node(&disk, create_config(1 << 20));
+    assert_eq!(count_lookup_reads(&mut node, &disk, 0), LOOKUP_COUNT);
+    let read_count = count_lookup_reads(&mut node, &disk, KEY_COUNT);
+    assert!(read_count <= LOOKUP_COUNT / 50, "read_count is {read_count}");
+}
+
+#[test]
+fn filters_beyond_the_memory_limit_cost_only_reads() {
+    let (disk, _) = create_disk(FormatVersion::V2);
+    // Without page indexes, with some of them, and with all of them and half of the filters.
+    for (key_filter_bytes, expected_read_counts) in [(0, 1200..4000), (5000, 1050..3000), (17_000, 300..700)] {
+        let mut node = open_node(&disk, create_config(key_filter_bytes));
+        assert!(node.get_metric("key_filter_bytes") <= key_filter_bytes * 11 / 10);
+        assert!(node.get_metric("key_filter_needed_bytes") > key_filter_bytes);
+        count_lookup_reads(&mut node, &disk, 0);
+        let read_count = count_lookup_reads(&mut node, &disk, KEY_COUNT);
+        assert!(expected_read_counts.contains(&read_count), "{read_count} reads with {key_filter_bytes} bytes");
+    }
+}
+
+#[test]
+fn runs_of_version_1_get_filters_and_are_rewritten_only_after_the_upgrade() {
+    let (disk, log) = create_disk(FormatVersion::V1);
+    let mut node = open_node(&disk, create_config(1 << 20));
+    let index_bytes = node.get_metric("key_index_bytes");
+    assert_eq!(index_bytes, KEY_COUNT * 24 + KEY_COUNT.div_ceil(170) * 4);
+    assert!(count_lookup_reads(&mut node, &disk, KEY_COUNT) <= LOOKUP_COUNT / 50);
+
+    node.storage.raise_format_version(FormatVersion::V2);
+    node.run_for(Duration::from_secs(5));
+    assert_ne!(node.get_metric("key_index_bytes"), index_bytes);
+    let mut node = open_node(&disk, create_config(1 << 20));
+    assert!(count_lookup_reads(&mut node, &disk, KEY_COUNT) <= LOOKUP_COUNT / 50);
+    node.verify_group(GROUP, &log);
+}
+
+/// Inverts a bit in the filter at the end of the only run.
+fn damage_filter(disk: &SimulatedFileSystem) {
+    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
+    let image = disk.save_image().0;
+    let (name, contents) = image.iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
+    assert!(disk.flip_bit(name, contents.iter().rposition(|byte| *byte != 0).unwrap() - 10));
+}
+
+#[test]
+fn damaged_filter_is_rebuilt_from_its_run() {
+    for is_found_by_scrub in [false, true] {
+        let (disk, log) = create_disk(FormatVersion::V2);
+        let mut node = open_node(&disk, create_config(1 << 20));
+        damage_filter(&disk);
+        if is_found_by_scrub {
+            node.run_for(Duration::from_secs(610));
+        } else {
+            node = open_node(&disk, create_config(1 << 20));
+        }
+        assert_eq!((node.get_metric("detected_damage"), node.get_metric("rewrites")), (1, 1));
+        node.verify_group(GROUP, &log);
+        node.run_for(Duration::from_secs(5));
+
+        let mut node = open_node(&disk, create_config(1 << 20));
+        assert!(count_lookup_reads(&mut node, &disk, KEY_COUNT) <= LOOKUP_COUNT / 50);
+        assert_eq!(node.get_metric("detected_damage"), 0);
+    }
+}
+
+#[test]
+fn checkpoint_caches_the_small_values_that_no_lookup_has_asked_for() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open_with_config(&disk, StorageConfig { key_cache_bytes: None, ..create_config(0) }, 0);
+    let mut log = node.create_group(GROUP);
+    for value_bytes in [5, 6, 100] {
+        node.commit_entry(GROUP, log.push_records(&[(format_key(1), Some(vec![b'1'; value_bytes]))], None));
+        node.run_checkpoint();
+        let previous_read_count = disk.get_read_count();
+        let record = node.read_keys(GROUP, &[format_key(1)], ALL_VALUES).unwrap().remove(0).unwrap();
+        assert_eq!(record.value.len(), value_bytes);
+        assert_eq!(disk.get_read_count() == previous_read_count, value_bytes < 100);
+    }
+}
