@@ -57,7 +57,12 @@ struct RunSearch<'a> {
 impl RunSearch<'_> {
     fn find_row(&mut self, hash: KeyHash) -> Result<Option<FoundRow>, ReadError> {
         // The hash can only be in `pages`, whose hashes lie in `low_hash..=high_hash`.
-        let mut pages = self.run.find_candidate_pages(hash).unwrap_or(0..self.run.geometry.get_page_count());
+        let candidate_pages = self.run.find_candidate_pages(hash);
+        if let Some(pages) = &candidate_pages {
+            // A further page has the hash only if its prefix equals that of another row.
+            self.load_page(pages.start)?;
+        }
+        let mut pages = candidate_pages.unwrap_or(0..self.run.geometry.get_page_count());
         let (mut low_hash, mut high_hash) = (0, u64::MAX);
         while !pages.is_empty() {
             let page_number = self.page_number.filter(|number| pages.contains(number)).unwrap_or_else(|| {
