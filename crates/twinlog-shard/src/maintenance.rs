@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, GroupId};
-use twinlog_storage::{ProducerId, RetentionLimits};
+use twinlog_state_machine::ProducerId;
+use twinlog_storage::RetentionLimits;
 
 use crate::Shard;
 use crate::group::Group;

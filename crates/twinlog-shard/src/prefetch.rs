@@ -4,7 +4,8 @@
 
 use twinlog_consensus::{GroupId, prefetch_value};
 use twinlog_proto::v1::{self as api, call::Request};
-use twinlog_storage::{CommitPrefetchStep, GroupLog, ProducerId};
+use twinlog_state_machine::ProducerId;
+use twinlog_storage::{CommitPrefetchStep, GroupLog};
 
 use crate::Shard;
 use crate::group::Group;

@@ -8,7 +8,8 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, Message, MessageBody};
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
-use twinlog_storage::{Command, DecodeError, compute_checksum};
+use twinlog_state_machine::Command;
+use twinlog_storage::{DecodeError, compute_checksum};
 
 use super::report::{LinkReport, read_version_number, split_off_tail};
 

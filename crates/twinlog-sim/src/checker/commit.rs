@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
 use twinlog_proto::v1::{AppendRequest, call::Request};
 use twinlog_proto::{format::FormatVersion, v1::Record};
-use twinlog_state_machine::iterate_records;
-use twinlog_storage::{Command, GroupLog, ProducerId, Storage, WriteSequence};
+use twinlog_state_machine::{Command, ProducerId, iterate_records};
+use twinlog_storage::{GroupLog, Storage, WriteSequence};
 
 use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, ages::Origin, read_operation_id};
 use crate::{

@@ -7,7 +7,7 @@ use twinlog_proto::v1::{
     AppendReply, AppendRequest, Error, ErrorCode, GetReply, GetRequest, ReadReply, ReadRequest, Record, call::Request,
     call_reply::Result as CallResult,
 };
-use twinlog_storage::ProducerId;
+use twinlog_state_machine::ProducerId;
 
 use super::idempotency::KeyBounds;
 use super::scan::{check_scan, is_cursor_out_of_range};

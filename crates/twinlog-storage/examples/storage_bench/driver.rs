@@ -14,10 +14,12 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{
     BootId, Entry, EntryPayload, Epoch, EpochStart, GroupId, LogIndex, MonotonicTime, NodeId, Pair, ReplicaId, Term,
 };
-use twinlog_state_machine::{CommandHeader, Fingerprint, RequestId, ResultRef};
+use twinlog_state_machine::{
+    CommandEncoder, CommandHeader, Fingerprint, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
+};
 use twinlog_storage::{
-    BACKGROUND_THREAD_COUNT, CommandEncoder, Event, FormatVersion, Job, JobResult, LOOKUP_THREAD_COUNT, Lane,
-    OpenOptions, ProducerId, ProducerTag, RealFileSystem, RecordRef, Storage, StorageConfig, WriteSequence,
+    BACKGROUND_THREAD_COUNT, Event, FormatVersion, Job, JobResult, LOOKUP_THREAD_COUNT, Lane, OpenOptions,
+    RealFileSystem, Storage, StorageConfig, WriteSequence,
 };
 
 const EPOCH: Epoch = Epoch { term: Term(1), subterm: twinlog_consensus::Subterm(0) };

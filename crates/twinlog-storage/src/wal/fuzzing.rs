@@ -52,7 +52,8 @@ mod tests {
     use super::*;
     use crate::disk::manifest::StoredReplica;
     use crate::wal::format::WalRecord;
-    use crate::{CommandEncoder, DiskStatus, FormatVersion, RecordRef};
+    use crate::{DiskStatus, FormatVersion};
+    use twinlog_state_machine::{CommandEncoder, RecordRef};
 
     const SAMPLE_RECORD_COUNT: usize = 9;
 

@@ -4,9 +4,10 @@ use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
+use twinlog_state_machine::{CommandEncoder, ProducerId, ProducerTag};
 use twinlog_storage::{
-    CommandEncoder, DiskStatus, FormatVersion, OfflineReader, OpenError, ProducerId, ProducerTag, RealFileSystem,
-    SimulatedFileSystem, StorageConfig, compute_checksum,
+    DiskStatus, FormatVersion, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
+    compute_checksum,
 };
 
 use crate::model::{ModelLog, create_header, create_result};

@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_state_machine::{Fingerprint, IndexKey, RequestId, ResultRef};
-use twinlog_storage::{
-    CommandEncoder, FileSystem, KeyDetail, ProducerId, ReadLimits, StorageConfig, StorageError, TransferOutcome,
-};
+use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef};
+use twinlog_storage::{FileSystem, KeyDetail, ReadLimits, StorageConfig, StorageError, TransferOutcome};
 
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key, format_value};
 use crate::node_pair::NodePair;

@@ -91,7 +91,7 @@ impl TestNode {
     pub fn trim_group(&mut self, group_id: GroupId, log: &mut ModelLog, before_offset: u64) {
         self.commit_entry(
             group_id,
-            log.push_command(twinlog_storage::CommandEncoder::default().encode_trim(before_offset)),
+            log.push_command(twinlog_state_machine::CommandEncoder::default().encode_trim(before_offset)),
         );
         self.run_for(Duration::from_secs(5));
     }

@@ -9,10 +9,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
-use twinlog_state_machine::{Fingerprint, RecordAttributes, RecordRef, RequestId};
+use twinlog_state_machine::{
+    CommandEncoder, Fingerprint, ProducerId, ProducerTag, RecordAttributes, RecordRef, RequestId,
+};
 use twinlog_storage::{
-    CommandEncoder, DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ProducerId, ProducerTag, ReadLimits,
-    SimulatedFileSystem, StorageConfig, StorageError, Ticket, WriteSequence,
+    DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ReadLimits, SimulatedFileSystem, StorageConfig,
+    StorageError, Ticket, WriteSequence,
 };
 
 use crate::model::{ModelLog, create_header, create_result};

@@ -6,7 +6,8 @@ use anyhow::{Context, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::json;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex};
-use twinlog_storage::{Command, OfflineReader, RealFileSystem, compute_checksum};
+use twinlog_state_machine::Command;
+use twinlog_storage::{OfflineReader, RealFileSystem, compute_checksum};
 
 use crate::arguments::OutputArguments;
 use crate::output::{convert_stdout_error, open_buffered_stdout};

@@ -7,7 +7,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
+use twinlog_consensus::{Entry, GroupId, LogIndex, NodeId};
+use twinlog_state_machine::verify_entry;
 
 use super::MAX_SILENT_TICK_COUNT;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
@@ -16,7 +17,7 @@ use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
-use crate::{Command, DecodeError, Event, FormatVersion, Lane, OpenMode, Storage, WriteSequence};
+use crate::{DecodeError, Event, FormatVersion, Lane, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -548,9 +549,7 @@ fn decode_chunk(chunk: &Chunk, entries: &mut Vec<Entry>) -> Result<(), DecodeErr
         if !(next_index..=last_allowed_index).contains(&entry.index) {
             return Err(DecodeError("the entries of a chunk are out of order"));
         }
-        if let EntryPayload::Command(bytes) = &entry.payload {
-            Command::verify(bytes)?;
-        }
+        verify_entry(&entry)?;
         next_index = entry.index.get_next();
         entries.push(entry);
     }
