@@ -50,6 +50,12 @@ impl Simulation {
     /// Lets another program take all but `free_bytes` of the node's disk.
     pub(crate) fn take_disk_space(&mut self, node_id: u32, free_bytes: u64) {
         let node = &self.nodes[node_id as usize];
+        let has_reserve =
+            node.file_system.list_files().is_ok_and(|files| files.iter().any(|(name, _)| name == "reserve"));
+        if node.disk_capacity_bytes.is_some() && !has_reserve {
+            // A program that also takes the released reserve leaves nothing to free space with, as documented.
+            return;
+        }
         let capacity_bytes = node.file_system.get_used_bytes() + free_bytes;
         self.set_disk_capacity(node_id, Some(capacity_bytes.min(node.disk_capacity_bytes.unwrap_or(u64::MAX))));
     }

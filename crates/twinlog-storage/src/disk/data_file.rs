@@ -100,6 +100,10 @@ impl<'a> DataWriter<'a> {
         self.extent_start = self.buffer.get_end_position();
     }
 
+    pub fn has_files(&self) -> bool {
+        !self.created_file_ids.is_empty()
+    }
+
     pub fn get_extent_length(&self) -> u64 {
         self.buffer.get_end_position() - self.extent_start
     }

@@ -9,6 +9,7 @@ use std::{io, time::Duration};
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
+use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
@@ -184,8 +185,9 @@ impl Storage {
 
         let written_bytes = self.checkpoint.written_bytes.clone();
         let format_version = self.format_version;
+        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let write = move |disk: &Disk| {
-            let result = write_captures(disk, format_version, &mut captures, &written_bytes);
+            let result = write_captures(disk, metadata_bytes, format_version, &mut captures, &written_bytes);
             (captures, result)
         };
         self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
@@ -226,6 +228,7 @@ impl Storage {
 
 fn write_captures(
     disk: &Disk,
+    metadata_bytes: u64,
     format_version: FormatVersion,
     captures: &mut [Capture],
     written_bytes: &AtomicU64,
@@ -242,5 +245,5 @@ fn write_captures(
         writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index(), update_cache)
     };
     let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;
-    writer.finish().map(|()| extensions)
+    finish_data_files(writer, metadata_bytes).map(|()| extensions)
 }

@@ -14,6 +14,7 @@ use super::rewrite_plans::{
     CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
     plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
+use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
 use crate::disk::layout::{Layout, LayoutWriter};
@@ -211,8 +212,9 @@ impl Storage {
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
         let format_version = self.format_version;
+        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let run = move |disk: &Disk| {
-            let result = run_batch(disk, format_version, &mut batch);
+            let result = run_batch(disk, metadata_bytes, format_version, &mut batch);
             (batch, result)
         };
         self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
@@ -289,6 +291,7 @@ impl Storage {
 
 fn run_batch(
     disk: &Disk,
+    metadata_bytes: u64,
     format_version: FormatVersion,
     batch: &mut [PlannedTask],
 ) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
@@ -307,5 +310,5 @@ fn run_batch(
         Err(JobError::Write(error)) => Err(error),
     };
     let outputs = batch.iter().map(run_task).collect::<io::Result<_>>()?;
-    writer.finish().map(|()| outputs)
+    finish_data_files(writer, metadata_bytes).map(|()| outputs)
 }

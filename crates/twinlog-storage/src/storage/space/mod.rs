@@ -13,6 +13,7 @@ use twinlog_consensus::MonotonicTime;
 pub(super) use self::file_selection::select_files_to_move;
 use super::Storage;
 use super::transfer::count_exclusive_bytes;
+use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, data_file, manifest, parse_file_number};
 use crate::timer::Timer;
 use crate::{FileSystem, GroupLog, Lane, PAGE_BYTES, StorageConfig};
@@ -100,6 +101,16 @@ impl SpaceMonitor {
         self.is_full && !self.can_borrow_bytes(0)
     }
 
+    /// Returns whether `byte_count` bytes can be written at all.
+    pub fn has_free_bytes(&self, byte_count: u64) -> bool {
+        self.get_unmeasured_bytes() + byte_count <= self.measurement.available_bytes
+    }
+
+    /// Returns the space that new data files must leave for the manifest that lists them, the node file and the WAL.
+    pub fn get_metadata_bytes(&self, config: &StorageConfig) -> u64 {
+        reserve_file::compute_size(config, 0, self.manifest_bytes)
+    }
+
     /// Returns whether `byte_count` bytes can be written without making the disk full.
     pub fn has_spare_bytes(&self, byte_count: u64) -> bool {
         self.get_spare_bytes_after(byte_count) >= 0
@@ -168,6 +179,18 @@ impl SpaceMonitor {
             .saturating_sub_unsigned(self.min_free_bytes)
             .saturating_sub_unsigned(needed_bytes)
     }
+}
+
+/// Makes the files of `writer` durable, unless they leave less than `metadata_bytes` free. Then no manifest could
+/// list them and free the files that they replace, so they are deleted.
+pub(super) fn finish_data_files(mut writer: LayoutWriter<'_>, metadata_bytes: u64) -> io::Result<()> {
+    writer.segments.close_file()?;
+    writer.runs.file.close_file()?;
+    let has_files = writer.segments.has_files() || writer.runs.file.has_files();
+    if has_files && writer.segments.disk.file_system.get_available_bytes()? < metadata_bytes {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    writer.finish()
 }
 
 fn clamp_to_signed(byte_count: u64) -> i64 {
@@ -289,7 +312,7 @@ impl Storage {
         } else if space.trial_write_at.is_some_and(|time| time <= self.now)
             && space.has_spare_bytes(space.get_margin_bytes())
         {
-            self.resize_reserve(target_bytes, space.get_margin_bytes().next_multiple_of(PAGE_BYTES as u64));
+            self.resize_reserve(target_bytes, space.get_margin_bytes().max(1).next_multiple_of(PAGE_BYTES as u64));
         } else {
             if !space.has_spare_bytes(space.get_margin_bytes()) {
                 // The measurement explains any failed write.
@@ -297,6 +320,8 @@ impl Storage {
             }
             if self.space.get_available_bytes() < target_bytes {
                 self.release_reserve();
+            } else if self.space.reserve_bytes.is_some_and(|bytes| bytes > target_bytes) {
+                self.resize_reserve(target_bytes, 0);
             }
         }
     }
@@ -317,7 +342,9 @@ impl Storage {
             match result {
                 Ok(()) => {
                     space.reserve_bytes = Some(size);
-                    space.trial_write_at.take_if(|time| Some(*time) == trial_write_at);
+                    if trial_bytes > 0 && space.trial_write_at == trial_write_at {
+                        space.trial_write_at = None;
+                    }
                     space.request_check();
                 }
                 Err(error) => {

@@ -20,7 +20,7 @@ struct Shortage {
     /// The end of the replica's log. Once that changes, the replica is catching up in another way.
     last_index: LogIndex,
     prefix_id: u64,
-    /// A lower bound of the bytes that a download of a snapshot with `prefix_id` writes.
+    /// The space below which a download of a snapshot with `prefix_id` is not tried again.
     min_bytes: u64,
 }
 
@@ -35,6 +35,12 @@ impl Admission {
     pub fn forget_group(&mut self, group_id: GroupId) {
         self.shortages.remove(&group_id);
         self.offered_start_offsets.remove(&group_id);
+    }
+
+    /// Returns what earlier attempts have shown about the size of `offer`.
+    fn get_min_bytes(&self, log: &GroupLog, offer: &Offer) -> u64 {
+        let shortage = self.get_shortage(log).filter(|shortage| shortage.prefix_id == offer.prefix.id);
+        shortage.map_or(0, |shortage| shortage.min_bytes)
     }
 
     fn get_shortage(&self, log: &GroupLog) -> Option<Shortage> {
@@ -110,15 +116,13 @@ impl Storage {
     /// Decides whether to download `offer` on top of `staged`.
     pub(super) fn admit_offer(&mut self, group_id: GroupId, offer: &Offer, start_offset: u64, staged: &Layout) -> bool {
         let Ok(log) = self.replicas.get_log(group_id) else { return false };
-        let shortage = self.transfers.admission.get_shortage(log);
-        if shortage.is_none() && self.space.can_store_bytes(0, 0) {
+        if !self.has_shortage(log) && self.space.can_store_bytes(0, 0) {
             return true;
         }
         if let Some(start) = offer.summary.get_last_epoch_start() {
             self.transfers.admission.offered_start_offsets.insert(group_id, (start.generation, start_offset));
         }
-        let min_bytes =
-            shortage.filter(|shortage| shortage.prefix_id == offer.prefix.id).map_or(0, |shortage| shortage.min_bytes);
+        let min_bytes = self.transfers.admission.get_min_bytes(log, offer);
         let staged_bytes = count_exclusive_bytes(staged, &log.stored.layout);
         let missing_bytes = min_bytes.saturating_sub(staged_bytes);
         // A download would keep the segments that it continues, and would compete with the compaction for space.
@@ -167,7 +171,11 @@ impl Storage {
             && let Some(staged) = &log.stored.staged
             && !self.can_stage_bytes(log, &staged.layout, download.get_unstaged_bytes(), receiver.get_buffered_bytes())
         {
-            let min_bytes = count_exclusive_bytes(&staged.layout, &log.stored.layout) + download.get_unstaged_bytes();
+            let received_bytes =
+                count_exclusive_bytes(&staged.layout, &log.stored.layout) + download.get_unstaged_bytes();
+            // Files take more than their extents, so a retry that fails at the same point must raise the bound too.
+            let previous_bytes = self.transfers.admission.get_min_bytes(log, offer);
+            let min_bytes = received_bytes.max(previous_bytes + previous_bytes / 4);
             self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
         }
     }

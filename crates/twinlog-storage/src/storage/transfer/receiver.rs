@@ -403,7 +403,10 @@ impl Storage {
             };
             self.send_message(confirmation.group_id, confirmation.peer, &message);
         }
-        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && self.space.can_borrow_bytes(0);
+        // A snapshot has its own, stricter limit. A repair must run on a full disk, because damage stops compaction.
+        let needed_bytes = self.transfers.receiver.buffered_bytes + self.disk.config.segment_bytes;
+        let has_disk_space = self.space.has_free_bytes(needed_bytes + self.space.get_metadata_bytes(&self.disk.config));
+        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && has_disk_space;
         if self.transfers.receiver.downloads.is_empty() {
             return self.transfers.receiver.peers.clear();
         }
