@@ -44,6 +44,9 @@ async fn wait_for_response(service: &Service, path: &str, expected_texts: &[&str
 async fn dead_processes_show_in_the_metrics_the_readiness_and_the_log() {
     let mut service = start_service().await;
     wait_for_response(&service, "/metrics", &["twinlog_cas_ready 1", "twinlog_cas_absent_peers 0"]).await;
+    let alert_words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let alerted_metrics: Vec<_> = alert_words.filter(|word| word.starts_with("twinlog_cas_")).collect();
+    wait_for_response(&service, "/metrics", &alerted_metrics).await;
     service.kill_process(1);
     wait_for_response(&service, "/metrics", &["twinlog_cas_ready 1", "twinlog_cas_absent_peers 1"]).await;
     wait_for_response(&service, "/readyz", &["200 OK"]).await;
