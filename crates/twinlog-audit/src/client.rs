@@ -91,10 +91,16 @@ impl Client {
             return Ok(());
         }
         for node in &metadata.nodes {
-            let connection = Connection { channel: create_channel(&node.client_address)?, batch_stream: None.into() };
-            self.connections.write().unwrap().entry(node.node_id).or_insert(Arc::new(connection));
+            self.add_connection(node.node_id, &node.client_address)?;
         }
         *self.metadata.write().unwrap() = metadata;
+        Ok(())
+    }
+
+    /// Makes `address` the destination of the routes that name `node_id`, unless they have one.
+    pub fn add_connection(&self, node_id: u32, address: &str) -> anyhow::Result<()> {
+        let connection = Connection { channel: create_channel(address)?, batch_stream: None.into() };
+        self.connections.write().unwrap().entry(node_id).or_insert(Arc::new(connection));
         Ok(())
     }
 
@@ -125,8 +131,9 @@ impl Client {
     }
 
     pub async fn send_append(&self, route: Route, id: u64, append: api::AppendRequest, timeout: Duration) -> Attempt {
+        let request = Request::Append { id, min_copies: append.min_copies };
         let message = api::AppendRequest { no_forward: route.no_forward, ..append };
-        self.send_call(route, Request::Append { id }, WireRequest::Append(message), timeout).await
+        self.send_call(route, request, WireRequest::Append(message), timeout).await
     }
 
     pub async fn send_get(&self, route: Route, group: u32, keys: Vec<String>, timeout: Duration) -> Attempt {
@@ -143,7 +150,8 @@ impl Client {
         read: api::ReadRequest,
         timeout: Duration,
     ) -> Attempt {
-        let request = Request::Read { source, from_offset: read.from_offset, max_records: read.max_records };
+        let api::ReadRequest { from_offset, max_records, max_bytes, .. } = read;
+        let request = Request::Read { source, from_offset, max_records, max_bytes };
         let message = api::ReadRequest { no_forward: route.no_forward, ..read };
         self.send_call(route, request, WireRequest::Read(message), timeout).await
     }
@@ -154,19 +162,30 @@ impl Client {
             .await
     }
 
+    /// Sends a call of the service `Log` without recording it.
+    pub async fn send_message(
+        &self,
+        route: Route,
+        message: WireRequest,
+        timeout: Duration,
+    ) -> Result<WireReply, Status> {
+        let connection = self.get_connection(route.node_id);
+        if route.uses_batch {
+            connection.call_batch(self.next_call_id.fetch_add(1, Ordering::Relaxed), message, timeout).await
+        } else {
+            limit_duration(timeout, connection.call_unary(message, timeout)).await
+        }
+    }
+
     async fn send_call(&self, route: Route, request: Request, message: WireRequest, timeout: Duration) -> Attempt {
         let (group, generation) = get_group_and_generation(&message);
-        let connection = self.get_connection(route.node_id);
         let start_us = self.recorder.get_time_us();
         let result = match (&request, message) {
             (Request::Read { source: ReadSource::Replica, .. }, WireRequest::Read(read)) => {
-                let mut admin = AdminClient::new(connection.channel.clone());
+                let mut admin = AdminClient::new(self.get_connection(route.node_id).channel.clone());
                 limit_duration(timeout, admin.read_replica(read)).await.map(|reply| WireReply::Read(reply.into_inner()))
             }
-            (_, message) if route.uses_batch => {
-                connection.call_batch(self.next_call_id.fetch_add(1, Ordering::Relaxed), message, timeout).await
-            }
-            (_, message) => limit_duration(timeout, connection.call_unary(message, timeout)).await,
+            (_, message) => self.send_message(route, message, timeout).await,
         };
         let end_us = self.recorder.get_time_us();
         let reply = result.map_err(|status| convert_status(&status)).and_then(convert_reply);

@@ -5,7 +5,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::{self, call::Request as WireRequest, call_reply::Result as WireReply, condition::Kind};
 use crate::history::{
-    Acknowledgement, Append, Body, Condition, ErrorCode, Failure, Mutation, Page, ProducerTag, Record, Success,
+    Acknowledgement, Append, Attributes, Body, Condition, ErrorCode, Failure, Mutation, Page, ProducerTag, Record,
+    Success,
 };
 
 /// Longer keys and values are recorded as their first bytes, their length and their hash.
@@ -16,6 +17,11 @@ fn compute_digest(bytes: &[u8]) -> String {
         return bytes.escape_ascii().to_string();
     }
     format!("{}#{}#{:016x}", bytes[..DIGEST_PREFIX_BYTES].escape_ascii(), bytes.len(), xxh3_64(bytes))
+}
+
+fn convert_attributes(headers: &[api::Header], expires: bool) -> Attributes {
+    let headers = headers.iter().map(|header| (header.key.clone(), compute_digest(&header.value)));
+    Attributes { headers: headers.collect(), expires }
 }
 
 pub fn convert_append(id: u64, request: &api::AppendRequest) -> Append {
@@ -37,15 +43,15 @@ pub fn convert_append(id: u64, request: &api::AppendRequest) -> Append {
     Append {
         id,
         group: request.group(),
-        generation: request.generation,
         mutations: mutations.collect(),
+        attributes: request.records.iter().map(|record| convert_attributes(&record.headers, record.expires)).collect(),
         conditions: conditions.collect(),
         producer: (!request.producer_id.is_empty()).then(|| ProducerTag {
             producer_id: request.producer_id.clone(),
             sequence: request.sequence,
             after_sequence: request.after_sequence,
         }),
-        min_copies: request.min_copies,
+        idempotency_key: (!request.idempotency_key.is_empty()).then(|| compute_digest(&request.idempotency_key)),
     }
 }
 
@@ -61,8 +67,17 @@ pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
 }
 
 fn convert_record(record: api::Record) -> Record {
-    let (key, value) = (compute_digest(&record.key), compute_digest(&record.value));
-    Record { offset: record.offset, key, value, tombstone: record.tombstone }
+    Record {
+        offset: record.offset,
+        key: compute_digest(&record.key),
+        value: compute_digest(&record.value),
+        tombstone: record.tombstone,
+        attributes: convert_attributes(&record.headers, record.expires),
+        timestamp: record.timestamp,
+        last_in_append: record.last_in_append,
+        delta: record.delta,
+        previous_offset: record.previous_offset,
+    }
 }
 
 pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
@@ -75,13 +90,16 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
             let records = results.into_iter().map(|result| result.record.map(convert_record)).collect();
             (header, Body::Get { records, end_offset })
         }
-        WireReply::Read(api::ReadReply { header, records, end_offset, two_copy_offset, start_offset, .. }) => {
-            let records = records.into_iter().map(convert_record).collect();
-            (header, Body::Read(Page { records, start_offset, end_offset, two_copy_offset }))
+        WireReply::Read(reply) => {
+            let api::ReadReply { start_offset, end_offset, two_copy_offset, incomplete, starts_inside_append, .. } =
+                reply;
+            let records = reply.records.into_iter().map(convert_record).collect();
+            let page = Page { records, start_offset, end_offset, two_copy_offset, incomplete, starts_inside_append };
+            (reply.header, Body::Read(page))
         }
-        WireReply::Scan(_) => {
-            let message = "the reply is a page of a scan, but the audit sends none".to_owned();
-            return Err(convert_error(api::Error { message, ..Default::default() }));
+        WireReply::Scan(api::ScanReply { header, records, start_offset, end_offset, two_copy_offset, .. }) => {
+            let records = records.into_iter().map(convert_record).collect();
+            (header, Body::Scan(Page { records, start_offset, end_offset, two_copy_offset, ..Default::default() }))
         }
         WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
     };
@@ -95,6 +113,7 @@ fn convert_error(error: api::Error) -> Failure {
         code: error.code(),
         is_not_applied: error.outcome() == api::Outcome::NotApplied,
         logged: error.logged,
+        deduplicated: error.deduplicated,
         failed_index: error.failed_index,
         message: error.message,
     }
@@ -108,6 +127,7 @@ pub fn convert_status(status: &tonic::Status) -> Failure {
         code: ErrorCode::Unspecified,
         is_not_applied: false,
         logged: false,
+        deduplicated: false,
         failed_index: 0,
         message: String::new(),
     };

@@ -1,8 +1,10 @@
-//! After the load: writes once with two copies, then reads every key, the whole log, and each replica's copy.
+//! After the load: repeats earlier appends, writes once with two copies, and then reads every key, the whole log, and
+//! each replica's copy.
 
 use std::time::Duration;
 
 use futures::StreamExt;
+use rand::prelude::*;
 use tokio::time::Instant;
 
 use crate::api::ReadRequest;
@@ -12,6 +14,7 @@ use crate::load::{Group, Load};
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const CONCURRENT_GROUPS: usize = 32;
+const REPEAT_COUNT: usize = 100;
 
 /// Records the final reads. The checker reports each group that has not completed them within `timeout`.
 pub async fn record_final_reads(load: &Load, timeout: Duration) {
@@ -46,11 +49,18 @@ async fn read_group(load: &Load, group: &Group, deadline: Instant) -> Option<()>
     };
     // The first get tells the append the current generation.
     retry_until(deadline, &node_ids, &get_end_offset).await?;
+    let mut rng = StdRng::seed_from_u64(group.id.into());
+    for _ in (0..REPEAT_COUNT).take_while(|_| Instant::now() < deadline) {
+        load.repeat_earlier_append(group, &mut rng).await;
+    }
     let append_record = async |route| {
         load.send_append(group, &load.prepare_two_copy_append(group), route, CALL_TIMEOUT).await.reply.ok()
     };
     retry_until(deadline, &node_ids, append_record).await;
     let end_offset = retry_until(deadline, &node_ids, &get_end_offset).await?;
+    while load.run_scan(group, &mut rng).await.is_none() && Instant::now() < deadline {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
 
     let sources = [
         (ReadSource::Read, &node_ids[..]),

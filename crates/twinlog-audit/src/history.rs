@@ -7,14 +7,14 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use crate::api::ErrorCode;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Everything that the checker knows about a run.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct Setup {
     pub run_id: String,
     /// True if nothing else writes to or trims the groups.
     pub is_exclusive: bool,
+    /// The client's wall clock before the load.
+    pub start_unix_ms: u64,
     pub groups: Vec<GroupStart>,
 }
 
@@ -78,17 +80,25 @@ pub enum Event {
     },
 }
 
-/// An append request.
+/// The fields of an append request that a repeat must not change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub id: u64,
     pub group: u32,
-    pub generation: u64,
     /// At least one is a [`Mutation::Put`], whose value identifies the request in the log.
     pub mutations: Vec<Mutation>,
+    /// One for each mutation.
+    pub attributes: Vec<Attributes>,
     pub conditions: Vec<Condition>,
     pub producer: Option<ProducerTag>,
-    pub min_copies: u32,
+    pub idempotency_key: Option<String>,
+}
+
+/// The fields of a record that are stored as they were sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub headers: Vec<(String, String)>,
+    pub expires: bool,
 }
 
 /// One record of an append.
@@ -133,7 +143,7 @@ pub struct Route {
     pub no_forward: bool,
 }
 
-/// One call and its reply, or one reply of a subscription.
+/// One call and its reply, one reply of a subscription, or a scan from its first page to its last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub group: u32,
@@ -149,9 +159,10 @@ pub struct Attempt {
 /// What a call asked for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Append { id: u64 },
+    Append { id: u64, min_copies: u32 },
     Get { keys: Vec<String> },
-    Read { source: ReadSource, from_offset: u64, max_records: u32 },
+    Read { source: ReadSource, from_offset: u64, max_records: u32, max_bytes: u32 },
+    Scan { prefix: String },
     Trim { before_offset: u64 },
 }
 
@@ -180,9 +191,16 @@ pub struct Success {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Append(Acknowledgement),
-    Get { records: Vec<Option<Record>>, end_offset: u64 },
+    Get {
+        records: Vec<Option<Record>>,
+        end_offset: u64,
+    },
     Read(Page),
-    Trim { start_offset: u64 },
+    /// The records of all pages, with the offsets of the last one.
+    Scan(Page),
+    Trim {
+        start_offset: u64,
+    },
 }
 
 /// The reply to an append.
@@ -195,21 +213,28 @@ pub struct Acknowledgement {
 }
 
 /// The reply to a read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     pub records: Vec<Record>,
     pub start_offset: u64,
     pub end_offset: u64,
     pub two_copy_offset: u64,
+    pub incomplete: bool,
+    pub starts_inside_append: bool,
 }
 
 /// A committed record. A long key or value is stored as a digest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub offset: u64,
     pub key: String,
     pub value: String,
     pub tombstone: bool,
+    pub attributes: Attributes,
+    pub timestamp: u64,
+    pub last_in_append: bool,
+    pub delta: Option<i64>,
+    pub previous_offset: Option<u64>,
 }
 
 /// An error reply.
@@ -219,6 +244,7 @@ pub struct Failure {
     pub code: ErrorCode,
     pub is_not_applied: bool,
     pub logged: bool,
+    pub deduplicated: bool,
     pub failed_index: u32,
     pub message: String,
 }
@@ -243,12 +269,26 @@ pub enum Expectation {
     Progress,
     /// Each flush of these nodes takes at least `delay_us`.
     SlowFlush { node_ids: Vec<u32>, delay_us: u64 },
+    /// The process that the routes call `node_id` is a copy of a node. It must refuse every call, of any kind.
+    InactiveProcess { node_id: u32 },
 }
 
 impl Setup {
     /// Creates a setup of the current format version.
     pub fn new(run_id: String, is_exclusive: bool, groups: Vec<GroupStart>) -> Self {
-        Self { format_version: FORMAT_VERSION, run_id, is_exclusive, groups }
+        let start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { format_version: FORMAT_VERSION, run_id, is_exclusive, start_unix_ms, groups }
+    }
+}
+
+impl Append {
+    /// Returns the idempotency key with sequence 0, or the producer ID with its sequence.
+    pub fn get_identity(&self) -> Option<(&str, u64)> {
+        match (&self.idempotency_key, &self.producer) {
+            (Some(idempotency_key), _) => Some((idempotency_key, 0)),
+            (None, Some(tag)) => Some((&tag.producer_id, tag.sequence)),
+            (None, None) => None,
+        }
     }
 }
 
@@ -276,6 +316,11 @@ impl Attempt {
     /// Returns the code of an error reply.
     pub fn get_error_code(&self) -> Option<ErrorCode> {
         self.reply.as_ref().err().map(|failure| failure.code)
+    }
+
+    /// Returns true if the reply is the permanent refusal of the request.
+    pub fn is_logged_refusal(&self) -> bool {
+        self.reply.as_ref().is_err_and(|failure| failure.logged)
     }
 
     /// Returns true if the reply says that this attempt changed nothing and never will.

@@ -21,6 +21,9 @@ pub struct Process {
     pub pid: Option<u32>,
     pub data_dir: PathBuf,
     pub log_file: PathBuf,
+    pub marker_file: Option<PathBuf>,
+    /// The program and its arguments.
+    pub command: Vec<String>,
 }
 
 impl Layout {

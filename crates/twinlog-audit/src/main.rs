@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum, value_parser};
+use futures::{StreamExt, TryStreamExt};
 use rand::prelude::*;
 use twinlog_audit::check::check_history;
 use twinlog_audit::history::History;
@@ -64,6 +65,12 @@ struct LocalArguments {
     /// The number of scenarios for each seed
     #[arg(long, default_value_t = 10)]
     scenario_count: usize,
+    /// Instead of drawing scenarios, divide all of them among the seeds
+    #[arg(long, conflicts_with = "scenario_count")]
+    every_scenario: bool,
+    /// The number of clusters that run at once
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    parallel: u16,
     /// The scenarios to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
@@ -113,15 +120,24 @@ fn report_history(label: &str, history: &History) -> bool {
     violations.is_empty()
 }
 
+fn choose_scenarios(arguments: &LocalArguments, seed: u64, rng: &mut StdRng) -> Vec<Scenario> {
+    let candidates = if arguments.scenarios.is_empty() { Scenario::value_variants() } else { &arguments.scenarios };
+    if !arguments.every_scenario {
+        return (0..arguments.scenario_count).map(|_| candidates[rng.random_range(0..candidates.len())]).collect();
+    }
+    let mut scenarios = candidates.to_vec();
+    scenarios.shuffle(&mut StdRng::seed_from_u64(arguments.load.seed));
+    scenarios.into_iter().skip((seed - arguments.load.seed) as usize).step_by(arguments.seed_count).collect()
+}
+
 async fn run_local_seed(arguments: &LocalArguments, seed: u64) -> anyhow::Result<bool> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let candidates = if arguments.scenarios.is_empty() { Scenario::value_variants() } else { &arguments.scenarios };
     let optional_settings = OPTIONAL_SETTINGS.into_iter().filter(|_| rng.random()).map(str::to_owned);
     let local = LocalOptions {
         program: arguments.program.clone(),
         settings: optional_settings.chain(arguments.set.iter().cloned()).collect(),
         node_count: 2 * rng.random_range(1..=3),
-        scenarios: (0..arguments.scenario_count).map(|_| candidates[rng.random_range(0..candidates.len())]).collect(),
+        scenarios: choose_scenarios(arguments, seed, &mut rng),
         max_hold: Duration::from_millis(1500),
     };
     let parent = &arguments.output_directory;
@@ -129,13 +145,17 @@ async fn run_local_seed(arguments: &LocalArguments, seed: u64) -> anyhow::Result
         .with_context(|| format!("cannot create a directory in {parent:?}"))?;
     let history =
         record_local_run(&directory.path().join("cluster"), &local, &arguments.load.create_options(seed)).await?;
-    let has_passed = report_history(&format!("seed {seed}"), &history);
-    if !has_passed {
-        let directory = directory.keep();
-        history.write_file(&directory.join("history.jsonl"))?;
-        println!("  kept {directory:?}");
-    }
-    Ok(has_passed)
+    // The check must not delay the faults of the other seeds.
+    let check = tokio::task::spawn_blocking(move || {
+        let has_passed = report_history(&format!("seed {seed}"), &history);
+        if !has_passed {
+            let directory = directory.keep();
+            history.write_file(&directory.join("history.jsonl"))?;
+            println!("  kept {directory:?}");
+        }
+        Ok(has_passed)
+    });
+    check.await?
 }
 
 async fn run_remote(arguments: &RemoteArguments) -> anyhow::Result<bool> {
@@ -150,11 +170,10 @@ async fn run_remote(arguments: &RemoteArguments) -> anyhow::Result<bool> {
 async fn run_command(command: Command) -> anyhow::Result<bool> {
     match command {
         Command::Local(arguments) => {
-            let mut has_passed = true;
-            for seed in (arguments.load.seed..).take(arguments.seed_count) {
-                has_passed &= run_local_seed(&arguments, seed).await?;
-            }
-            Ok(has_passed)
+            let seeds = futures::stream::iter(arguments.load.seed..).take(arguments.seed_count);
+            let results =
+                seeds.map(|seed| run_local_seed(&arguments, seed)).buffer_unordered(arguments.parallel.into());
+            Ok(!results.try_collect::<Vec<_>>().await?.contains(&false))
         }
         Command::Remote(arguments) => run_remote(&arguments).await,
         Command::Check { history } => {
@@ -163,7 +182,7 @@ async fn run_command(command: Command) -> anyhow::Result<bool> {
     }
 }
 
-#[tokio::main(worker_threads = 2)]
+#[tokio::main(worker_threads = 4)]
 async fn main() -> ExitCode {
     // On SIGINT the run is dropped, which stops its local cluster.
     let result = tokio::select! {

@@ -11,10 +11,12 @@ pub fn count_outcomes(history: &History) -> BTreeMap<String, u64> {
     for event in &history.events {
         match event {
             Event::Attempt(attempt) => match (&attempt.request, attempt.reply.as_ref().map(|success| &success.body)) {
+                (_, Err(failure)) if failure.deduplicated => count_outcome("refusal.deduplicated"),
                 (_, Err(failure)) => count_outcome(&format!("error.{:?}", failure.code)),
                 (_, Ok(Body::Append(reply))) if reply.deduplicated => count_outcome("append.deduplicated"),
                 (_, Ok(Body::Append(reply))) => count_outcome(&format!("append.copies_{}", reply.copies)),
                 (Request::Read { source, .. }, _) => count_outcome(&format!("{source:?}").to_lowercase()),
+                (Request::Scan { .. }, _) => count_outcome("scan"),
                 (Request::Trim { .. }, _) => count_outcome("trim"),
                 _ => count_outcome("get"),
             },

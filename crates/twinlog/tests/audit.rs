@@ -30,8 +30,19 @@ async fn audit_scenarios(seed: u64, node_count: u32, scenarios: &[Scenario]) {
         panic!("seed {seed}: {}\nThe history and the logs are in {directory:?}", violations.join("\n"));
     }
     let counts = count_outcomes(&history);
-    for outcome in ["append.copies_1", "append.copies_2", "get", "read", "subscribe", "error.ConditionFailed", "window"]
-    {
+    for outcome in [
+        "append.copies_1",
+        "append.copies_2",
+        "get",
+        "read",
+        "subscribe",
+        "error.ConditionFailed",
+        "window",
+        "scan",
+        "append.deduplicated",
+        "refusal.deduplicated",
+        "error.IdempotencyMismatch",
+    ] {
         assert!(counts.contains_key(outcome), "the history has no {outcome}: {counts:?}");
     }
     assert_moved_write_is_rejected(history);
@@ -58,5 +69,14 @@ async fn promises_hold_in_every_scenario() {
         audit_scenarios(2, 2, &[NodeOutage, StaleReplicaFirst, TotalOutage, SlowDisk, DiskError, RackCut]),
         audit_scenarios(3, 2, &[DiskLoss, SurvivorLoss, Corruption, WitnessDiskLoss]),
         audit_scenarios(4, 4, &[Overlap, StoreLoss, NodeReplacement, RackCut]),
+    );
+}
+
+#[tokio::test]
+async fn promises_hold_on_old_copied_and_incomplete_directories() {
+    tokio::join!(
+        audit_scenarios(5, 2, &[OldSurvivorDisks, CopiedNode]),
+        audit_scenarios(6, 2, &[OldPairDisks, WitnessMajorityLoss]),
+        audit_scenarios(7, 2, &[StoreRollback, FileLoss]),
     );
 }

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use super::log::Refusal;
+use super::log::{Bounds, Refusal};
 use super::{Check, Generation, GroupHistory, Report, SentAppend};
-use crate::history::{Attempt, ErrorCode, Failure};
+use crate::history::{Append, Attempt, Condition, ErrorCode, Failure, Mutation};
 
 pub fn check_appends(group: &GroupHistory, generation: &Generation, is_last_generation: bool, report: &mut Report) {
     for sent in group.appends.values() {
@@ -14,14 +14,25 @@ pub fn check_appends(group: &GroupHistory, generation: &Generation, is_last_gene
         for attempt in &sent.attempts {
             check_acknowledgement(sent, attempt, generation, is_last_generation, report);
         }
-        if sent.append.generation == generation.number {
-            check_single_outcome(sent, report);
-            for attempt in &sent.attempts {
-                check_refusal(group, sent, attempt, generation, report);
-            }
+        check_single_outcome(sent, generation, report);
+        for attempt in sent.iterate_attempts(generation.number) {
+            check_refusal(group, sent, attempt, generation, report);
         }
     }
     check_sequence_order(group, generation, report);
+}
+
+/// Returns the keys whose state `append` depends on.
+fn iterate_read_keys(append: &Append) -> impl Iterator<Item = &String> {
+    let condition_keys = append.conditions.iter().filter_map(|condition| match condition {
+        Condition::KeyVersion { key, .. } | Condition::KeyAbsent { key } => Some(key),
+        Condition::NextOffset(_) => None,
+    });
+    let balance_keys = append.mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Add { key, .. } => Some(key),
+        Mutation::Put { .. } | Mutation::Delete { .. } => None,
+    });
+    condition_keys.chain(balance_keys)
 }
 
 fn check_applied_append(sent: &SentAppend, first_offset: u64, generation: &Generation, report: &mut Report) {
@@ -29,8 +40,7 @@ fn check_applied_append(sent: &SentAppend, first_offset: u64, generation: &Gener
     let mut reject = |check, reason: &str| {
         report.add_violation(check, format!("the append at offset {first_offset} {reason}: {append:?}"));
     };
-    let has_logged_refusal = append.generation == generation.number
-        && sent.attempts.iter().any(|attempt| attempt.reply.as_ref().is_err_and(|failure| failure.logged));
+    let has_logged_refusal = sent.iterate_attempts(generation.number).any(Attempt::is_logged_refusal);
     match sent.get_effective_start_us().filter(|_| !has_logged_refusal) {
         None => reject(Check::NotApplied, "was reported as not applied"),
         Some(start_us) if first_offset < generation.timeline.get_minimum_position(start_us) => {
@@ -38,15 +48,21 @@ fn check_applied_append(sent: &SentAppend, first_offset: u64, generation: &Gener
         }
         Some(_) => {}
     }
-    match log.evaluate_append(append, first_offset) {
-        Err(refusal) => reject(Check::Conditions, &format!("had to be refused with {refusal:?}")),
-        Ok((expected_records, _)) => {
-            for expected in &expected_records {
-                if let Some(actual) = log.get_record(expected.offset).filter(|actual| *actual != expected) {
-                    reject(Check::Atomicity, &format!("has {actual:?}, expected {expected:?}"));
-                }
-            }
-        }
+    let acknowledgements = sent.iterate_attempts(generation.number).filter(|attempt| attempt.reply.is_ok());
+    let end_us = acknowledgements.map(|attempt| attempt.end_us).min().unwrap_or(u64::MAX);
+    let start_offsets = generation.timeline.get_start_offset_range(sent.get_effective_start_us().unwrap_or(0), end_us);
+    let find_defect = |bounds| match log.evaluate_append(append, bounds) {
+        Err(refusal) => Some((Check::Conditions, format!("had to be refused with {refusal:?} at {bounds:?}"))),
+        Ok(expected_records) => expected_records.iter().find_map(|expected| {
+            let actual = log.get_record(expected.offset).filter(|actual| *actual != expected)?;
+            Some((Check::Atomicity, format!("has {actual:?}, expected {expected:?} at {bounds:?}")))
+        }),
+    };
+    // The append is correct if one of the possible states leaves no defect.
+    let defects: Option<Vec<_>> =
+        log.list_bounds(iterate_read_keys(append), start_offsets, first_offset).into_iter().map(find_defect).collect();
+    for (check, reason) in defects.unwrap_or_default() {
+        reject(check, &reason);
     }
 }
 
@@ -73,15 +89,19 @@ fn check_acknowledgement(
         let reason =
             format!("generation {number} is known up to offset {end_offset}, and has the append at {actual_offset:?}");
         report.reject_attempt(Check::Durability, attempt, &reason);
-    } else if let Ok((_, expected_balances)) = log.evaluate_append(sent.append, first_offset)
-        && expected_balances != acknowledgement.balances
-    {
+        return;
+    }
+    let mutations = sent.append.mutations.iter().zip(first_offset..);
+    let add_offsets = mutations.filter(|(mutation, _)| matches!(mutation, Mutation::Add { .. }));
+    let expected_balances: Vec<i64> =
+        add_offsets.filter_map(|(_, offset)| log.get_record(offset)?.value.parse().ok()).collect();
+    if expected_balances != acknowledgement.balances {
         report.reject_attempt(Check::Conditions, attempt, &format!("expected the balances {expected_balances:?}"));
     }
 }
 
-fn check_single_outcome(sent: &SentAppend, report: &mut Report) {
-    let outcomes = sent.attempts.iter().filter_map(|attempt| match &attempt.reply {
+fn check_single_outcome(sent: &SentAppend, generation: &Generation, report: &mut Report) {
+    let outcomes = sent.iterate_attempts(generation.number).filter_map(|attempt| match &attempt.reply {
         Ok(_) => Some((attempt, Ok(attempt.get_acknowledgement()?.first_offset))),
         Err(failure) => failure.logged.then_some((attempt, Err((failure.code, failure.failed_index)))),
     });
@@ -90,8 +110,11 @@ fn check_single_outcome(sent: &SentAppend, report: &mut Report) {
         return;
     };
     for (attempt, outcome) in &outcomes {
-        let is_unmarked_repeat = attempt.start_us > first_attempt.end_us
-            && attempt.get_acknowledgement().is_some_and(|acknowledgement| !acknowledgement.deduplicated);
+        let is_marked = match &attempt.reply {
+            Ok(_) => attempt.get_acknowledgement().is_some_and(|acknowledgement| acknowledgement.deduplicated),
+            Err(failure) => failure.deduplicated,
+        };
+        let is_unmarked_repeat = attempt.start_us > first_attempt.end_us && !is_marked;
         if outcome != first_outcome || is_unmarked_repeat {
             report.reject_attempt(
                 Check::Deduplication,
@@ -120,19 +143,23 @@ fn check_refusal(
     else {
         return;
     };
-    if logged != sent.append.producer.is_some() {
+    if logged != sent.append.get_identity().is_some() {
         report.reject_attempt(
             Check::Deduplication,
             attempt,
-            "a refusal must be logged if and only if it has a producer ID",
+            "a refusal must be logged if and only if it has an idempotency key or a producer ID",
         );
     }
     let (log, timeline) = (&generation.log, &generation.timeline);
     let start_us = sent.get_first_start_us().filter(|_| logged).unwrap_or(attempt.start_us);
     let positions = timeline.get_minimum_position(start_us)..=timeline.get_maximum_position(attempt.end_us);
-    let is_justified = |position: u64| match sent.append.conditions.get(failed_index as usize) {
-        Some(condition) if code == ConditionFailed => !log.is_condition_met(condition, position),
-        _ => log.evaluate_append(sent.append, position).err() == Some(Refusal { code, failed_index }),
+    let is_refused = |bounds: Bounds| match sent.append.conditions.get(failed_index as usize) {
+        Some(condition) if code == ConditionFailed => !log.is_condition_met(condition, bounds),
+        _ => log.evaluate_append(sent.append, bounds).err() == Some(Refusal { code, failed_index }),
+    };
+    let is_justified = |position| {
+        let start_offsets = timeline.get_start_offset_range(start_us, attempt.end_us);
+        log.list_bounds(iterate_read_keys(sent.append), start_offsets, position).into_iter().any(is_refused)
     };
     let is_fully_known = *positions.end() <= log.get_end_offset();
     if is_fully_known

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::{Check, GroupHistory, Report};
-use crate::history::{Body, Event, ReadSource, Request};
+use super::{Check, GroupHistory, Report, SentAppend};
+use crate::history::{Attempt, Body, Event, ReadSource, Request};
 
 pub fn check_final_state(group: &GroupHistory, events: &[Event], report: &mut Report) {
     let start_us =
@@ -23,7 +23,12 @@ pub fn check_final_state(group: &GroupHistory, events: &[Event], report: &mut Re
 fn check_final_reads(group: &GroupHistory, start_us: u64) -> Result<(), String> {
     let attempts = || group.attempts.iter().filter(|attempt| attempt.start_us >= start_us);
     let last_error = attempts().rev().find_map(|attempt| attempt.reply.as_ref().err().map(|failure| &failure.message));
-    if !attempts().any(|attempt| attempt.get_acknowledgement().is_some_and(|reply| reply.copies == 2)) {
+    let is_new_with_two_copies = |attempt: &&Attempt| {
+        let Request::Append { id, .. } = attempt.request else { return false };
+        let is_new = group.appends.get(&id).and_then(SentAppend::get_first_start_us) >= Some(start_us);
+        is_new && attempt.get_acknowledgement().is_some_and(|reply| reply.copies == 2)
+    };
+    if !attempts().any(is_new_with_two_copies) {
         return Err(format!("no append got two copies after the faults; last error: {last_error:?}"));
     }
     let end_offsets = attempts().filter_map(|attempt| match attempt.get_body() {
@@ -32,6 +37,9 @@ fn check_final_reads(group: &GroupHistory, start_us: u64) -> Result<(), String> 
     });
     let end_offset =
         end_offsets.max().ok_or(format!("no get succeeded after the faults; last error: {last_error:?}"))?;
+    if !attempts().any(|attempt| matches!(attempt.get_body(), Some(Body::Scan(_)))) {
+        return Err(format!("no scan ended after the faults; last error: {last_error:?}"));
+    }
 
     // The key is the node of a replica read, or `None` for linearizable reads.
     let mut read_offsets: HashMap<Option<u32>, BTreeSet<u64>> = HashMap::new();

@@ -2,9 +2,13 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 use super::{Check, GroupHistory, Report};
 use crate::history::{Append, Attempt, Body, Condition, ErrorCode, Mutation, Record};
+
+/// How far a timestamp may be outside the run, by the client's wall clock.
+const MAX_CLOCK_OFFSET_MS: u64 = 60_000;
 
 /// The longest run of known records from the offset at which the load began.
 pub struct Log<'a> {
@@ -16,6 +20,13 @@ pub struct Log<'a> {
     pub first_offsets: BTreeMap<u64, u64>,
     /// A reply said that every record below this offset was on both replicas.
     two_copy_offset: u64,
+}
+
+/// The offsets that determine the state of every key.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub start_offset: u64,
+    pub end_offset: u64,
 }
 
 /// Why an append must be refused.
@@ -70,6 +81,7 @@ impl<'a> Log<'a> {
         }
         let mut log = Self { base_offset, records, key_records, first_offsets: BTreeMap::new(), two_copy_offset };
         log.locate_appends(group, report);
+        log.check_timestamps(group, report);
         log
     }
 
@@ -100,6 +112,18 @@ impl<'a> Log<'a> {
         }
     }
 
+    fn check_timestamps(&self, group: &GroupHistory, report: &mut Report) {
+        for pair in self.records.windows(2).filter(|pair| pair[1].timestamp < pair[0].timestamp) {
+            report.add_violation(Check::Timestamps, format!("the timestamp decreases: {pair:?}"));
+        }
+        let start_ms = group.setup.start_unix_ms;
+        let end_ms = start_ms + group.attempts.iter().map(|attempt| attempt.end_us / 1000).max().unwrap_or(0);
+        let range = start_ms.saturating_sub(MAX_CLOCK_OFFSET_MS)..=end_ms + MAX_CLOCK_OFFSET_MS;
+        if let Some(record) = self.records.iter().find(|record| !range.contains(&record.timestamp)) {
+            report.add_violation(Check::Timestamps, format!("expected a timestamp in {range:?}: {record:?}"));
+        }
+    }
+
     pub fn get_end_offset(&self) -> u64 {
         self.base_offset + self.records.len() as u64
     }
@@ -121,54 +145,85 @@ impl<'a> Log<'a> {
         })
     }
 
-    /// Returns the latest record of `key` below `end_offset`, unless it is a tombstone.
-    pub fn get_latest_record(&self, key: &str, end_offset: u64) -> Option<&Record> {
-        let records = self.key_records.get(key)?;
-        let earlier_records = &records[..records.partition_point(|record| record.offset < end_offset)];
-        earlier_records.last().copied().filter(|record| !record.tombstone)
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
+        self.key_records.keys().copied().filter(|key| !key.is_empty())
     }
 
-    pub fn is_condition_met(&self, condition: &Condition, end_offset: u64) -> bool {
+    /// Returns the latest record of `key` below `bounds.end_offset`, unless it is a tombstone or has expired.
+    pub fn get_latest_record(&self, key: &str, bounds: Bounds) -> Option<&Record> {
+        let records = self.key_records.get(key)?;
+        let record = *records[..records.partition_point(|record| record.offset < bounds.end_offset)].last()?;
+        let has_expired = record.attributes.expires && record.offset < bounds.start_offset;
+        (!record.tombstone && !has_expired).then_some(record)
+    }
+
+    /// Returns one `Bounds` for each state that `keys` can have at `end_offset`, given the possible `start_offsets`.
+    ///
+    /// A trim takes no offset, so only the times of the calls show whether a key had expired.
+    pub fn list_bounds<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k String>,
+        start_offsets: RangeInclusive<u64>,
+        end_offset: u64,
+    ) -> Vec<Bounds> {
+        let lowest_bounds = Bounds { start_offset: *start_offsets.start(), end_offset };
+        let latest_records = keys.filter_map(|key| self.get_latest_record(key, lowest_bounds));
+        let expired_records =
+            latest_records.filter(|record| record.attributes.expires && record.offset < *start_offsets.end());
+        let higher_bounds = expired_records.map(|record| Bounds { start_offset: record.offset + 1, end_offset });
+        std::iter::once(lowest_bounds).chain(higher_bounds).collect()
+    }
+
+    pub fn is_condition_met(&self, condition: &Condition, bounds: Bounds) -> bool {
         match condition {
             Condition::KeyVersion { key, version } => {
-                self.get_latest_record(key, end_offset).is_some_and(|record| record.offset == *version)
+                self.get_latest_record(key, bounds).is_some_and(|record| record.offset == *version)
             }
-            Condition::KeyAbsent { key } => self.get_latest_record(key, end_offset).is_none(),
-            Condition::NextOffset(offset) => *offset == end_offset,
+            Condition::KeyAbsent { key } => self.get_latest_record(key, bounds).is_none(),
+            Condition::NextOffset(offset) => *offset == bounds.end_offset,
         }
     }
 
-    /// Returns the records and the balances that `append` produces if the log ends at `end_offset`.
-    pub fn evaluate_append(&self, append: &Append, end_offset: u64) -> Result<(Vec<Record>, Vec<i64>), Refusal> {
-        if let Some(index) =
-            append.conditions.iter().position(|condition| !self.is_condition_met(condition, end_offset))
-        {
+    /// Returns the records that `append` produces in the state at `bounds`. They have the log's timestamp at that offset.
+    pub fn evaluate_append(&self, append: &Append, bounds: Bounds) -> Result<Vec<Record>, Refusal> {
+        if let Some(index) = append.conditions.iter().position(|condition| !self.is_condition_met(condition, bounds)) {
             return Err(Refusal { code: ErrorCode::ConditionFailed, failed_index: index as u32 });
         }
-        let (mut records, mut balances) = (Vec::<Record>::new(), Vec::new());
-        for (mutation, failed_index) in append.mutations.iter().zip(0..) {
-            let (key, value, tombstone) = match mutation {
-                Mutation::Put { key, value } => (key, value.clone(), false),
-                Mutation::Delete { key } => (key, String::new(), true),
-                Mutation::Add { key, delta, minimum } => {
-                    let refuse = |code| Refusal { code, failed_index };
-                    let latest_record = records.iter().rfind(|record| record.key == *key);
-                    let old_balance = match latest_record.or_else(|| self.get_latest_record(key, end_offset)) {
-                        Some(record) if !record.tombstone => {
-                            record.value.parse().map_err(|_| refuse(ErrorCode::NotABalance))?
-                        }
-                        _ => 0_i64,
-                    };
-                    let balance = old_balance.checked_add(*delta).ok_or(refuse(ErrorCode::BalanceOverflow))?;
-                    if minimum.is_some_and(|minimum| balance < minimum) {
-                        return Err(refuse(ErrorCode::Overdraft));
-                    }
-                    balances.push(balance);
-                    (key, balance.to_string(), false)
-                }
+        let mut records = Vec::<Record>::new();
+        for (index, (mutation, attributes)) in append.mutations.iter().zip(&append.attributes).enumerate() {
+            let mut record = Record {
+                offset: bounds.end_offset + index as u64,
+                attributes: attributes.clone(),
+                timestamp: self.get_record(bounds.end_offset).map_or(0, |record| record.timestamp),
+                last_in_append: index + 1 == append.mutations.len(),
+                ..Default::default()
             };
-            records.push(Record { offset: end_offset + u64::from(failed_index), key: key.clone(), value, tombstone });
+            match mutation {
+                Mutation::Put { key, value } => (record.key, record.value) = (key.clone(), value.clone()),
+                Mutation::Delete { key } => (record.key, record.tombstone) = (key.clone(), true),
+                Mutation::Add { key, delta, minimum } => {
+                    let own_record = records.iter().rfind(|record| record.key == *key);
+                    let previous_record =
+                        own_record.or_else(|| self.get_latest_record(key, bounds)).filter(|record| !record.tombstone);
+                    let balance = compute_balance(previous_record, *delta, *minimum)
+                        .map_err(|code| Refusal { code, failed_index: index as u32 })?;
+                    (record.key, record.value) = (key.clone(), balance.to_string());
+                    (record.delta, record.previous_offset) =
+                        (Some(*delta), previous_record.map(|record| record.offset));
+                }
+            }
+            records.push(record);
         }
-        Ok((records, balances))
+        Ok(records)
     }
+}
+
+fn compute_balance(previous_record: Option<&Record>, delta: i64, minimum: Option<i64>) -> Result<i64, ErrorCode> {
+    let old_balance: i64 =
+        previous_record.map_or(Ok(0), |record| record.value.parse()).or(Err(ErrorCode::NotABalance))?;
+    let balance = old_balance.checked_add(delta).ok_or(ErrorCode::BalanceOverflow)?;
+    if minimum.is_some_and(|minimum| balance < minimum) {
+        return Err(ErrorCode::Overdraft);
+    }
+    Ok(balance)
 }

@@ -6,9 +6,11 @@
 
 mod appends;
 mod final_state;
+mod identities;
 mod log;
 mod reads;
 mod replies;
+mod scans;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -34,7 +36,11 @@ pub enum Check {
     RealTimeOrder,
     /// A `Get` returns the state at its position.
     GetResult,
-    /// A range of records is dense, and within its bounds.
+    /// The pages of a `Scan` give the state at its position.
+    ScanResult,
+    /// Timestamps are Unix times that never decrease.
+    Timestamps,
+    /// A range of records is dense, within its bounds, and ends with an append unless it says otherwise.
     ReadRange,
     /// The start offset follows the trims.
     Trim,
@@ -42,12 +48,16 @@ pub enum Check {
     Conditions,
     /// A request has one outcome, and is in the log at most once.
     Deduplication,
+    /// An idempotency key or a sequence is bound by one request, and other contents get a mismatch.
+    Identity,
     /// A request that was reported as not applied is not in the log.
     NotApplied,
     /// `copies` and `two_copy_offset` are true.
     Copies,
     /// An isolated group acknowledges nothing.
     Isolation,
+    /// A copy of a node serves nothing.
+    InactiveCopy,
     /// An acknowledgement waits for the flush.
     Flush,
     /// Only a forced recovery changes the generation.
@@ -102,6 +112,11 @@ impl SentAppend<'_> {
         self.attempts.iter().filter(|attempt| !attempt.is_not_applied()).map(|attempt| attempt.start_us).min()
     }
 
+    /// Returns the attempts that were answered in generation `number`, or failed and named it.
+    fn iterate_attempts(&self, number: u64) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().copied().filter(move |attempt| attempt.get_generation() == number)
+    }
+
     fn get_first_start_us(&self) -> Option<u64> {
         self.attempts.iter().map(|attempt| attempt.start_us).min()
     }
@@ -137,7 +152,7 @@ fn split_by_group(history: &History) -> BTreeMap<u32, GroupHistory<'_>> {
             Event::Attempt(attempt) => {
                 let Some(group) = groups.get_mut(&attempt.group) else { continue };
                 group.attempts.push(attempt);
-                if let Request::Append { id } = attempt.request {
+                if let Request::Append { id, .. } = attempt.request {
                     group.appends.entry(id).and_modify(|sent| sent.attempts.push(attempt));
                 }
             }
@@ -186,6 +201,8 @@ fn check_group(group: &GroupHistory, events: &[Event], report: &mut Report) {
         let timeline = Timeline::build(group, &attempts, &log);
         let generation = Generation { number, attempts, log, timeline };
         appends::check_appends(group, &generation, numbers.last() == Some(&number), report);
+        identities::check_identities(group, &generation, report);
+        scans::check_scans(&generation, report);
         reads::check_reads(group, &generation, report);
         previous = Some(generation);
     }

@@ -1,6 +1,7 @@
 //! Checks gets, reads, subscriptions and trims against the log.
 
-use super::timeline::{RunningMaximum, get_read_position};
+use super::log::Log;
+use super::timeline::{get_linearizable_start_offset, get_read_position};
 use super::{Check, Generation, GroupHistory, Report};
 use crate::history::{Attempt, Body, ErrorCode, Page, ReadSource, Request};
 
@@ -20,14 +21,13 @@ pub fn check_reads(group: &GroupHistory, generation: &Generation, report: &mut R
             }
         }
         check_get(attempt, generation, report);
-        if let (&Request::Read { source, from_offset, max_records }, Some(page)) =
-            (&attempt.request, attempt.get_page())
-            && let Some(defect) = find_page_defect(page, source, from_offset, max_records)
+        if let Some(page) = attempt.get_page()
+            && let Some(defect) = find_page_defect(page, &attempt.request, &generation.log)
         {
             report.reject_attempt(Check::ReadRange, attempt, defect);
         }
     }
-    check_start_offsets(group, generation, report);
+    check_start_offsets(generation, report);
 }
 
 fn check_get(attempt: &Attempt, generation: &Generation, report: &mut Report) {
@@ -39,16 +39,23 @@ fn check_get(attempt: &Attempt, generation: &Generation, report: &mut Report) {
         // The log is known up to the last final get, which the check of real time compares this one with.
         return;
     }
-    let expected_records: Vec<_> = keys.iter().map(|key| generation.log.get_latest_record(key, *end_offset)).collect();
     let actual_records: Vec<_> = records.iter().map(Option::as_ref).collect();
-    if actual_records != expected_records {
-        let difference = expected_records.iter().zip(&actual_records).find(|(expected, actual)| expected != actual);
+    let start_offsets = generation.timeline.get_start_offset_range(attempt.start_us, attempt.end_us);
+    let possible_results: Vec<Vec<_>> =
+        (generation.log.list_bounds(keys.iter(), start_offsets, *end_offset).into_iter())
+            .map(|bounds| keys.iter().map(|key| generation.log.get_latest_record(key, bounds)).collect())
+            .collect();
+    if !possible_results.contains(&actual_records) {
+        let difference = possible_results[0].iter().zip(&actual_records).find(|(expected, actual)| expected != actual);
         report.reject_attempt(Check::GetResult, attempt, &format!("(expected, actual) = {difference:?}"));
     }
 }
 
-fn find_page_defect(page: &Page, source: ReadSource, from_offset: u64, max_records: u32) -> Option<&'static str> {
+fn find_page_defect(page: &Page, request: &Request, log: &Log) -> Option<&'static str> {
+    let Request::Read { source, from_offset, max_records, max_bytes } = *request else { return None };
     let record_count = page.records.len() as u64;
+    let is_inside_append = |offset: u64| Some(!log.get_record(offset.checked_sub(1)?)?.last_in_append);
+    let is_limited = record_count == u64::from(max_records) || max_bytes != 0;
     let defects = [
         (
             page.records.iter().zip(from_offset..).any(|(record, offset)| record.offset != offset),
@@ -62,34 +69,28 @@ fn find_page_defect(page: &Page, source: ReadSource, from_offset: u64, max_recor
             source == ReadSource::Read && record_count == 0 && from_offset < page.end_offset,
             "a record exists, but none is returned",
         ),
+        (
+            page.incomplete != page.records.last().is_some_and(|record| !record.last_in_append),
+            "incomplete disagrees with the last record",
+        ),
+        (
+            page.incomplete && (!is_limited || page.records.iter().any(|record| record.last_in_append)),
+            "the reply ends inside an append, although the request has no limit below its first append",
+        ),
+        (
+            record_count > 0 && is_inside_append(from_offset) == Some(!page.starts_inside_append),
+            "starts_inside_append disagrees with the previous record",
+        ),
+        (is_inside_append(page.two_copy_offset) == Some(true), "two_copy_offset is inside an append"),
     ];
     defects.into_iter().find_map(|(is_present, defect)| is_present.then_some(defect))
 }
 
-fn get_linearizable_start_offset(attempt: &Attempt) -> Option<u64> {
-    match attempt.get_body()? {
-        Body::Trim { start_offset } => Some(*start_offset),
-        Body::Read(page) => get_read_position(attempt).map(|_| page.start_offset),
-        _ => None,
-    }
-}
-
 /// The start offset never decreases, reaches each acknowledged trim, and passes no trim that was sent.
-fn check_start_offsets(group: &GroupHistory, generation: &Generation, report: &mut Report) {
-    let reported_offsets = generation
-        .attempts
-        .iter()
-        .filter_map(|attempt| Some((attempt.end_us, get_linearizable_start_offset(attempt)?)));
-    let reported_offsets = RunningMaximum::new(reported_offsets);
-    let requested_offsets = group.attempts.iter().filter_map(|attempt| match attempt.request {
-        Request::Trim { before_offset } if !attempt.is_not_applied() => Some((attempt.start_us, before_offset)),
-        _ => None,
-    });
-    let requested_offsets = RunningMaximum::new(requested_offsets.chain([(0, group.start.end_offset)]));
+fn check_start_offsets(generation: &Generation, report: &mut Report) {
     for attempt in &generation.attempts {
-        let maximum =
-            if group.setup.is_exclusive { requested_offsets.get_maximum_before(attempt.end_us) } else { u64::MAX };
-        let mut minimum = reported_offsets.get_maximum_before(attempt.start_us);
+        let (mut minimum, maximum) =
+            generation.timeline.get_start_offset_range(attempt.start_us, attempt.end_us).into_inner();
         if let Request::Trim { before_offset } = attempt.request {
             minimum = minimum.max(before_offset);
         }
@@ -108,6 +109,8 @@ fn check_start_offsets(group: &GroupHistory, generation: &Generation, report: &m
                 }
                 // A subscriber asks only for offsets that it has seen committed.
                 Request::Read { source: ReadSource::Subscribe, from_offset, .. } => from_offset >= maximum,
+                // Only a trim beyond the position of the first page ends a scan.
+                Request::Scan { .. } => maximum <= committed_offset,
                 Request::Trim { before_offset } => before_offset <= committed_offset,
                 _ => false,
             };

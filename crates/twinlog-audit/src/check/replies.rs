@@ -33,8 +33,10 @@ pub fn check_replies(group: &GroupHistory, events: &[Event], report: &mut Report
                 "the generation is not the requested one, or was replaced",
             );
         }
-        if let (Request::Append { id }, Some(acknowledgement)) = (&attempt.request, attempt.get_acknowledgement()) {
-            let min_copies = group.appends.get(id).map_or(1, |sent| sent.append.min_copies.max(1));
+        if let (Request::Append { min_copies, .. }, Some(acknowledgement)) =
+            (&attempt.request, attempt.get_acknowledgement())
+        {
+            let min_copies = 1.max(*min_copies);
             if !(min_copies..=2).contains(&acknowledgement.copies) {
                 report.reject_attempt(Check::Copies, attempt, &format!("min_copies is {min_copies}"));
             }
@@ -53,9 +55,10 @@ pub fn check_replies(group: &GroupHistory, events: &[Event], report: &mut Report
 
 fn find_error_defect(attempt: &Attempt, failure: &Failure, is_corrupted: bool) -> Option<&'static str> {
     use ErrorCode::{
-        DataDamaged, InvalidArgument, NotLeader, PermissionDenied, ResultDiscarded, UnknownGroup, Unspecified,
+        DataDamaged, IdempotencyMismatch, InvalidArgument, NotLeader, PermissionDenied, ResultDiscarded, UnknownGroup,
+        Unspecified, UpgradeNotFinalized,
     };
-    let Failure { code, is_not_applied, logged, .. } = *failure;
+    let Failure { code, is_not_applied, logged, deduplicated, .. } = *failure;
     let is_replica_read = matches!(attempt.request, Request::Read { source: ReadSource::Replica, .. });
     let expected_prefix = if is_not_applied { "not applied: " } else { "outcome unknown: " };
     let has_status_message = code != Unspecified && !attempt.route.uses_batch;
@@ -65,9 +68,11 @@ fn find_error_defect(attempt: &Attempt, failure: &Failure, is_corrupted: bool) -
             "the message does not start with the outcome",
         ),
         (logged && !is_not_applied, "a logged refusal has an unknown outcome"),
+        (deduplicated && !logged, "a deduplicated refusal is not logged"),
+        (code == IdempotencyMismatch && !is_not_applied, "a mismatch has an unknown outcome"),
         (code == ResultDiscarded && is_not_applied, "the outcome of a discarded result must be unknown"),
         (code == NotLeader && !attempt.route.no_forward && !is_replica_read, "the call was not forwarded"),
-        (matches!(code, InvalidArgument | PermissionDenied), "the request is valid"),
+        (matches!(code, InvalidArgument | PermissionDenied | UpgradeNotFinalized), "the request is valid"),
         (code == DataDamaged && !is_corrupted, "no file was damaged"),
         (code == UnknownGroup && !is_replica_read, "the group exists"),
     ];

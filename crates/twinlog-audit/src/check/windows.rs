@@ -41,6 +41,13 @@ fn check_window(group: &GroupHistory, window: &Window, report: &mut Report) {
     }
     match (&window.expectation, first_new_offset) {
         (Expectation::Progress, None) => report.add_violation(Check::Availability, format!("no new write: {reason}")),
+        (Expectation::InactiveProcess { node_id }, _) => {
+            for attempt in group.attempts.iter().filter(|attempt| attempt.route.node_id == *node_id) {
+                if attempt.reply.is_ok() || attempt.is_logged_refusal() {
+                    report.reject_attempt(Check::InactiveCopy, attempt, &reason);
+                }
+            }
+        }
         (Expectation::SingleCopy, Some(first_new_offset)) => {
             for attempt in
                 group.attempts.iter().filter(|attempt| (window.start_us..=window.end_us).contains(&attempt.end_us))

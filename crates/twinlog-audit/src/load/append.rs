@@ -1,18 +1,21 @@
-//! Builds appends, and sends them with retries, concurrent duplicates and late repeats.
+//! Sends appends with retries, concurrent duplicates, late repeats, and other contents under the same identity.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::prelude::*;
 
+use super::request::change_one_field;
 use super::{AcknowledgedWrite, Group, Load, choose_timeout};
-use crate::api::{self, AppendRequest, BalanceChange, NewRecord, condition::Kind};
+use crate::api::{AppendRequest, NewRecord};
 use crate::conversion::convert_append;
 use crate::history::{Attempt, ErrorCode, Event, Route};
 
 const MAX_ATTEMPTS: u32 = 12;
+const MAX_REPEATABLE_APPENDS: usize = 128;
 
 /// An append that is in the history and can be sent.
+#[derive(Clone)]
 pub struct PreparedAppend {
     id: u64,
     created_us: u64,
@@ -23,6 +26,13 @@ impl Load {
     pub(super) async fn run_append(&self, group: &Group, rng: &mut StdRng) {
         let id = self.next_append_id.fetch_add(1, Ordering::Relaxed);
         let mut request = self.create_random_request(id, group, rng);
+        if rng.random_bool(0.4) {
+            request.idempotency_key = format!("{}/order{id}", self.run_id).into_bytes();
+            let append = self.prepare_append(id, request);
+            self.send_with_conflicts(group, &append, rng).await;
+            group.add_repeatable_append(append, rng);
+            return;
+        }
         let producer = rng.random_bool(0.8).then(|| group.producers.choose(rng)).flatten();
         if let Some(producer) = producer {
             let unused_id = format!("{}/{id}", self.run_id);
@@ -31,7 +41,7 @@ impl Load {
         let append = self.prepare_append(id, request);
         let Some(producer) = producer else { return self.retry_while_not_applied(group, &append, rng).await };
 
-        let last_code = self.retry_until_outcome(group, &append, rng).await;
+        let last_code = self.send_with_conflicts(group, &append, rng).await;
         // Half of the late repeats are of a sequence that may have been confirmed since.
         let (has_late_repeat, closes_early) = (rng.random_bool(0.04), rng.random());
         let close_sequence =
@@ -44,6 +54,55 @@ impl Load {
             self.retry_until_outcome(group, &append, rng).await;
         }
         close_sequence();
+    }
+
+    /// Retries `append`, and returns the error code of its final reply. Some calls also send other contents under its
+    /// idempotency key or sequence, at the same time or afterwards.
+    async fn send_with_conflicts(&self, group: &Group, append: &PreparedAppend, rng: &mut StdRng) -> Option<ErrorCode> {
+        let mut conflict_rng = StdRng::from_rng(rng);
+        let send_concurrent_conflict = async {
+            if conflict_rng.random_bool(0.05) {
+                self.send_other_contents(group, append, &mut conflict_rng).await;
+            }
+        };
+        let (last_attempt, ()) = tokio::join!(self.retry_until_outcome(group, append, rng), send_concurrent_conflict);
+        match &last_attempt {
+            Some(attempt) if has_outcome(attempt) && rng.random_bool(0.08) => {
+                self.send_changed_field(group, append, rng).await;
+            }
+            // If no attempt was applied, the identity must still be free.
+            _ if rng.random_bool(if last_attempt.is_some() { 0.03 } else { 0.3 }) => {
+                self.send_other_contents(group, append, rng).await;
+            }
+            _ => {}
+        }
+        last_attempt?.get_error_code()
+    }
+
+    async fn send_other_contents(&self, group: &Group, original: &PreparedAppend, rng: &mut StdRng) {
+        let id = self.next_append_id.fetch_add(1, Ordering::Relaxed);
+        let AppendRequest { records, conditions, .. } = self.create_random_request(id, group, rng);
+        let request = AppendRequest { records, conditions, ..original.request.clone() };
+        self.retry_until_outcome(group, &self.prepare_append(id, request), rng).await;
+    }
+
+    /// The log could not tell this request from `original`, which must therefore have an outcome in its generation.
+    async fn send_changed_field(&self, group: &Group, original: &PreparedAppend, rng: &mut StdRng) {
+        let id = self.next_append_id.fetch_add(1, Ordering::Relaxed);
+        let mut request = original.request.clone();
+        change_one_field(&mut request, rng);
+        self.retry_until_outcome(group, &self.prepare_append(id, request), rng).await;
+    }
+
+    /// Repeats an append with an idempotency key from any earlier time of the run, in the current generation.
+    pub async fn repeat_earlier_append(&self, group: &Group, rng: &mut StdRng) {
+        let Some(mut append) = group.repeatable_appends.lock().unwrap().choose(rng).cloned() else { return };
+        append.request.generation = group.lock_hints().generation;
+        append.request.min_copies = rng.random_range(0..=2);
+        let last_attempt = self.retry_until_outcome(group, &append, rng).await;
+        if last_attempt.as_ref().is_some_and(has_outcome) && rng.random_bool(0.3) {
+            self.send_changed_field(group, &append, rng).await;
+        }
     }
 
     /// Returns an append of one keyless record that needs two copies.
@@ -79,7 +138,7 @@ impl Load {
         attempt
     }
 
-    /// Without a producer ID, only "not applied" makes a retry safe.
+    /// Without an idempotency key or a producer ID, only "not applied" makes a retry safe.
     async fn retry_while_not_applied(&self, group: &Group, append: &PreparedAppend, rng: &mut StdRng) {
         for _ in 0..3 {
             let attempt = self.send_append(group, append, self.choose_route(group, rng), choose_timeout(rng)).await;
@@ -89,8 +148,8 @@ impl Load {
         }
     }
 
-    /// Sends `append` until a reply is final, and returns that reply's error code.
-    async fn retry_until_outcome(&self, group: &Group, append: &PreparedAppend, rng: &mut StdRng) -> Option<ErrorCode> {
+    /// Sends `append` until a reply is final, and returns that attempt.
+    async fn retry_until_outcome(&self, group: &Group, append: &PreparedAppend, rng: &mut StdRng) -> Option<Attempt> {
         let attempt_count = if rng.random_bool(0.05) { 1 } else { MAX_ATTEMPTS };
         for attempt_index in 0..attempt_count {
             let copy_count = if rng.random_bool(0.1) { 2 } else { 1 };
@@ -98,7 +157,7 @@ impl Load {
                 .map(|_| self.send_append(group, append, self.choose_route(group, rng), choose_timeout(rng)))
                 .collect();
             if let Some(attempt) = futures::future::join_all(calls).await.into_iter().find(is_final) {
-                return attempt.get_error_code();
+                return Some(attempt);
             }
             if self.is_stopping() {
                 break;
@@ -107,68 +166,29 @@ impl Load {
         }
         None
     }
+}
 
-    fn format_value_prefix(&self, id: u64, record_index: usize) -> Vec<u8> {
-        format!("{}/{id}/{record_index}/", self.run_id).into_bytes()
-    }
-
-    fn create_random_request(&self, id: u64, group: &Group, rng: &mut StdRng) -> AppendRequest {
-        let create_put = |key: String| NewRecord { key: key.into_bytes(), ..Default::default() };
-        let create_delete = |key| NewRecord { tombstone: true, ..create_put(key) };
-        let create_add =
-            |key, delta, minimum| NewRecord { add: Some(BalanceChange { delta, minimum }), ..create_put(key) };
-        let (key, mixed_key) = (self.choose_plain_key(rng), self.format_key("mixed", 0));
-        let amount = rng.random_range(1..100);
-        let mut records = vec![create_put(if rng.random_bool(0.2) { String::new() } else { key.clone() })];
-        match rng.random_range(0..20) {
-            0..7 => {}
-            7..10 => records.extend((0..rng.random_range(1..6)).map(|_| create_put(self.choose_plain_key(rng)))),
-            10..12 => records.push(create_delete(self.choose_plain_key(rng))),
-            12..17 => records.extend([
-                create_add(self.choose_balance_key(rng), -amount, Some(-50)),
-                create_add(self.choose_balance_key(rng), amount, None),
-            ]),
-            17 => records.push(if rng.random() { create_put(mixed_key) } else { create_delete(mixed_key) }),
-            _ => records.push(create_add(mixed_key, *[amount, i64::MAX, i64::MIN].choose(rng).unwrap(), None)),
-        }
-        records.shuffle(rng);
-        for (record_index, record) in records.iter_mut().enumerate() {
-            if !record.tombstone && record.add.is_none() {
-                record.value = self.format_value_prefix(id, record_index);
-                let prefix_bytes = record.value.len();
-                record.value.resize(prefix_bytes + choose_padding_bytes(rng), 0);
-                rng.fill_bytes(&mut record.value[prefix_bytes..]);
-            }
-        }
-
-        let hints = group.lock_hints();
-        let condition_count = *[0, 0, 0, 0, 0, 1, 1, 2].choose(rng).unwrap();
-        let conditions = (0..condition_count).map(|_| match (rng.random_range(0..4), hints.key_versions.get(&key)) {
-            (0, _) => Kind::NextOffset(hints.end_offset),
-            (1 | 2, Some(&version)) => Kind::KeyVersion(api::KeyVersion { key: key.clone().into_bytes(), version }),
-            _ => Kind::KeyAbsent(self.choose_plain_key(rng).into_bytes()),
-        });
-        AppendRequest {
-            group: Some(group.id),
-            records,
-            conditions: conditions.map(|kind| api::Condition { kind: Some(kind) }).collect(),
-            min_copies: *[0, 0, 1, 1, 2].choose(rng).unwrap(),
-            generation: hints.generation,
-            ..Default::default()
+impl Group {
+    /// Once the sample is full, few appends enter it, so that it keeps early ones.
+    fn add_repeatable_append(&self, append: PreparedAppend, rng: &mut StdRng) {
+        let mut appends = self.repeatable_appends.lock().unwrap();
+        if appends.len() < MAX_REPEATABLE_APPENDS {
+            appends.push(append);
+        } else if rng.random_bool(0.1) {
+            appends[rng.random_range(0..MAX_REPEATABLE_APPENDS)] = append;
         }
     }
 }
 
-fn choose_padding_bytes(rng: &mut StdRng) -> usize {
-    match rng.random_range(0..1000) {
-        0 => rng.random_range(0..150_000),
-        1..200 => 0,
-        _ => rng.random_range(100..1200),
-    }
+fn has_outcome(attempt: &Attempt) -> bool {
+    attempt.reply.is_ok() || attempt.is_logged_refusal()
 }
 
 fn is_final(attempt: &Attempt) -> bool {
-    use ErrorCode::{GenerationMismatch, ProducerExpired, ResultDiscarded};
-    let Err(failure) = &attempt.reply else { return true };
-    failure.logged || matches!(failure.code, GenerationMismatch | ProducerExpired | ResultDiscarded)
+    use ErrorCode::{GenerationMismatch, IdempotencyMismatch, ProducerExpired, ResultDiscarded};
+    has_outcome(attempt)
+        || matches!(
+            attempt.get_error_code(),
+            Some(GenerationMismatch | IdempotencyMismatch | ProducerExpired | ResultDiscarded)
+        )
 }

@@ -3,6 +3,8 @@
 mod append;
 mod producer;
 mod read;
+mod request;
+mod scan;
 mod subscribe;
 
 use std::collections::HashMap;
@@ -17,6 +19,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::client::Client;
 use crate::history::{Attempt, Body, GroupStart, ReadSource, Request, Route, Setup};
+use append::PreparedAppend;
 use producer::Producer;
 
 /// Keeps a group that is unavailable from taking the load of the others.
@@ -26,6 +29,8 @@ const PLAIN_KEY_COUNT: u32 = 8;
 const BALANCE_KEY_COUNT: u32 = 4;
 /// Keys that are rarely written, so that their latest records leave the node's memory and are trimmed.
 const COLD_KEY_COUNT: u32 = 100;
+/// Keys whose records mostly have `expires`, and are written about as often as the group is trimmed.
+const EXPIRING_KEY_COUNT: u32 = 8;
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the load has seen of a group's current generation. The checker does not use it.
@@ -55,6 +60,8 @@ pub struct Group {
     base_offset: u64,
     hints: Mutex<GroupHints>,
     producers: [Mutex<Producer>; PRODUCERS_PER_GROUP],
+    /// A sample of the appends with an idempotency key, which are repeated throughout the run.
+    repeatable_appends: Mutex<Vec<PreparedAppend>>,
     operation_permits: Arc<Semaphore>,
 }
 
@@ -69,6 +76,7 @@ impl Group {
             base_offset: end_offset,
             hints: hints.into(),
             producers: Default::default(),
+            repeatable_appends: Mutex::default(),
             operation_permits,
         }
     }
@@ -100,7 +108,7 @@ impl Group {
                 hints.end_offset = hints.end_offset.max(*end_offset);
                 hints.key_versions.extend(records.iter().flatten().map(|record| (record.key.clone(), record.offset)));
             }
-            Body::Read(page) => {
+            Body::Read(page) | Body::Scan(page) => {
                 hints.end_offset = hints.end_offset.max(page.end_offset);
                 hints.start_offset = hints.start_offset.max(page.start_offset);
             }
@@ -116,6 +124,8 @@ pub struct Load {
     run_id: String,
     is_exclusive: bool,
     next_append_id: AtomicU64,
+    /// A process that the metadata does not list, and that receives a share of the calls.
+    unlisted_node_id: Mutex<Option<u32>>,
     is_stopping: AtomicBool,
 }
 
@@ -127,6 +137,7 @@ impl Load {
             run_id: setup.run_id.clone(),
             is_exclusive: setup.is_exclusive,
             next_append_id: AtomicU64::new(1),
+            unlisted_node_id: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         }
     }
@@ -171,6 +182,10 @@ impl Load {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
+    pub fn set_unlisted_node(&self, node_id: Option<u32>) {
+        *self.unlisted_node_id.lock().unwrap() = node_id;
+    }
+
     fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
     }
@@ -181,12 +196,19 @@ impl Load {
             120..160 => self.run_get(group, rng).await,
             // Groups with an odd ID keep their whole log, so the final reads verify all of it.
             160 if self.is_exclusive && group.id.is_multiple_of(2) => self.run_trim(group, rng).await,
+            161..163 => _ = self.run_scan(group, rng).await,
+            163..170 => self.repeat_earlier_append(group, rng).await,
             _ => self.run_read(group, rng).await,
         }
     }
 
     /// Chooses among the presumed leader, either replica for itself only, and any node with forwarding.
     fn choose_route(&self, group: &Group, rng: &mut StdRng) -> Route {
+        if let Some(node_id) = *self.unlisted_node_id.lock().unwrap()
+            && rng.random_bool(0.3)
+        {
+            return Route { node_id, no_forward: rng.random(), uses_batch: rng.random() };
+        }
         let replica_node_id = self.client.get_replica_node_ids(group.id)[rng.random_range(0..2)];
         let node_ids = self.client.get_node_ids();
         // During a move, the leader can be a node that the client's metadata lacks.
@@ -205,10 +227,16 @@ impl Load {
 
     /// Returns every key that the load writes.
     pub fn list_keys(&self) -> Vec<String> {
-        [("plain", PLAIN_KEY_COUNT), ("balance", BALANCE_KEY_COUNT), ("cold", COLD_KEY_COUNT), ("mixed", 1)]
-            .into_iter()
-            .flat_map(|(kind, key_count)| (0..key_count).map(move |index| self.format_key(kind, index)))
-            .collect()
+        [
+            ("plain", PLAIN_KEY_COUNT),
+            ("balance", BALANCE_KEY_COUNT),
+            ("cold", COLD_KEY_COUNT),
+            ("expiring", EXPIRING_KEY_COUNT),
+            ("mixed", 1),
+        ]
+        .into_iter()
+        .flat_map(|(kind, key_count)| (0..key_count).map(move |index| self.format_key(kind, index)))
+        .collect()
     }
 
     fn choose_plain_key(&self, rng: &mut StdRng) -> String {
@@ -217,6 +245,10 @@ impl Load {
         } else {
             self.format_key("plain", rng.random_range(0..PLAIN_KEY_COUNT))
         }
+    }
+
+    fn choose_expiring_key(&self, rng: &mut StdRng) -> String {
+        self.format_key("expiring", rng.random_range(0..EXPIRING_KEY_COUNT))
     }
 
     fn choose_balance_key(&self, rng: &mut StdRng) -> String {

@@ -8,7 +8,7 @@ use crate::history::{ReadSource, Route};
 
 impl Load {
     pub(super) async fn run_get(&self, group: &Group, rng: &mut StdRng) {
-        let mut keys = vec![self.choose_plain_key(rng), self.choose_balance_key(rng)];
+        let mut keys = vec![self.choose_plain_key(rng), self.choose_expiring_key(rng), self.choose_balance_key(rng)];
         keys.extend(self.list_keys().choose_multiple(rng, 3).cloned());
         keys.truncate(rng.random_range(1..=keys.len()));
         let attempt = self.client.send_get(self.choose_route(group, rng), group.id, keys, choose_timeout(rng)).await;

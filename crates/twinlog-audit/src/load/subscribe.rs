@@ -33,6 +33,19 @@ impl Load {
         }
     }
 
+    /// Records the first reply of a subscription.
+    pub(super) async fn read_first_stream_reply(&self, route: Route, request: SubscribeRequest) {
+        let route = Route { uses_batch: false, ..route };
+        let request = SubscribeRequest { no_forward: route.no_forward, ..request };
+        let start_us = self.client.recorder.get_time_us();
+        let read_reply = async {
+            let mut stream = self.client.create_log_stub(route.node_id).subscribe(request).await?.into_inner();
+            stream.message().await?.ok_or_else(|| Status::unavailable("the Subscribe stream ended"))
+        };
+        let result = limit_duration(SILENCE_TIMEOUT, read_reply).await;
+        self.record_stream_reply(route, &request, start_us, result.map(WireReply::Read));
+    }
+
     /// Records replies and advances `request.from_offset` until the stream fails.
     async fn follow_stream(
         &self,
@@ -73,6 +86,7 @@ impl Load {
                 source: ReadSource::Subscribe,
                 from_offset: request.from_offset,
                 max_records: u32::MAX,
+                max_bytes: 0,
             },
             reply: result.map_err(|status| convert_status(&status)).and_then(convert_reply),
         }));

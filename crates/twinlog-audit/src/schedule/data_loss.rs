@@ -1,15 +1,23 @@
 //! The scenarios that destroy or replace stored data.
 
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
-use super::{Driver, FAILOVER_TIMEOUT, RACK_CUT};
+use super::directory_copy::DirectoryCopy;
+use super::{DETECTABLE_AGE, Driver, FAILOVER_TIMEOUT, RACK_CUT};
 use crate::history::Event;
-use crate::history::Expectation::{Progress, SingleCopy};
+use crate::history::Expectation::{NoAcknowledgement, Progress, SingleCopy};
 use crate::load::AcknowledgedWrite;
+
+fn truncate_to_half(path: &Path) -> std::io::Result<()> {
+    let file = std::fs::File::options().write(true).open(path)?;
+    file.set_len(file.metadata()?.len() / 2)
+}
 
 impl Driver<'_> {
     /// Isolates `node_id`, and returns true once each of its peers has acknowledged a write alone. From then on its
@@ -31,21 +39,14 @@ impl Driver<'_> {
             return Ok(());
         }
         // The copy must precede writes that the node acknowledges, so `local fault rollback` does not serve here.
-        let layout = self.cluster.read_layout()?;
-        let data_directory = &layout.get_node(node_id)?.data_dir;
-        let copy = tempfile::tempdir_in(data_directory.parent().unwrap_or(data_directory))?;
         self.inject_fault(&format!("kill --target node:{node_id}")).await?;
-        for entry in std::fs::read_dir(data_directory)? {
-            let entry = entry?;
-            std::fs::copy(entry.path(), copy.path().join(entry.file_name()))?;
-        }
+        let copy = DirectoryCopy::create(&self.cluster.read_layout()?.get_node(node_id)?.data_dir)?;
         self.heal_faults().await?;
         self.wait_until_paired(self.recovery_timeout).await?;
         sleep(self.choose_hold()).await;
         if self.force_failover(node_id).await? {
             self.inject_fault(&format!("kill --target node:{node_id} {reboot}")).await?;
-            std::fs::remove_dir_all(data_directory)?;
-            std::fs::rename(copy.keep(), data_directory)?;
+            copy.exchange_with_original()?;
             self.hold_faults(&[SingleCopy, Progress], Some(node_id)).await;
         }
         Ok(())
@@ -57,10 +58,7 @@ impl Driver<'_> {
             return Ok(());
         }
         self.inject_fault(&format!("kill --target node:{node_id} {reboot}")).await?;
-        let entries = std::fs::read_dir(&self.cluster.read_layout()?.get_node(node_id)?.data_dir)?;
-        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal" || extension == "data"));
-        paths.sort();
+        let paths = self.list_files(node_id, &[".wal", ".data"])?;
         self.load.client.recorder.record_event(Event::Corruption { groups: self.list_groups(Some(node_id)) });
         for path in paths.choose_multiple(&mut self.rng, 3) {
             let bytes = std::fs::read(path)?;
@@ -69,6 +67,39 @@ impl Driver<'_> {
             let flipped_byte = bytes[position] ^ (1 << self.rng.random_range(0..8));
             std::fs::File::options().write(true).open(path)?.write_all_at(&[flipped_byte], position as u64)?;
         }
+        self.wait_for_repair(node_id).await
+    }
+
+    /// Returns the files in the data directory of `node_id` whose names end with one of `suffixes`.
+    fn list_files(&self, node_id: u32, suffixes: &[&str]) -> anyhow::Result<Vec<PathBuf>> {
+        let entries = std::fs::read_dir(&self.cluster.read_layout()?.get_node(node_id)?.data_dir)?;
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+        paths.retain(|path| suffixes.iter().any(|suffix| path.to_string_lossy().ends_with(suffix)));
+        paths.sort();
+        Ok(paths)
+    }
+
+    pub(super) async fn lose_files(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
+        if self.rng.random() {
+            if !self.force_failover(node_id).await? {
+                return Ok(());
+            }
+            self.inject_fault(&format!("kill --target node:{node_id} {reboot}")).await?;
+        }
+        let suffixes = self.choose_item::<&[_]>(&[&[".data"], &[".data", ".wal", "/manifest", "/node"]]);
+        let (paths, file_count) = (self.list_files(node_id, suffixes)?, self.choose_item(&[1, 3, usize::MAX]));
+        self.load.client.recorder.record_event(Event::Corruption { groups: self.list_groups(Some(node_id)) });
+        for path in paths.choose_multiple(&mut self.rng, file_count) {
+            let is_truncation = path.extension().is_some() && self.rng.random_bool(0.3);
+            let arguments = format!("{} {path:?}", if is_truncation { "truncate" } else { "delete" });
+            self.load.client.recorder.record_event(Event::Command { at_us: self.get_time_us(), arguments });
+            let result = if is_truncation { truncate_to_half(path) } else { std::fs::remove_file(path) };
+            // A running node can delete the file first.
+            if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+                result?;
+            }
+        }
+        self.hold_faults_for(DETECTABLE_AGE, &[Progress], Some(node_id)).await;
         self.wait_for_repair(node_id).await
     }
 
@@ -103,15 +134,14 @@ impl Driver<'_> {
             self.heal_faults().await?;
             sleep(self.choose_hold() / 8).await;
         }
-        // With `--reboot`, the rollback of a survivor could not be detected.
-        let kind = self.choose_item(&["wipe", "rollback --age-s 0.2"]);
+        let rollback_with_reboot = format!("rollback --reboot --age-s {}", DETECTABLE_AGE.as_secs());
+        let kind = self.choose_item(&["wipe", "rollback --age-s 0.2", &rollback_with_reboot]);
         self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
         self.heal_faults().await?;
         if self.wait_until_paired(FAILOVER_TIMEOUT * 2).await.is_ok() {
             return Ok(());
         }
-        let status = self.cluster.run_command("cluster status --all --json").await?;
-        let status: serde_json::Value = serde_json::from_str(&status)?;
+        let status = self.read_status().await?;
         let is_unavailable = |group: u32| {
             status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
         };
@@ -130,9 +160,26 @@ impl Driver<'_> {
         let index = self.rng.random_range(0..3);
         self.inject_fault(RACK_CUT).await?;
         sleep(self.choose_hold() / 3).await;
-        self.inject_fault(&format!("wipe --target witness:{index} --duration-s 0")).await?;
+        let kind = self.choose_item(&["wipe", "rollback --age-s 0.5", "rollback --age-s 0.5 --reboot"]);
+        self.inject_fault(&format!("{kind} --target witness:{index} --duration-s 0")).await?;
         self.hold_faults(&[SingleCopy, Progress], None).await;
         Ok(())
+    }
+
+    /// The service must refuse to serve the data of the remaining process.
+    pub(super) async fn lose_witness_majority(&mut self) -> anyhow::Result<()> {
+        let mut targets = ["witness:0", "witness:1", "witness:2"];
+        targets.shuffle(&mut self.rng);
+        self.inject_fault(&format!("kill --target {}", targets[0])).await?;
+        self.inject_fault(RACK_CUT).await?;
+        self.hold_faults(&[SingleCopy, Progress], None).await;
+        for target in &targets[1..] {
+            self.inject_fault(&format!("wipe --target {target}")).await?;
+        }
+        self.end_fault("kill", "witness").await?;
+        self.hold_faults_for(DETECTABLE_AGE, &[NoAcknowledgement], None).await;
+        self.inject_fault("wipe --target witness").await?;
+        self.rebuild_store().await
     }
 
     pub(super) async fn lose_store(&mut self) -> anyhow::Result<()> {
@@ -146,6 +193,10 @@ impl Driver<'_> {
             self.inject_fault(RACK_CUT).await?;
         }
         self.hold_faults(&[SingleCopy], None).await;
+        self.rebuild_store().await
+    }
+
+    pub(super) async fn rebuild_store(&self) -> anyhow::Result<()> {
         self.heal_faults().await?;
         let arguments = format!("cluster rebuild-store --timeout {}ms", self.recovery_timeout.as_millis());
         self.cluster.run_command(&arguments).await.map(drop)

@@ -1,6 +1,9 @@
 //! The fault scenarios. Each starts on a paired cluster under load, and ends when every group is paired again.
 
+mod copied_node;
 mod data_loss;
+mod directory_copy;
+mod old_state;
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::local_cluster::{LocalCluster, Process};
 const RACK_CUT: &str = "cut --from rack-a --to rack-b";
 /// How long a scenario waits for a failover that the protocol does not guarantee.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// An old disk or store must be detected if it is older than the period of the nodes' records, which is 1 s.
+const DETECTABLE_AGE: Duration = Duration::from_secs(3);
 
 /// A sequence of faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -45,10 +50,22 @@ pub enum Scenario {
     DiskLoss,
     /// Flips bits in the files of a node after its peers have taken over.
     Corruption,
+    /// Deletes or truncates files of a running node, or of a stopped one after its peers have taken over.
+    FileLoss,
+    /// Reboots every survivor onto an old copy of its disk, and then onto its current disk.
+    OldSurvivorDisks,
+    /// Reboots both replicas of every group onto old copies, and then onto their current disks.
+    OldPairDisks,
+    /// Starts a copy of a node at other addresses, and sends it a share of the load.
+    CopiedNode,
     /// Wipes or rolls back a node that may hold the only copy, and forces the recovery of the groups that stay unavailable.
     SurvivorLoss,
-    /// Wipes one witness process during a rack cut.
+    /// Wipes or rolls back one witness process during a rack cut.
     WitnessDiskLoss,
+    /// Wipes the two witness processes that have stored the fences, and starts the third, which lacks them.
+    WitnessMajorityLoss,
+    /// Restores every witness process from a backup that lacks the fences, and rebuilds the store.
+    StoreRollback,
     /// Wipes the whole witness, possibly during a rack cut, and rebuilds the store.
     StoreLoss,
     /// Injects several random faults that destroy no data, without a pause for recovery.
@@ -187,6 +204,12 @@ impl Driver<'_> {
             }
             Scenario::DiskLoss => self.lose_disk_after_failover(node_id, reboot).await?,
             Scenario::Corruption => self.corrupt_disk_after_failover(node_id, reboot).await?,
+            Scenario::FileLoss => self.lose_files(node_id, reboot).await?,
+            Scenario::OldSurvivorDisks => self.reboot_survivors_onto_old_disks(rack, other_rack).await?,
+            Scenario::OldPairDisks => self.reboot_onto_old_disks("nodes", &self.load.client.get_node_ids()).await?,
+            Scenario::CopiedNode => self.run_node_copy(node_id).await?,
+            Scenario::WitnessMajorityLoss => self.lose_witness_majority().await?,
+            Scenario::StoreRollback => self.restore_store_backup(rack).await?,
             Scenario::WitnessDiskLoss => self.lose_witness_disk().await?,
             Scenario::StoreLoss => self.lose_store().await?,
             Scenario::SurvivorLoss => self.lose_disk_without_failover(node_id).await?,
@@ -256,6 +279,15 @@ impl Driver<'_> {
         self.cluster.run_command(&format!("local fault {arguments}")).await.map(drop)
     }
 
+    /// Ends the `kill` or `pause` of `target`, and leaves the other faults in force.
+    async fn end_fault(&self, kind: &str, target: &str) -> anyhow::Result<()> {
+        self.inject_fault(&format!("{kind} --target {target} --duration-s 0")).await
+    }
+
+    async fn read_status(&self) -> anyhow::Result<serde_json::Value> {
+        Ok(serde_json::from_str(&self.cluster.run_command("cluster status --all --json").await?)?)
+    }
+
     async fn heal_faults(&self) -> anyhow::Result<()> {
         self.cluster.run_command("local heal").await.map(drop)
     }
@@ -266,11 +298,15 @@ impl Driver<'_> {
 
     /// Keeps the current faults for a while, and records `expectations` for the groups of `node_id`.
     async fn hold_faults(&mut self, expectations: &[Expectation], node_id: Option<u32>) {
+        self.hold_faults_for(Duration::ZERO, expectations, node_id).await;
+    }
+
+    async fn hold_faults_for(&mut self, min_duration: Duration, expectations: &[Expectation], node_id: Option<u32>) {
         let start_us = self.get_time_us();
         if expectations.iter().any(|expectation| matches!(expectation, Expectation::Progress)) {
             self.wait_for_writes(node_id, start_us, self.recovery_timeout, |_| true).await;
         }
-        sleep(self.choose_hold()).await;
+        sleep(min_duration + self.choose_hold()).await;
         let (end_us, groups) = (self.get_time_us(), self.list_groups(node_id));
         for expectation in expectations.iter().cloned() {
             let window = Window { expectation, groups: groups.clone(), start_us, end_us };

@@ -1,9 +1,13 @@
 //! Shows that each check can fail: every case changes a correct history in one way.
 
+mod expiring_keys;
 mod fixture;
+mod identities;
+mod record_fields;
+mod scans;
 
 use super::{Check, check_history};
-use crate::history::{Body, Condition, ErrorCode, Event, Expectation, History, Mutation, Request};
+use crate::history::{Body, Condition, ErrorCode, Event, Expectation, History, Mutation, ReadSource, Request, Success};
 use fixture::*;
 
 type Tampering = (&'static str, fn(&mut History));
@@ -106,7 +110,8 @@ fn partial_or_altered_append_is_rejected() {
         ("wrong balance in the log", |history| history.replace_value(0, 1, "8")),
         ("never sent", |history| history.replace_value(0, 5, "run/999/0/")),
         ("a record is missing", |history| {
-            history.get_append_mut(SOLO_US).mutations.push(Mutation::Delete { key: "run/a".into() })
+            history.get_append_mut(SOLO_US).mutations.push(Mutation::Delete { key: "run/a".into() });
+            history.get_append_mut(SOLO_US).attributes.push(Default::default());
         }),
         ("a read sees half", |history| history.get_page_mut(SOLO_READ_US).end_offset = 4),
     ];
@@ -216,7 +221,7 @@ fn applied_refusal_is_rejected() {
         ("not applied", |history| history.replace_value(0, 5, "run/80/0/")),
         ("logged after an unknown attempt", |history| {
             history.get_attempt_mut(NOT_LEADER_US).reply = create_failure(ErrorCode::Unavailable, false, false);
-            history.get_attempt_mut(UNKNOWN_US).request = Request::Append { id: NOT_LEADER_US };
+            history.get_attempt_mut(UNKNOWN_US).request = create_append_request(NOT_LEADER_US);
             history.get_attempt_mut(UNKNOWN_US).reply = create_failure(ErrorCode::InsufficientCopies, true, true);
             history.replace_value(0, 5, "run/80/0/");
         }),
@@ -227,7 +232,9 @@ fn applied_refusal_is_rejected() {
 #[test]
 fn wrong_copy_count_is_rejected() {
     let cases: &[Tampering] = &[
-        ("min_copies ignored", |history| history.get_append_mut(SOLO_US).min_copies = 2),
+        ("min_copies ignored", |history| {
+            history.get_attempt_mut(SOLO_US).request = Request::Append { id: SOLO_US, min_copies: 2 }
+        }),
         ("two copies during a cut", |history| history.get_acknowledgement_mut(SOLO_US).copies = 2),
         ("two_copy_offset during a cut", |history| history.get_page_mut(SOLO_READ_US).two_copy_offset = 7),
         ("below two_copy_offset, lost in a forced recovery", |history| {
@@ -243,6 +250,15 @@ fn acknowledgement_in_isolation_is_rejected() {
     let extend_isolation: fn(&mut History) =
         |history| history.events.push(create_window(Expectation::NoAcknowledgement, SOLO_US, SOLO_READ_US));
     assert_each_rejected(Check::Isolation, &[("solo leader", extend_isolation)]);
+}
+
+#[test]
+fn reply_of_a_copied_node_is_rejected() {
+    let cases: &[Tampering] = &[
+        ("get", |history| history.get_attempt_mut(GET_US).route.node_id = 2),
+        ("decline", |history| history.get_attempt_mut(OVERDRAFT_US).route.node_id = 2),
+    ];
+    assert_each_rejected(Check::InactiveCopy, cases);
 }
 
 #[test]
@@ -277,6 +293,10 @@ fn malformed_reply_is_rejected() {
         ("discarded result is not applied", |history| {
             history.get_attempt_mut(REPEAT_US).reply = create_failure(ErrorCode::ResultDiscarded, true, false)
         }),
+        ("deduplicated but not logged", |history| history.get_failure_mut(NOT_LEADER_US).deduplicated = true),
+        ("mismatch with an unknown outcome", |history| {
+            history.get_attempt_mut(MISMATCH_US).reply = create_failure(ErrorCode::IdempotencyMismatch, false, false)
+        }),
         ("unknown group", |history| {
             history.get_attempt_mut(GET_US).reply = create_failure(ErrorCode::UnknownGroup, true, false)
         }),
@@ -290,6 +310,7 @@ fn unavailability_is_rejected() {
         ("no progress", |history| history.events.push(create_window(Expectation::Progress, REPEAT_US, SOLO_US))),
         ("never paired again", |history| history.get_acknowledgement_mut(FINAL_APPEND_US).copies = 1),
         ("a replica is incomplete", |history| _ = history.get_page_mut(SECOND_REPLICA_US).records.pop()),
+        ("no final scan", |history| delay_attempt(history, FINAL_SCAN_US, FINAL_APPEND_US - 5)),
         ("no final reads", |history| history.events.retain(|event| !matches!(event, Event::FinalReads { .. }))),
         ("crash", |history| history.events.push(Event::Incident { at_us: 1, message: "node-0 panicked".into() })),
     ];
