@@ -26,6 +26,10 @@ fn create_transfer(index: u64) -> Transfer {
     Transfer { id: index.to_string(), from, to, amount: random.random_range(1..=100) }
 }
 
+fn is_within_one_group(ledger: &Ledger, transfer: &Transfer) -> bool {
+    ledger.find_account_group(&transfer.from).unwrap() == ledger.find_account_group(&transfer.to).unwrap()
+}
+
 /// The body of a worker process: executes transfers in order until it is killed, and prints each result. A
 /// transfer across groups has none while one of them is on one copy.
 #[tokio::test]
@@ -33,16 +37,22 @@ fn create_transfer(index: u64) -> Transfer {
 async fn run_worker() {
     let Ok(first_index) = std::env::var(FIRST_INDEX_VARIABLE) else { return };
     let endpoints = std::env::var("TWINLOG_ENDPOINTS").unwrap();
-    let client = Client::connect(&endpoints.split(',').collect::<Vec<_>>(), ClientConfig::default()).await.unwrap();
-    let ledger = Ledger::new(client);
-    let execute_transfer = async |index| match ledger.execute_transfer(&create_transfer(index)).await {
-        Ok(result) => (index, Some(result)),
-        Err(error) => {
+    let endpoints: Vec<_> = endpoints.split(',').collect();
+    let config = ClientConfig { timeout: CONDITION_TIMEOUT, ..Default::default() };
+    let local_ledger = Ledger::new(Client::connect(&endpoints, config).await.unwrap());
+    let ledger = Ledger::new(Client::connect(&endpoints, ClientConfig::default()).await.unwrap());
+    let execute_transfer = async |index| {
+        let transfer = create_transfer(index);
+        if is_within_one_group(&ledger, &transfer) {
+            return (index, Some(local_ledger.execute_transfer(&transfer).await.unwrap()));
+        }
+        let result = ledger.execute_transfer(&transfer).await;
+        if let Err(error) = &result {
             let code = error.downcast_ref::<Error>().map(Error::code);
             let transient_codes = [ErrorCode::InsufficientCopies, ErrorCode::DeadlineExceeded, ErrorCode::Overloaded];
             assert!(code.is_some_and(|code| transient_codes.contains(&code)), "{error:#}");
-            (index, None)
         }
+        (index, result.ok())
     };
     let indexes = stream::iter(first_index.parse::<u64>().unwrap()..);
     let mut results = indexes.map(execute_transfer).buffer_unordered(CONCURRENCY);
@@ -128,17 +138,23 @@ async fn money_is_conserved_and_each_transfer_applies_once() {
     let ledger = Ledger::new(client.clone());
     assert_eq!(ledger.run_audit().await.unwrap().compute_total(), 0);
     ledger.recover_transfers().await.unwrap();
-    assert_eq!(ledger.run_audit().await.unwrap().amount_in_transit, 0);
+    let audit = ledger.run_audit().await.unwrap();
+    assert_eq!(audit.amount_in_transit, 0);
+
+    // A repeat would apply a reported transfer that was lost, and so change the balances.
+    let execute_transfer = async |index| (index, ledger.execute_transfer(&create_transfer(index)).await.unwrap());
+    let repeats = stream::iter(reports.results.keys().copied()).map(execute_transfer).buffer_unordered(4 * CONCURRENCY);
+    assert_eq!(repeats.collect::<BTreeMap<_, _>>().await, reports.results);
+    assert_eq!(ledger.run_audit().await.unwrap().balances, audit.balances);
 
     // Every transfer that a worker may have started runs once more. The balances must count each completed one once.
     let (mut expected_balances, mut counts) = (BTreeMap::<String, i64>::new(), [0; 3]);
-    let execute_transfer = async |index| (index, ledger.execute_transfer(&create_transfer(index)).await.unwrap());
     let indexes = stream::iter(0..=reports.max_index + 2 * CONCURRENCY as u64);
     for (index, result) in indexes.map(execute_transfer).buffer_unordered(4 * CONCURRENCY).collect::<Vec<_>>().await {
         let Transfer { from, to, amount, .. } = create_transfer(index);
         if let Some(reported_result) = reports.results.get(&index) {
             assert_eq!(result, *reported_result, "transfer {index}");
-            let is_local = ledger.find_account_group(&from).unwrap() == ledger.find_account_group(&to).unwrap();
+            let is_local = is_within_one_group(&ledger, &create_transfer(index));
             counts[if result == TransferResult::Rejected { 2 } else { usize::from(is_local) }] += 1;
         }
         if result == TransferResult::Completed {
