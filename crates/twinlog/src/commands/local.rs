@@ -45,7 +45,13 @@ enum Subcommand {
         seed: u64,
     },
     /// Undo every fault, and restart every process that does not run
-    Heal(DirectoryArgument),
+    Heal {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Undo only the fault with this ID, which `local fault --json` prints
+        #[arg(long)]
+        id: Option<u64>,
+    },
     /// Start one more node, which `twinlog cluster add-node` can then add
     StartNode {
         #[command(flatten)]
@@ -98,7 +104,14 @@ pub fn run(Arguments { command, output }: Arguments) -> anyhow::Result<()> {
             ("Stopped the cluster.".to_owned(), json!({ "stopped": true }))
         }
         Subcommand::Fault { directory, spec, seed } => super::block_on(inject_fault(&directory.dir, spec, seed))?,
-        Subcommand::Heal(directory) => {
+        Subcommand::Heal { directory, id: Some(id) } => {
+            let cluster = open_running_cluster(&directory.dir)?;
+            let active_ids: Vec<_> = cluster.read_state()?.faults.iter().map(|active| active.id).collect();
+            anyhow::ensure!(active_ids.contains(&id), "--id {id} is not among the active faults {active_ids:?}");
+            super::block_on(cluster.undo_fault(id))?;
+            (format!("Healed fault {id}."), json!({ "healed": 1 }))
+        }
+        Subcommand::Heal { directory, id: None } => {
             let fault_count = super::block_on(open_running_cluster(&directory.dir)?.heal_faults())?;
             (format!("Healed {fault_count} faults."), json!({ "healed": fault_count }))
         }
