@@ -21,7 +21,6 @@ pub struct Process {
     pub pid: Option<u32>,
     pub data_dir: PathBuf,
     pub log_file: PathBuf,
-    pub marker_file: Option<PathBuf>,
     /// The program and its arguments.
     pub command: Vec<String>,
 }

@@ -1,6 +1,7 @@
 //! The scenario that runs a copy of a node beside the original.
 
 use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -18,7 +19,11 @@ use crate::local_cluster::Process;
 const FIRST_COPY_NODE_ID: u32 = 1_000_000;
 
 /// Starts the command of `original` on `copy` and on unused ports, without its faults. Returns the client address too.
-fn start_copy(original: &Process, copy: &DirectoryCopy) -> anyhow::Result<(Child, SocketAddr)> {
+fn start_copy(
+    original: &Process,
+    copy: &DirectoryCopy,
+    marker_directory: &Path,
+) -> anyhow::Result<(Child, SocketAddr)> {
     let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
     let (client_address, peer_address) = (listeners[0].local_addr()?, listeners[1].local_addr()?);
     drop(listeners);
@@ -29,8 +34,7 @@ fn start_copy(original: &Process, copy: &DirectoryCopy) -> anyhow::Result<(Child
     let mut command = Command::new(program);
     command.arg(subcommand).args(kept_flags.flatten()).arg("--data-dir").arg(copy.get_path());
     command.args(["--client-address", &client_address.to_string(), "--peer-address", &peer_address.to_string()]);
-    let marker_file = original.marker_file.as_ref().context("cluster.json has no marker_file for the node")?;
-    command.arg("--marker-file").arg(marker_file.with_extension(format!("copy-{}", client_address.port())));
+    command.arg("--marker-file").arg(marker_directory.join("marker"));
     let log_file = std::fs::File::create(original.log_file.with_extension("copy.log"))?;
     command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file).kill_on_drop(true);
     Ok((command.spawn()?, client_address))
@@ -46,7 +50,8 @@ impl Driver<'_> {
         let layout = self.cluster.read_layout()?;
         let original = layout.get_node(node_id)?;
         let copies = self.copy_directories(&format!("node:{node_id}"), |process| process.name == original.name).await?;
-        let (mut child, address) = start_copy(original, &copies[0])?;
+        let marker_directory = tempfile::tempdir_in("/dev/shm").context("cannot create a directory in /dev/shm")?;
+        let (mut child, address) = start_copy(original, &copies[0], marker_directory.path())?;
         let deadline = Instant::now() + self.recovery_timeout;
         while tokio::net::TcpStream::connect(address).await.is_err() {
             let is_starting = child.try_wait()?.is_none() && Instant::now() < deadline;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::prelude::*;
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::directory_copy::DirectoryCopy;
@@ -137,7 +138,14 @@ impl Driver<'_> {
         let rollback_with_reboot = format!("rollback --reboot --age-s {}", DETECTABLE_AGE.as_secs());
         let kind = self.choose_item(&["wipe", "rollback --age-s 0.2", &rollback_with_reboot]);
         self.inject_fault(&format!("{kind} --target node:{node_id}")).await?;
+        self.recover_unavailable_groups(Some(node_id)).await
+    }
+
+    /// Ends the faults, and forces the recovery of each group of `lost_node_id`, or of any, that stays unavailable.
+    pub(super) async fn recover_unavailable_groups(&self, lost_node_id: Option<u32>) -> anyhow::Result<()> {
         self.heal_faults().await?;
+        let is_active = |node: &Value| node["is_reachable"] == true && node["inactive_reason"] == "";
+        self.wait_for_nodes("every node is active", |nodes| nodes.iter().all(is_active)).await?;
         if self.wait_until_paired(FAILOVER_TIMEOUT * 2).await.is_ok() {
             return Ok(());
         }
@@ -145,9 +153,9 @@ impl Driver<'_> {
         let is_unavailable = |group: u32| {
             status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
         };
-        for group in self.list_groups(Some(node_id)).into_iter().filter(|&group| is_unavailable(group)) {
+        for group in self.list_groups(lost_node_id).into_iter().filter(|&group| is_unavailable(group)) {
             let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
-            let kept_node_id = if first_node_id == node_id { second_node_id } else { first_node_id };
+            let kept_node_id = if Some(first_node_id) == lost_node_id { second_node_id } else { first_node_id };
             self.load.client.recorder.record_event(Event::ForcedRecovery { group });
             let arguments = format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss");
             self.cluster.run_command(&arguments).await?;
@@ -170,13 +178,16 @@ impl Driver<'_> {
     pub(super) async fn lose_witness_majority(&mut self) -> anyhow::Result<()> {
         let mut targets = ["witness:0", "witness:1", "witness:2"];
         targets.shuffle(&mut self.rng);
-        self.inject_fault(&format!("kill --target {}", targets[0])).await?;
+        let mut fault_ids = vec![self.start_fault(&format!("kill --target {}", targets[0])).await?];
         self.inject_fault(RACK_CUT).await?;
         self.hold_faults(&[SingleCopy, Progress], None).await;
         for target in &targets[1..] {
-            self.inject_fault(&format!("wipe --target {target}")).await?;
+            fault_ids.push(self.start_fault(&format!("wipe --target {target}")).await?);
         }
-        self.end_fault("kill", "witness").await?;
+        fault_ids.shuffle(&mut self.rng);
+        for fault_id in fault_ids {
+            self.end_fault(fault_id).await?;
+        }
         self.hold_faults_for(DETECTABLE_AGE, &[NoAcknowledgement], None).await;
         self.inject_fault("wipe --target witness").await?;
         self.rebuild_store().await

@@ -7,8 +7,9 @@ mod old_state;
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rand::prelude::*;
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use crate::history::{Event, Expectation, Window};
@@ -54,7 +55,8 @@ pub enum Scenario {
     FileLoss,
     /// Reboots every survivor onto an old copy of its disk, and then onto its current disk.
     OldSurvivorDisks,
-    /// Reboots both replicas of every group onto old copies, and then onto their current disks.
+    /// Reboots both replicas of every group onto old copies, and then onto their current disks for a forced
+    /// recovery.
     OldPairDisks,
     /// Starts a copy of a node at other addresses, and sends it a share of the load.
     CopiedNode,
@@ -206,7 +208,11 @@ impl Driver<'_> {
             Scenario::Corruption => self.corrupt_disk_after_failover(node_id, reboot).await?,
             Scenario::FileLoss => self.lose_files(node_id, reboot).await?,
             Scenario::OldSurvivorDisks => self.reboot_survivors_onto_old_disks(rack, other_rack).await?,
-            Scenario::OldPairDisks => self.reboot_onto_old_disks("nodes", &self.load.client.get_node_ids()).await?,
+            Scenario::OldPairDisks => {
+                self.reboot_onto_old_disks("nodes", &self.load.client.get_node_ids()).await?;
+                // Only a lone survivor resumes by itself after a start on the wrong disk.
+                self.recover_unavailable_groups(None).await?;
+            }
             Scenario::CopiedNode => self.run_node_copy(node_id).await?,
             Scenario::WitnessMajorityLoss => self.lose_witness_majority().await?,
             Scenario::StoreRollback => self.restore_store_backup(rack).await?,
@@ -276,16 +282,36 @@ impl Driver<'_> {
     }
 
     async fn inject_fault(&self, arguments: &str) -> anyhow::Result<()> {
-        self.cluster.run_command(&format!("local fault {arguments}")).await.map(drop)
+        self.start_fault(arguments).await.map(drop)
     }
 
-    /// Ends the `kill` or `pause` of `target`, and leaves the other faults in force.
-    async fn end_fault(&self, kind: &str, target: &str) -> anyhow::Result<()> {
-        self.inject_fault(&format!("{kind} --target {target} --duration-s 0")).await
+    /// Injects a fault, and returns the ID with which [`end_fault`](Self::end_fault) ends it.
+    async fn start_fault(&self, arguments: &str) -> anyhow::Result<u64> {
+        let output = self.cluster.run_command(&format!("local fault {arguments} --json")).await?;
+        let reply: Value = serde_json::from_str(&output)?;
+        reply["id"].as_u64().with_context(|| format!("`local fault {arguments}` printed no id: {output}"))
     }
 
-    async fn read_status(&self) -> anyhow::Result<serde_json::Value> {
+    /// Leaves the other faults in force.
+    async fn end_fault(&self, fault_id: u64) -> anyhow::Result<()> {
+        self.cluster.run_command(&format!("local heal --id {fault_id}")).await.map(drop)
+    }
+
+    async fn read_status(&self) -> anyhow::Result<Value> {
         Ok(serde_json::from_str(&self.cluster.run_command("cluster status --all --json").await?)?)
+    }
+
+    /// Waits until the elements of `nodes` in the status satisfy `is_expected`.
+    async fn wait_for_nodes(&self, description: &str, is_expected: impl Fn(&[Value]) -> bool) -> anyhow::Result<()> {
+        let deadline = Instant::now() + self.recovery_timeout;
+        loop {
+            let status = self.read_status().await?;
+            if status["nodes"].as_array().is_some_and(|nodes| is_expected(nodes)) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "timeout while waiting until {description}: {status}");
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 
     async fn heal_faults(&self) -> anyhow::Result<()> {

@@ -1,10 +1,7 @@
 //! The scenarios that start processes on copies which are older than the period of the nodes' records.
 
-use std::time::Duration;
-
-use anyhow::ensure;
 use rand::prelude::*;
-use tokio::time::{Instant, sleep};
+use serde_json::Value;
 
 use super::directory_copy::DirectoryCopy;
 use super::{DETECTABLE_AGE, Driver, FAILOVER_TIMEOUT, RACK_CUT};
@@ -19,16 +16,18 @@ impl Driver<'_> {
         target: &str,
         is_selected: impl Fn(&Process) -> bool,
     ) -> anyhow::Result<Vec<DirectoryCopy>> {
-        self.inject_fault(&format!("pause --target {target}")).await?;
+        let fault_id = self.start_fault(&format!("pause --target {target}")).await?;
         let processes = self.cluster.read_layout()?.processes.into_iter().filter(is_selected);
         let copies = processes.map(|process| DirectoryCopy::create(&process.data_dir)).collect();
-        self.end_fault("pause", target).await?;
+        self.end_fault(fault_id).await?;
         copies
     }
 
-    async fn exchange_directories(&self, target: &str, copies: &[DirectoryCopy]) -> anyhow::Result<()> {
-        self.inject_fault(&format!("kill --target {target} --reboot")).await?;
-        copies.iter().try_for_each(DirectoryCopy::exchange_with_original)
+    /// Returns the ID of the fault that keeps `target` from starting again.
+    async fn exchange_directories(&self, target: &str, copies: &[DirectoryCopy]) -> anyhow::Result<u64> {
+        let fault_id = self.start_fault(&format!("kill --target {target} --reboot")).await?;
+        copies.iter().try_for_each(DirectoryCopy::exchange_with_original)?;
+        Ok(fault_id)
     }
 
     pub(super) async fn reboot_survivors_onto_old_disks(&mut self, rack: &str, other_rack: &str) -> anyhow::Result<()> {
@@ -52,7 +51,7 @@ impl Driver<'_> {
         self.heal_faults().await?;
         // A node is inactive for up to three periods after such a start.
         self.hold_faults_for(DETECTABLE_AGE * 2, &[NoAcknowledgement], None).await;
-        self.exchange_directories(target, &copies).await
+        self.exchange_directories(target, &copies).await.map(drop)
     }
 
     /// The registers of the backup let the fenced replicas lead. `rack` may be cut off from the restored store, so that
@@ -61,26 +60,14 @@ impl Driver<'_> {
         let copies = self.copy_directories("witness", |process| process.name.starts_with("witness-")).await?;
         self.inject_fault(RACK_CUT).await?;
         self.hold_faults_for(DETECTABLE_AGE, &[SingleCopy, Progress], None).await;
-        self.exchange_directories("witness", &copies).await?;
+        let fault_id = self.exchange_directories("witness", &copies).await?;
         if self.rng.random() {
             self.inject_fault(&format!("cut --from {rack} --to witness")).await?;
         }
-        self.end_fault("kill", "witness").await?;
+        self.end_fault(fault_id).await?;
         self.hold_faults_for(DETECTABLE_AGE, &[SingleCopy], None).await;
-        self.wait_for_store_loss_report().await?;
+        let reports_loss = |node: &Value| node["store_loss_reason"].as_str().is_some_and(|reason| !reason.is_empty());
+        self.wait_for_nodes("a node reports the rollback of the store", |nodes| nodes.iter().any(reports_loss)).await?;
         self.rebuild_store().await
-    }
-
-    async fn wait_for_store_loss_report(&self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + self.recovery_timeout;
-        loop {
-            let status = self.read_status().await?;
-            let mut nodes = status["nodes"].as_array().into_iter().flatten();
-            if nodes.any(|node| node["store_loss_reason"].as_str().is_some_and(|reason| !reason.is_empty())) {
-                return Ok(());
-            }
-            ensure!(Instant::now() < deadline, "no node reports the rollback of the store: {status}");
-            sleep(Duration::from_millis(200)).await;
-        }
     }
 }
