@@ -9,7 +9,7 @@ use crate::support::{
 
 /// Returns a configuration in which most records stay the latest of their key.
 fn create_config(seed: u64, node_count: u32) -> SimulationConfig {
-    SimulationConfig { cold_key_count: 3000, ..SimulationConfig::new(seed, node_count, 1) }
+    SimulationConfig { cold_key_count: 3000, scan_share: 0.05, ..SimulationConfig::new(seed, node_count, 1) }
 }
 
 fn flip_data_bits(simulation: &mut Simulation, node_id: u32) {

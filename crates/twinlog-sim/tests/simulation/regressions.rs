@@ -82,7 +82,7 @@ fn retention_gives_a_damaged_only_copy_a_second_one() {
 
 /// The clients overwrite every key and no producer expires, so retention makes each block obsolete.
 fn run_only_copy_with_damage(seed: u64) -> TestResult {
-    let mut config = SimulationConfig { cold_key_count: 10, ..SimulationConfig::new(seed, 2, 1) };
+    let mut config = SimulationConfig { cold_key_count: 10, scan_share: 0.05, ..SimulationConfig::new(seed, 2, 1) };
     config.retention.max_age_ms = 5000;
     config.shard.maintenance_interval = SECOND / 5;
     let mut simulation = start_cluster(config)?;

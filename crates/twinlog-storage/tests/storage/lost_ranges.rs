@@ -261,3 +261,23 @@ fn restart_does_not_forget_a_damaged_block() {
     pair.disks[0].lose_power(0);
     assert!(TestNode::open(&pair.disks[0]).storage.is_damaged(GROUP));
 }
+
+#[test]
+fn trim_frees_a_full_disk_with_a_damaged_block() {
+    let mut pair = create_pair(0);
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, [0; 1000]);
+    pair.nodes[0].run_checkpoint();
+    pair.transfer_snapshot();
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    pair.disks[0].set_capacity(Some(pair.disks[0].get_used_bytes()));
+    pair.nodes[0].run_for(Duration::from_secs(2));
+    // Another program takes the space of the reserve file too, except for the repair of one segment.
+    pair.disks[0].set_capacity(Some(pair.disks[0].get_used_bytes() + (32 << 10)));
+    pair.damage_record(0, 10);
+    pair.nodes[0].run_for(Duration::from_secs(5));
+    let trim = pair.log.push_command(CommandEncoder::default().encode_trim(1000));
+    pair.commit_on_both(trim);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    assert!(!pair.nodes[0].storage.get_pressure().is_disk_full && !pair.nodes[0].storage.is_damaged(GROUP));
+    pair.nodes[0].verify_group(GROUP, &pair.log);
+}

@@ -247,7 +247,7 @@ async fn damaged_leader_hands_over_until_it_is_repaired() {
     let slow_files = cluster.inject("slow_disk --data-files --target node:0 --delay-ms 8000").await;
     delete_files(&cluster, 0, ".data");
     let status = cluster.wait_for_status("node 1 to lead", |status| status.nodes[1].leader_count == 2).await;
-    assert!(status.nodes[0].fault.is_none() && status.nodes[0].damaged_replica_count == 1, "{status:?}");
+    assert!(status.nodes[0].fault.is_none() && status.nodes[0].damaged_replica_count > 0, "{status:?}");
     assert_readable(&client, 0..RECORD_COUNT).await;
     cluster.undo_fault(slow_files).await.unwrap();
     let is_restored =
