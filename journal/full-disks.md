@@ -55,6 +55,20 @@ only when its last group has left it.
 - The pause after an abandoned fence was derived from the fence's deadline, so it also followed a fence that the peer's
   recovery had cancelled.
 
+## What random schedules on small disks found
+
+The scripted tests passed while 39 of the first 2,500 seeds failed. Some were faults of the schedule: loads that were
+not scaled to its limits, and an operator who stopped watching too early. The others were ways to spend the last free space on
+something that frees none, or to wait in a circle:
+
+- A manifest that failed kept its temporary file. Small checkpoints each took a share of the released reserve. A rewrite took
+  the space of the manifest that would have freed its input, so data files are now deleted unless they leave that space.
+- Compaction was examined only after a checkpoint, which waited for space. Damage stopped compaction, and its repair waited for space.
+- A hold from an earlier leadership kept a follower from compacting, and a follower that can compact refuses offers.
+- The reserve file took its space back within 5 ms of a failed write, before that write was repeated.
+
+With these fixed, seeds 20000 to 28999 passed. A program that also takes the released reserve remains a limit.
+
 ## The memtable deadlock
 
 A node withheld its peers' window whenever its memtable was full. Only a checkpoint frees memory without further replication,
@@ -65,3 +79,6 @@ new state on the link, and already exempts two nodes that stall together.
 Other waits that had no end: a commit notice behind a closed window, a transfer whose receiver only answers probes, a bulk
 connection that is dead while the replication connection lives, and a paired stream that paused after a failed read with
 nothing to wake it.
+
+With only the old rule for the window restored, the simulated deadlock still ends, because the commit notice lets the follower
+checkpoint. It returns when that notice, the bound on uncommitted entries and the report of an overdue checkpoint are removed too.
