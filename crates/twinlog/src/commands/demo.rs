@@ -22,6 +22,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (shape, load) = (&workload.cluster, &workload.load);
     eprintln!(
         "Starting {} nodes in two racks and a witness, with {} groups. Clients send {} payments and reads per second.\n\
+         Each payment checks a balance and has an idempotency key, and some are repeated by another client.\n\
          The rack link will drop: one replica of each group then wins a CAS at the witness and commits alone.\n\
          After the heal the other replica catches up, and every acknowledged record is verified on both copies.\n",
         shape.nodes, shape.groups, load.rate

@@ -68,6 +68,9 @@ fn demo_verifies_its_history_and_leaves_no_file() {
     let report: Value = serde_json::from_str(&get_stdout(output)).unwrap();
     assert_eq!(report["violations"], Value::Array(Vec::new()));
     assert!(report["verified_records"].as_u64() > Some(0) && report["single_copy_acks"].as_u64() > Some(0), "{report}");
+    for pointer in ["/verified_repeats", "/operations/payment/succeeded", "/operations/payment/conflicts"] {
+        assert!(report.pointer(pointer).and_then(Value::as_u64) > Some(0), "{pointer} in {report}");
+    }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
@@ -79,6 +82,7 @@ fn bench_writes_every_report_key_and_a_history_that_check_judges() {
     let report: Value = serde_json::from_slice(&fs::read(path.join("r.json")).unwrap()).unwrap();
     let numeric_keys = [
         ("", "verified_records achieved_rate single_copy_acks cpu_us_per_operation max_rss_mb"),
+        ("", "client_cpu_us_per_operation disk_reads_per_operation written_bytes_per_write"),
         ("/operations/append", "offered succeeded failed unknown conflicts p50_ms p99_ms p999_ms max_ms"),
         ("/operations/get", "offered succeeded p99_ms"),
         ("/timeline/2", "at_s succeeded missed append_p99_ms single_copy_acks witness_operations"),
