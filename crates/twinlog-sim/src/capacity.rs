@@ -190,13 +190,16 @@ impl Simulation {
 
     /// Fills the memtables and sends the largest append, if the memory budget is the smallest, and neither a
     /// disk nor catch-up has a limit that is scaled to small records.
-    pub(crate) fn overload_nodes(&mut self, random: &mut impl Rng) {
+    /// Returns the time at which the last stalled flush has ended.
+    pub(crate) fn overload_nodes(&mut self, random: &mut impl Rng) -> Duration {
         if self.has_limited_disk() || self.is_catch_up_throttled() || self.config.storage.memory_budget_bytes > 1 << 20
         {
-            return;
+            return self.now;
         }
-        self.fill_memtables(Duration::from_millis(choose(random, &[500, 1500])));
+        let stall_duration = Duration::from_millis(choose(random, &[500, 2000, 6000]));
+        self.fill_memtables(stall_duration);
         self.submit_largest_append(random.random_range(0..self.config.group_count));
+        self.now + 2 * stall_duration
     }
 
     /// Stalls every disk for `duration`, while each node gets more appends than its memtable can hold.

@@ -108,19 +108,22 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     // A third of the seeds try to overload their nodes once.
     let mut overload_random = SmallRng::seed_from_u64(seed.rotate_left(16));
     let overload_index = overload_random.random_range(0..action_count * 3);
+    let mut stall_end_time = Duration::ZERO;
     for action_index in 0..action_count {
         schedule.wait()?;
         if action_index == finalization_index && schedule.simulation.config.format_version < FormatVersion::NEWEST {
             schedule.simulation.finalize_upgrade()?;
         }
         if action_index == overload_index && !actions.contains(&Action::FullDisk) {
-            schedule.simulation.overload_nodes(&mut overload_random);
+            stall_end_time = schedule.simulation.overload_nodes(&mut overload_random);
         }
         let action = choose(&mut schedule.random, &actions);
         schedule.perform_action(action)?;
     }
     schedule.wait()?;
     let Schedule { mut simulation, mut random, .. } = schedule;
+    // The end of a fault does not end a flush that it has delayed, and the operator forces each recovery only once.
+    simulation.run_for(stall_end_time.saturating_sub(simulation.now))?;
     if random.random() {
         simulation.set_request_rate(0.0);
     }
