@@ -28,9 +28,7 @@ fn is_overloaded(reply: &CallReply) -> bool {
     matches!(&reply.result, Some(call_reply::Result::Error(error)) if error.code() == ErrorCode::Overloaded)
 }
 
-async fn start_cluster_with_large_records(record_count: usize) -> TestCluster {
-    // These tests check the bounds that hold before a stalled reader is ended.
-    let limits = ClientLimits { stalled_reader_timeout: std::time::Duration::from_secs(3600), ..Default::default() };
+async fn start_cluster_with_large_records(record_count: usize, limits: ClientLimits) -> TestCluster {
     let cluster = TestCluster::start_with_limits(limits).await;
     let mut client = cluster.nodes[0].create_client();
     for _ in 0..record_count {
@@ -58,7 +56,9 @@ async fn assert_other_client_is_served(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn unread_replies_are_bounded() {
-    let cluster = start_cluster_with_large_records(1).await;
+    // This test checks the bounds that hold before a stalled reader is ended.
+    let limits = ClientLimits { stalled_reader_timeout: std::time::Duration::from_secs(3600), ..Default::default() };
+    let cluster = start_cluster_with_large_records(1, limits).await;
     let mut client = LogClient::new(create_second_address_channel(&cluster));
     let calls = vec![Call { request: Some(ReadRequest::default().into()), ..Call::default() }; 200];
     let mut streams = Vec::new();
@@ -94,7 +94,7 @@ async fn incomplete_requests_are_bounded() {
 
 #[tokio::test]
 async fn slow_subscriber_holds_few_replies_and_misses_nothing() {
-    let cluster = start_cluster_with_large_records(16).await;
+    let cluster = start_cluster_with_large_records(16, ClientLimits::default()).await;
     let mut client = LogClient::new(create_second_address_channel(&cluster));
     let subscription = client.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
     assert_other_client_is_served(&cluster).await;
