@@ -23,7 +23,11 @@ impl Shard {
             _ => None,
         });
         let batch = self.prefetch_groups(appends);
-        for (group, _, append) in &batch {
+        for (group, log, append) in &batch {
+            if !append.idempotency_key.is_empty() || !append.conditions.is_empty() {
+                log.prefetch_for_lookup();
+                prefetch_value(&append.idempotency_key[..]);
+            }
             group.tail.as_ref().inspect(|tail| tail.state.prefetch_producers());
             prefetch_value(&append.records[..]);
             prefetch_value(append.producer_id.as_str());

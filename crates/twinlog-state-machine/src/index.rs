@@ -69,6 +69,14 @@ impl RowTarget {
     /// The target in the row of an expired producer, which does not say where its entry is.
     pub const PRODUCER_EXPIRY: Self = Self::Record { offset: 0 };
 
+    pub(crate) fn from_record(offset: u64, record: &RecordRef<'_>) -> Self {
+        match record {
+            RecordRef { is_tombstone: true, .. } => Self::Tombstone { offset },
+            RecordRef { expires: true, .. } => Self::ExpiringRecord { offset },
+            _ => Self::Record { offset },
+        }
+    }
+
     /// Returns false if the row's key is absent at `trim_point`.
     pub fn is_live(self, trim_point: TrimPoint) -> bool {
         match self {
@@ -184,11 +192,7 @@ pub fn visit_inline_rows<'a>(
         Command::Append { header, records } => {
             let offsets = records.get_offsets();
             for (offset, record) in records.filter(|(_, record)| !record.key.is_empty()) {
-                let target = match record {
-                    RecordRef { is_tombstone: true, .. } => RowTarget::Tombstone { offset },
-                    RecordRef { expires: true, .. } => RowTarget::ExpiringRecord { offset },
-                    _ => RowTarget::Record { offset },
-                };
+                let target = RowTarget::from_record(offset, &record);
                 let is_inline =
                     matches!(target, RowTarget::Record { .. }) && record.value.len() <= MAX_INLINE_VALUE_BYTES;
                 let inline_record =

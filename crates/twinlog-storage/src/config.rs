@@ -22,7 +22,7 @@ pub struct StorageConfig {
     pub index_partition_page_count: u64,
     /// Replaces the share of the memory budget for the filters and page indexes of key runs.
     pub key_filter_bytes: Option<u64>,
-    /// Replaces the share of the memory budget for the cache of keys.
+    /// Replaces the share of the memory budget for the cache of keys, which filters that need less can double.
     pub key_cache_bytes: Option<u64>,
     /// Small segments of similar size are merged once there are between this many and twice as many, by group.
     pub segment_merge_count: usize,
@@ -100,8 +100,13 @@ impl StorageConfig {
         self.key_filter_bytes.unwrap_or(self.memory_budget_bytes / 16 * 3)
     }
 
-    pub(crate) fn get_key_cache_bytes(&self) -> u64 {
-        self.key_cache_bytes.unwrap_or(self.memory_budget_bytes / 8)
+    /// Returns the memory of the key cache while the filters take `filter_bytes`. It gets most of what they leave.
+    pub(crate) fn get_key_cache_bytes(&self, filter_bytes: u64) -> u64 {
+        let min_bytes = self.key_cache_bytes.unwrap_or(self.memory_budget_bytes / 8);
+        let unused_bytes = self.get_key_filter_bytes().saturating_sub(filter_bytes);
+        // Steps keep the cache from being resized with each checkpoint.
+        let step_bytes = (min_bytes / 8).max(1);
+        min_bytes + (unused_bytes / step_bytes * step_bytes).min(min_bytes)
     }
 
     pub(crate) fn validate(&self) -> Result<(), crate::OpenError> {
@@ -114,7 +119,7 @@ impl StorageConfig {
             ("block_bytes", self.block_bytes, 64, 1 << 20),
             ("index_page_bytes", self.index_page_bytes, 256, 32 << 10),
             ("index_partition_page_count", self.index_partition_page_count, 1, 4096),
-            ("key_cache_bytes", self.get_key_cache_bytes(), 256, u64::MAX),
+            ("key_cache_bytes", self.get_key_cache_bytes(u64::MAX), 256, u64::MAX),
             ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
             ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),

@@ -93,7 +93,7 @@ pub(crate) fn recover_directory(
     let disk = Arc::new(Disk {
         file_system,
         node_file,
-        key_cache: KeyCache::new(config.get_key_cache_bytes()),
+        key_cache: KeyCache::new(config.get_key_cache_bytes(u64::MAX), config.get_key_cache_bytes(0)),
         config,
         key_hasher,
         open_files: Default::default(),

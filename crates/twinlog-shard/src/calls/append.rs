@@ -80,7 +80,12 @@ impl Group {
                 self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(index), min_copies);
             }
             Err(EarlyExit::Refuse(error)) => host.refuse_call(caller, error),
-            Err(EarlyExit::AwaitPredecessor) => self.calls.awaiting_predecessor.push_back(append.call.into()),
+            Err(EarlyExit::AwaitPredecessor) => {
+                if !mem::replace(&mut append.call.caller.has_prefetched_keys, true) {
+                    self.prefetch_keys(host, &append.call.request);
+                }
+                self.calls.awaiting_predecessor.push_back(append.call.into());
+            }
             Err(EarlyExit::ReadDisk(ticket)) => {
                 append.reads.discard_results();
                 self.calls.append_disk_read_count += 1;

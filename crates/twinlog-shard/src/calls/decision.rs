@@ -171,6 +171,15 @@ impl Group {
         }
     }
 
+    /// Brings the keys of `request` into the cache, so that the disk reads of ordered appends overlap.
+    pub(super) fn prefetch_keys(&self, host: &mut Host, request: &api::AppendRequest) {
+        let queries = Append::new(request).list_queries(false);
+        if !queries.is_empty() {
+            // The lookup is repeated when the append is decided, and reports any error then.
+            let _ = host.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES);
+        }
+    }
+
     /// Looks up the idempotency key or the producer, the conditions and the balances together, at the end of the log.
     fn look_up_inputs<'a>(
         &mut self,

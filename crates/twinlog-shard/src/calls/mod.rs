@@ -44,6 +44,8 @@ pub(crate) struct Caller {
     charged_bytes: usize,
     /// Taken at the call's arrival (R9).
     probe_ticket: ProbeTicket,
+    /// True once the keys of an append that waits for its predecessor have been requested from the disk.
+    has_prefetched_keys: bool,
 }
 
 /// A validated call that has not been answered or logged.
@@ -125,7 +127,14 @@ impl GroupCalls {
 impl Host {
     fn create_caller(&self, client_id: Option<ClientId>, call_id: u64, timeout_ms: u32) -> Caller {
         let deadline = self.now.monotonic + Duration::from_millis(timeout_ms.into());
-        Caller { client_id, call_id, deadline, charged_bytes: 0, probe_ticket: self.probes.take_ticket() }
+        Caller {
+            client_id,
+            call_id,
+            deadline,
+            charged_bytes: 0,
+            probe_ticket: self.probes.take_ticket(),
+            has_prefetched_keys: false,
+        }
     }
 
     fn send_reply(&mut self, caller: Caller, mut reply: Reply) {

@@ -45,6 +45,8 @@ impl Extent {
 pub(crate) struct ExtentReader {
     file: Arc<dyn File>,
     pub extent: Extent,
+    /// The whole extent, once it has been preloaded.
+    contents: Option<Bytes>,
 }
 
 impl ExtentReader {
@@ -54,19 +56,28 @@ impl ExtentReader {
 
     pub fn open_with_mode(disk: &Disk, extent: Extent, mode: OpenMode) -> Result<Self, ReadError> {
         let file = disk.file_system.open_file(&format_file_name(extent.file_id), mode);
-        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?.into(), extent })
+        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?.into(), extent, contents: None })
     }
 
     /// Uses a descriptor without read-ahead that stays open for later readers.
     pub fn open_shared(disk: &Disk, extent: Extent) -> Result<Self, ReadError> {
         let file = disk.open_files.open_file(&*disk.file_system, extent.file_id);
-        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?, extent })
+        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?, extent, contents: None })
+    }
+
+    /// Reads the whole extent, so that no further read goes to the file.
+    pub fn preload_extent(&mut self) -> Result<(), ReadError> {
+        self.contents = Some(self.read_range(0, self.extent.length)?);
+        Ok(())
     }
 
     /// Returns `length` bytes from `start`, which is relative to the extent.
     pub fn read_range(&self, start: u64, length: u64) -> Result<Bytes, ReadError> {
         if start.checked_add(length).is_none_or(|end| end > self.extent.length) {
             return Err(self.extent.describe_damage(DecodeError("a range lies outside its extent")));
+        }
+        if let Some(contents) = &self.contents {
+            return Ok(contents.slice(start as usize..(start + length) as usize));
         }
         let mut bytes = vec![0; length as usize];
         let result = self.file.read_at(&mut bytes, self.extent.position + start);

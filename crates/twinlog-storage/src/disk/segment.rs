@@ -256,8 +256,11 @@ pub(crate) fn scan_paced<E: From<ReadError>>(
 ) -> Result<(), E> {
     let scan = Scan { expected_bytes: WRITE_BYTES as u64, ..Scan::new_from_index(LogIndex(0)) };
     for segment in segments {
-        let reader = ExtentReader::open(disk, segment.extent)?;
-
+        // Read-ahead would defeat the pacing, and fetch the segments of other groups from a shared file.
+        let mut reader = ExtentReader::open_with_mode(disk, segment.extent, OpenMode::ReadRandom)?;
+        if segment.extent.length <= WRITE_BYTES as u64 {
+            reader.preload_extent()?;
+        }
         let mut unpaced_bytes = 0;
         let _ = scan.visit_segment::<E>(&reader, &read_index(&reader, segment)?, &mut |entry| {
             unpaced_bytes += get_payload_bytes(&entry) as u64;

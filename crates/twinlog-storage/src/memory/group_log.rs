@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, prefetch_value};
-use twinlog_state_machine::{AppliedState, LogView, RowTarget, TrimPoint, get_command_bytes, verify_entry};
+use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command_bytes, verify_entry};
 
 use super::Arena;
 use super::key_cache::CacheId;
@@ -82,6 +82,13 @@ impl GroupLog {
     pub fn prefetch_for_append(&self) {
         self.summary.get_runs().last().inspect(|run| prefetch_value(*run));
         self.memtable.prefetch_slot_after(self.get_last_index());
+    }
+
+    /// Starts to load the heap memory that a key lookup reads first.
+    #[inline]
+    pub fn prefetch_for_lookup(&self) {
+        self.keys.as_deref().inspect(|keys| prefetch_value(*keys));
+        prefetch_value(&*self.stored.layout);
     }
 
     /// Starts to load what the next commit needs. Each `step` follows the pointers that the one before has loaded.
@@ -323,11 +330,8 @@ impl GroupLog {
     }
 
     /// Returns the command that a row of the key table points to.
-    pub(crate) fn get_memtable_command(&self, target: RowTarget) -> &Bytes {
-        let entry = match target {
-            RowTarget::Result { index } => self.memtable.get_entries_after(index.get_previous()).next(),
-            _ => target.get_offset().and_then(|offset| self.get_entries_from_offset(offset).next()),
-        };
+    pub(crate) fn get_memtable_command(&self, index: LogIndex) -> &Bytes {
+        let entry = self.memtable.get_entries_after(index.get_previous()).next();
         entry.and_then(get_command_bytes).expect("the key table names only applied commands of the memtable")
     }
 

@@ -4,7 +4,7 @@
 //! latest rows into the cache before the entries leave the memtable, on leaders and followers alike. The shard never waits
 //! for them: a partition that is locked counts as a miss.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::{BufMut, Bytes};
@@ -48,24 +48,50 @@ impl CacheId {
 
 pub(crate) struct KeyCache {
     partitions: Box<[Mutex<Partition>]>,
-    ring_bytes: usize,
+    /// The size that the ring of a partition gets with its first entry.
+    ring_bytes: AtomicUsize,
     allocated_partition_count: AtomicU64,
 }
 
+/// Returns the part of the cache's memory that is not for its hash tables.
+fn get_total_ring_bytes(cache_bytes: u64) -> usize {
+    (cache_bytes / 6 * 5) as usize
+}
+
 impl KeyCache {
-    /// Creates a cache that grows up to about `max_bytes`, of which a sixth is for its hash tables.
-    pub fn new(max_bytes: u64) -> Self {
-        let total_ring_bytes = (max_bytes / 6 * 5) as usize;
-        let partition_count = total_ring_bytes.div_ceil(MAX_RING_BYTES).max(1);
-        Self {
+    /// Creates a cache of about `cache_bytes`, which can be resized up to `max_bytes`.
+    pub fn new(cache_bytes: u64, max_bytes: u64) -> Self {
+        let partition_count = get_total_ring_bytes(max_bytes).div_ceil(MAX_RING_BYTES).max(1);
+        let cache = Self {
             partitions: (0..partition_count).map(|_| Mutex::default()).collect(),
-            ring_bytes: total_ring_bytes / partition_count / ALIGNMENT_BYTES * ALIGNMENT_BYTES,
+            ring_bytes: AtomicUsize::new(0),
             allocated_partition_count: AtomicU64::new(0),
+        };
+        cache.resize(cache_bytes);
+        cache
+    }
+
+    /// Changes the memory of the cache, and keeps the entries that still fit. It may block.
+    pub fn resize(&self, cache_bytes: u64) {
+        let ring_bytes = get_total_ring_bytes(cache_bytes) / self.partitions.len() / ALIGNMENT_BYTES * ALIGNMENT_BYTES;
+        assert!(ring_bytes <= MAX_RING_BYTES, "cache_bytes {cache_bytes} exceeds the maximum of the cache");
+        if self.ring_bytes.swap(ring_bytes, Relaxed) == ring_bytes {
+            return;
+        }
+        for mut partition in self.partitions.iter().filter_map(|partition| partition.lock().ok()) {
+            if !partition.ring.is_empty() {
+                partition.resize_ring(ring_bytes);
+            }
         }
     }
 
     pub fn get_allocated_bytes(&self) -> u64 {
-        self.allocated_partition_count.load(Relaxed) * self.ring_bytes as u64 / 5 * 6
+        self.allocated_partition_count.load(Relaxed) * self.ring_bytes.load(Relaxed) as u64 / 5 * 6
+    }
+
+    /// Starts to load the memory that [`Self::get_key`] reads first.
+    pub fn prefetch_key(&self, cache_id: CacheId, hash: KeyHash) {
+        twinlog_consensus::prefetch_value(self.get_partition(cache_id.derive_key(hash)));
     }
 
     fn get_partition(&self, key: KeyHash) -> &Mutex<Partition> {
@@ -119,11 +145,11 @@ impl KeyCache {
         command: &[u8],
     ) {
         if partition.ring.is_empty() {
-            partition.ring = vec![0; self.ring_bytes];
+            partition.ring = vec![0; self.ring_bytes.load(Relaxed)];
             self.allocated_partition_count.fetch_add(1, Relaxed);
         }
         // A large record would evict many keys, so only its row is cached.
-        let is_small = HEADER_BYTES + MAX_VERSION_BYTES + command.len() <= self.ring_bytes / 4;
+        let is_small = HEADER_BYTES + MAX_VERSION_BYTES + command.len() <= partition.ring.len() / 4;
         partition.insert_entry(key, version, if is_small { command } else { &[] });
     }
 }
@@ -168,9 +194,30 @@ impl Partition {
         }
     }
 
+    fn resize_ring(&mut self, ring_bytes: usize) {
+        let is_write_position_cut = self.write_position > ring_bytes;
+        let entries = if is_write_position_cut { 0..self.write_position } else { self.older_entries.clone() };
+        let mut kept_end = entries.start;
+        while kept_end < entries.end && kept_end + get_entry_bytes(&self.ring, kept_end) <= ring_bytes {
+            kept_end += get_entry_bytes(&self.ring, kept_end);
+        }
+        if is_write_position_cut {
+            (self.write_position, self.older_entries) = (kept_end, 0..0);
+        } else {
+            self.older_entries.end = kept_end;
+        }
+        let end_position = kept_end.max(self.write_position);
+        self.table.retain(|slot| get_position(slot) < end_position);
+        let mut ring = vec![0; ring_bytes];
+        let copied_bytes = ring_bytes.min(self.ring.len());
+        ring[..copied_bytes].copy_from_slice(&self.ring[..copied_bytes]);
+        self.ring = ring;
+        self.table.shrink_to_fit(|slot| get_entry_key(&self.ring, get_position(slot)).1);
+    }
+
     fn is_eviction_near(&self, position: usize) -> bool {
         let distance = (position + self.ring.len() - self.write_position) % self.ring.len();
-        distance < self.ring.len() / 3
+        distance < self.ring.len() / 4
     }
 
     fn insert_entry(&mut self, key: KeyHash, version: Option<Version>, command: &[u8]) {
@@ -242,11 +289,13 @@ mod tests {
 
     #[test]
     fn cached_key_is_always_the_latest_one() {
-        let (cache, mut model, mut random) = (KeyCache::new(6000), HashMap::new(), SmallRng::seed_from_u64(1));
+        let (cache, mut model, mut random) = (KeyCache::new(6000, 9000), HashMap::new(), SmallRng::seed_from_u64(1));
         let mut hit_count = 0;
         for offset in 0..200_000 {
             let (cache_id, hash) = (CacheId(random.random_range(0..2)), hash_number(random.random_range(0..100)));
-            if random.random_bool(0.5) {
+            if random.random_ratio(1, 200) {
+                cache.resize(random.random_range(3000..9000));
+            } else if random.random_bool(0.5) {
                 let command = vec![offset as u8; random.random_range(0..60)];
                 let target = RowTarget::Record { offset };
                 cache.update_row(cache_id, RowRef { hash, version: Version::new(target), command: &command });
@@ -262,7 +311,7 @@ mod tests {
     #[test]
     fn balance_takes_less_than_64_bytes_and_a_used_key_stays() {
         const MAX_BYTES: u64 = 1_200_000;
-        let (cache, cache_id) = (KeyCache::new(MAX_BYTES), CacheId::default());
+        let (cache, cache_id) = (KeyCache::new(MAX_BYTES, MAX_BYTES), CacheId::default());
         for number in 0..100_000 {
             let version = Version::new(RowTarget::Record { offset: 1_000_000 + number });
             cache.update_row(cache_id, RowRef { hash: hash_number(number), version, command: &[1; 26] });
@@ -278,7 +327,7 @@ mod tests {
 
     #[test]
     fn locked_partition_is_a_miss() {
-        let (cache, cache_id, hash) = (KeyCache::new(6000), CacheId::default(), hash_number(1));
+        let (cache, cache_id, hash) = (KeyCache::new(6000, 6000), CacheId::default(), hash_number(1));
         let stored = StoredKey { target: None, command: None };
         cache.insert_key(cache_id, hash, &stored);
         let guard = cache.partitions[0].lock().unwrap();

@@ -11,14 +11,21 @@ use super::memtable::Memtable;
 use crate::disk::key_run::{KeyHash, KeyHasher, Version};
 
 /// The hashes are keyed with a secret, so clients cannot choose the buckets.
-type KeyMap<T> = HashMap<KeyHash, T, FixedState>;
+type KeyMap = HashMap<KeyHash, MemtableRow, FixedState>;
+
+/// The latest version of a key, and its entry.
+#[derive(Clone, Copy)]
+pub(crate) struct MemtableRow {
+    pub version: Version,
+    pub index: LogIndex,
+}
 
 #[derive(Default)]
 pub(crate) struct KeyTable {
     /// The maps below reflect the entries up to this index.
     indexed_index: LogIndex,
-    active: KeyMap<Version>,
-    frozen: KeyMap<Version>,
+    active: KeyMap,
+    frozen: KeyMap,
     /// The size of `active` at the last checkpoint.
     previous_key_count: usize,
 }
@@ -39,13 +46,13 @@ impl KeyTable {
         for entry in memtable.get_entries_after(self.indexed_index).take_while(|entry| entry.index <= applied_index) {
             let versions = if entry.index <= frozen_index { &mut self.frozen } else { &mut self.active };
             key_hasher.visit_rows(entry, |(hash, version)| {
-                versions.insert(hash, version);
+                versions.insert(hash, MemtableRow { version, index: entry.index });
             });
         }
         self.indexed_index = applied_index;
     }
 
-    pub fn get_memtable_version(&self, hash: KeyHash) -> Option<Version> {
+    pub fn get_memtable_row(&self, hash: KeyHash) -> Option<MemtableRow> {
         self.active.get(&hash).or_else(|| self.frozen.get(&hash)).copied()
     }
 
@@ -56,7 +63,7 @@ impl KeyTable {
     }
 
     /// Follows [`Memtable::release_frozen`].
-    pub fn release_frozen(&mut self, frozen_index: LogIndex) -> KeyMap<Version> {
+    pub fn release_frozen(&mut self, frozen_index: LogIndex) -> KeyMap {
         self.indexed_index = self.indexed_index.max(frozen_index);
         std::mem::take(&mut self.frozen)
     }

@@ -1,6 +1,7 @@
 //! Divides the memory for page indexes and filters among the key runs of the node, and loads and evicts them.
 //!
-//! A filter saves one read per lookup whatever the size of its run, so the smallest runs come first.
+//! A filter saves one read per lookup whatever the size of its run, so the smallest runs come first. The key cache gets
+//! the memory that is left.
 
 use std::sync::Arc;
 
@@ -76,6 +77,10 @@ fn update_runs(disk: &Disk, layouts: &[(GroupId, Arc<Layout>)]) -> (Vec<RunUpdat
     runs.sort_unstable_by_key(|(_, run)| (run.row_count, run.extent));
     let costs: Vec<_> = runs.iter().map(|(_, run)| run.estimate_summary_cost()).collect();
     let targets = divide_memory(&costs, disk.config.get_key_filter_bytes());
+    let count_bytes = |(cost, target): (&SummaryCost, &Residency)| {
+        target.page_index_count * cost.page_index_bytes + target.filter_count * cost.filter_bytes
+    };
+    disk.key_cache.resize(disk.config.get_key_cache_bytes(costs.iter().zip(&targets).map(count_bytes).sum()));
     let mut changes: Vec<_> =
         runs.into_iter().zip(targets).filter(|((_, run), target)| run.get_residency() != *target).collect();
     // Evictions make room for the loads.

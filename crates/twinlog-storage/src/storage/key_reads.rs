@@ -1,6 +1,7 @@
 //! Lookups in the key index: in the memtable, in the cache and in the key runs.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinlog_consensus::{GroupId, LogIndex};
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RowTarget, TrimPoint};
 
@@ -14,7 +15,7 @@ use crate::{Event, KeyDetail, LatestRecord, Lookup, StorageError, Ticket, WriteS
 type IndexValues = Vec<Option<IndexValue>>;
 
 pub(super) struct KeyRead {
-    keys: Vec<RequestedKey>,
+    keys: SmallVec<[RequestedKey; 2]>,
     max_value_bytes: usize,
     /// True if the result is an [`Event::KeysRead`].
     returns_records: bool,
@@ -114,6 +115,16 @@ impl Storage {
         // A full disk may have compacted up to a trim that is not applied yet.
         read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
         let cache = &self.disk.key_cache;
+        if !is_stored_current {
+            // A lookup is a chain of cache misses, so those of the cache and the filters start before the memtable's.
+            for key in &read.keys {
+                if key.is_cacheable {
+                    cache.prefetch_key(log.cache_id, key.hash);
+                } else {
+                    log.stored.layout.prefetch_filters(key.hash);
+                }
+            }
+        }
         let mut results = Vec::with_capacity(read.keys.len());
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);
@@ -121,9 +132,10 @@ impl Storage {
             if !is_stored_current {
                 key.stored = None;
             }
-            if let Some(target) = keys.get_memtable_version(key.hash).map(Version::get_target) {
+            if let Some(row) = keys.get_memtable_row(key.hash) {
+                let target = row.version.get_target();
                 let is_live = target.is_live(read.trim_point);
-                let command = (is_live && key.needs_entry).then(|| log.get_memtable_command(target));
+                let command = (is_live && key.needs_entry).then(|| log.get_memtable_command(row.index));
                 results.push(if is_live { target.read_value(command) } else { None });
                 continue;
             }

@@ -203,7 +203,7 @@ fn prepare_lookup(
     // No earlier page can have returned a key that a record of this phase deletes.
     candidates.records.retain(|(hash, record)| {
         !record.deletes_key(page.start_offset)
-            && keys.get_memtable_version(*hash).is_none_or(|version| version.get_offset() == record.offset)
+            && keys.get_memtable_row(*hash).is_none_or(|row| row.version.get_offset() == record.offset)
     });
     if candidates.records.first().is_none_or(|(_, record)| record.offset >= segments_end_offset) {
         return Ok(Step::Done(candidates.fill_page(page)));

@@ -42,6 +42,11 @@ impl KeyFilter {
         self.blocks[block_index].0.iter().zip(mask.0).fold(0, |missing, (word, bit)| missing | (bit & !word)) == 0
     }
 
+    #[inline]
+    pub fn prefetch_block(&self, hash: KeyHash) {
+        twinlog_consensus::prefetch_value(&self.blocks[locate_key(hash, self.blocks.len()).0]);
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.blocks.len() * BLOCK_BYTES
     }

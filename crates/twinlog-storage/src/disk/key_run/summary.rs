@@ -121,13 +121,30 @@ pub(crate) struct SummaryCost {
 }
 
 impl KeyRun {
+    fn find_resident_partition(&self, hash: KeyHash) -> Option<&PartitionSummary> {
+        let partitions = &self.summaries.partitions;
+        partitions.get(partitions.partition_point(|partition| partition.last_hash < hash))
+    }
+
+    /// Starts to load the summaries of a small run.
+    #[inline]
+    pub fn prefetch_summaries(&self) {
+        twinlog_consensus::prefetch_value(&*self.summaries.partitions);
+    }
+
+    #[inline]
+    pub fn prefetch_filter(&self, hash: KeyHash) {
+        if let Some(PartitionSummary { filter: Some(filter), .. }) = self.find_resident_partition(hash) {
+            filter.prefetch_block(hash);
+        }
+    }
+
     /// Returns false if memory shows that the run has no row with `hash`.
     #[inline]
     pub fn may_contain(&self, hash: KeyHash) -> bool {
-        let partitions = &self.summaries.partitions;
-        match partitions.get(partitions.partition_point(|partition| partition.last_hash < hash)) {
+        match self.find_resident_partition(hash) {
             Some(partition) => partition.filter.as_ref().is_none_or(|filter| filter.may_contain(hash)),
-            None => (partitions.len() as u64) < self.geometry.get_partition_count(),
+            None => (self.summaries.partitions.len() as u64) < self.geometry.get_partition_count(),
         }
     }
 
