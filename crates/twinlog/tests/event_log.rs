@@ -73,3 +73,14 @@ async fn retention_trim_is_logged_with_its_limit_and_its_offsets() {
     };
     wait_until("a trim to be logged", CONDITION_TIMEOUT, is_logged).await.unwrap();
 }
+
+#[tokio::test]
+async fn requested_trim_is_logged_with_its_offsets() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    client.append(AppendRequest::new(["a", "b", "c"].map(|key| NewRecord::put(key, "value")))).await.unwrap();
+    assert!(cluster.run_command(&["trim", "--group", "0", "--before", "2"]).status.success());
+    let fields = [r#"event="trimmed""#, r#"cause="a call of Trim""#, "offsets 0..2"];
+    let is_logged = async || (0..2).any(|node_id| !find_lines(&cluster, node_id, &fields).is_empty());
+    wait_until("the trim to be logged", CONDITION_TIMEOUT, is_logged).await.unwrap();
+}

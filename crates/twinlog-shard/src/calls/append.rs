@@ -66,6 +66,7 @@ impl Group {
         } else if before_offset <= state.get_start_offset() {
             self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else {
+            self.record_trim_event(host, "a call of Trim", before_offset);
             let command = host.calls.encoder.encode_trim(before_offset);
             self.log_command(host, caller, command, reply, 1);
         }
