@@ -91,3 +91,12 @@ async fn only_a_stricter_limit_needs_yes_while_groups_do_not_answer() {
     assert_change_refused(&cluster, "--retention-age 20d", "an unknown number in 2 groups");
     run_retention(&cluster, "--retention-age 40d").unwrap();
 }
+
+#[tokio::test]
+async fn only_a_shorter_idempotency_window_needs_yes() {
+    let cluster = TestCluster::start(2, 1).await;
+    assert_change_refused(&cluster, "--idempotency-window 6m", "would fall from 7d to 6m");
+    run_retention(&cluster, "--idempotency-window 30d").unwrap();
+    assert_change_refused(&cluster, "--idempotency-window 7d", "would fall from 30d to 7d");
+    assert_eq!(run_retention(&cluster, "--idempotency-window 1h --yes").unwrap()["idempotency_window_ms"], 3_600_000);
+}

@@ -24,7 +24,7 @@ pub struct Arguments {
     /// Print the resulting limits and what they would delete, without applying them
     #[arg(long)]
     dry_run: bool,
-    /// Confirm a change that deletes existing records
+    /// Confirm a change that deletes existing records, or shortens the idempotency window
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -103,6 +103,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     if policy != current_policy && !arguments.dry_run {
         if !arguments.yes {
             check_harmless(&arguments.retention, policy, impact)?;
+            check_window_is_kept(current_policy.get_idempotency_window(), window)?;
         }
         editor.apply_changes(&[MetadataChange::SetRetention(policy)]).await?;
     }
@@ -132,6 +133,18 @@ fn check_harmless(limits: &RetentionArguments, policy: RetentionPolicy, impact: 
         describe_impact(impact)
     );
     limits.check_age_unit().map_err(|error| anyhow!("nothing was changed: {error}, or add --yes"))
+}
+
+/// Fails for a shorter window, which can make the repeat of a trimmed request apply a second time.
+fn check_window_is_kept(current_window: Duration, window: Duration) -> anyhow::Result<()> {
+    ensure!(
+        window >= current_window,
+        "nothing was changed: the idempotency window would fall from {} to {}, and a later repeat of a trimmed request \
+         would be applied again; to confirm, add --yes",
+        format_duration(current_window),
+        format_duration(window)
+    );
+    Ok(())
 }
 
 fn describe_impact(impact: RetentionImpact) -> String {

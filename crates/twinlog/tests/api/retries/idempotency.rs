@@ -120,7 +120,7 @@ async fn retention_frees_payments_and_their_index_rows_after_the_window() {
     assert_eq!(shell.get_json(&command)["idempotency_window_ms"], 7 * 86_400_000);
     assert!(client.append(create_put("last", 1).with_idempotency_key("last")).await.unwrap().deduplicated);
 
-    assert_eq!(shell.get_json(&format!("{command} --idempotency-window 1s"))["idempotency_window_ms"], 1000);
+    assert_eq!(shell.get_json(&format!("{command} --idempotency-window 1s --yes"))["idempotency_window_ms"], 1000);
     let is_freed = async || measure_data_bytes(&shell.cluster).iter().all(|byte_count| *byte_count < 50_000);
     wait_until("the payments to be freed", CONDITION_TIMEOUT, is_freed).await.unwrap();
     assert_eq!(get_key(&client, "alice").await.unwrap().1, "0");
