@@ -6,7 +6,7 @@ use twinlog_consensus::LogIndex;
 use twinlog_proto::{format::FormatVersion, v1::call::Request};
 use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, get_command};
 
-use super::{Checker, Proposal};
+use super::{Checker, Proposal, history::History};
 use crate::{SimulationConfig, Statistics, Violation, clock::convert_to_unix_ms, violation::require};
 
 /// No simulated node within its budget has a smaller share of memory for the producers of a group.
@@ -40,7 +40,7 @@ struct AgeChecker<'a> {
     config: &'a SimulationConfig,
     /// The offsets to which clients have asked to trim.
     requested_trims: &'a [u64],
-    /// A trim up to this offset was committed before a forced recovery, and the kept replica may log it again.
+    /// An earlier generation has trimmed the same records up to this offset, and the kept replica may log that again.
     lost_trim_offset: u64,
     state: AppliedState,
     /// By first offset.
@@ -61,9 +61,9 @@ impl Checker {
         for (group_index, (group, requested_trims)) in self.groups.iter().zip(&requested_trims).enumerate() {
             for (generation, history) in &group.histories {
                 let earlier_histories = group.histories.range(..generation).map(|(_, earlier)| earlier);
-                let continued =
-                    earlier_histories.filter(|earlier| earlier.entry_ids.first() == history.entry_ids.first());
-                let lost_trim_offset = continued.map(|earlier| earlier.start_offset).max().unwrap_or(0);
+                let lost_trim_offsets =
+                    earlier_histories.map(|earlier| earlier.start_offset.min(find_shared_end_offset(earlier, history)));
+                let lost_trim_offset = lost_trim_offsets.max().unwrap_or(0);
                 let (state, appends, producers, idempotency_keys) = Default::default();
                 let mut checker = AgeChecker {
                     config,
@@ -140,6 +140,14 @@ impl AgeChecker<'_> {
         self.state.get_producers().len() >= self.config.shard.max_producers_per_group
             || self.state.get_producer_bytes() > MIN_PRODUCER_LIMIT_BYTES.min(share_bytes as usize)
     }
+}
+
+/// Returns the offset below which two histories of a group have the same records. Later offsets are reused.
+fn find_shared_end_offset(earlier: &History, later: &History) -> u64 {
+    let shared_entries = earlier.entry_ids.iter().zip(&later.entry_ids).take_while(|(left, right)| left == right);
+    let last_shared_index = shared_entries.last().map_or(LogIndex(0), |(entry_id, _)| entry_id.index);
+    let first_own_append = later.append_indexes.iter().find(|(_, index)| **index > last_shared_index);
+    first_own_append.map_or(later.records.len() as u64, |(offset, _)| *offset)
 }
 
 fn require_age<'a>(
