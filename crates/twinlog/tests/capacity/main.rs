@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod memtables;
+mod producers;
 mod small_disk;
 #[path = "../support/mod.rs"]
 mod support;
