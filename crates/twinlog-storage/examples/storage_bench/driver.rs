@@ -33,7 +33,7 @@ pub struct Driver {
     pub running_job_count: usize,
     encoder: CommandEncoder,
     pub random: SmallRng,
-    values: Vec<u8>,
+    values: Arc<[u8]>,
 }
 
 pub fn format_key(number: u64) -> [u8; 16] {
@@ -45,7 +45,8 @@ impl Driver {
         let file_system =
             RealFileSystem::open(directory, &get_marker_path(directory)).expect("the directory is usable");
         let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(rand::random()), random_seed: rand::random() };
-        let (storage, _) = Storage::open(Arc::new(file_system), config, options).expect("the directory is valid");
+        let (mut storage, _) = Storage::open(Arc::new(file_system), config, options).expect("the directory is valid");
+        storage.raise_format_version(FormatVersion::NEWEST);
         let (result_sender, results) = channel();
         let lanes = [1, LOOKUP_THREAD_COUNT, 4, BACKGROUND_THREAD_COUNT].map(|thread_count| {
             let (sender, receiver) = channel::<Job>();
@@ -71,7 +72,7 @@ impl Driver {
             running_job_count: 0,
             encoder,
             random,
-            values,
+            values: values.into(),
         }
     }
 
@@ -96,7 +97,8 @@ impl Driver {
         let log = self.storage.get_log(group_id).expect("the group exists");
         let (index, offset) = (log.get_last_index().get_next(), log.get_state().get_next_offset());
         let length = if self.random.random_ratio(1, 20) { 1200 } else { 256 };
-        let value = &self.values[self.random.random_range(0..self.values.len() - length)..][..length];
+        let values = self.values.clone();
+        let value = &values[self.random.random_range(0..self.values.len() - length)..][..length];
         let record = RecordRef { key: &format_key(key_number), value, ..RecordRef::default() };
         let tag = ProducerTag {
             producer_id: ProducerId((offset % 8).into()),
@@ -105,8 +107,20 @@ impl Driver {
         };
         let fingerprint = Some(Fingerprint::from_bits(offset));
         let result = Some(ResultRef { request_id: RequestId::Producer(tag), fingerprint, outcome: &[] });
+        self.append_records(group_id, result, [record].into_iter())
+    }
+
+    /// Appends and commits `records` as one entry.
+    pub fn append_records<'a>(
+        &mut self,
+        group_id: GroupId,
+        result: Option<ResultRef<'_>>,
+        records: impl ExactSizeIterator<Item = RecordRef<'a>>,
+    ) -> WriteSequence {
+        let log = self.storage.get_log(group_id).expect("the group exists");
+        let (index, offset) = (log.get_last_index().get_next(), log.get_state().get_next_offset());
         let header = CommandHeader { result, ..CommandHeader::new(FormatVersion::NEWEST, 1_800_000_000_000) };
-        let command = self.encoder.encode_append(header, offset, [record].into_iter());
+        let command = self.encoder.encode_append(header, offset, records);
         self.commit_command(group_id, index, command)
     }
 

@@ -2,6 +2,7 @@
 
 mod driver;
 mod flush;
+mod payments;
 mod scale;
 
 use std::path::PathBuf;
@@ -33,6 +34,8 @@ struct Arguments {
 enum Benchmark {
     /// Append latency under an open-loop load
     Flush(flush::Arguments),
+    /// The memory and the reads of payments among very many keys
+    Payments(payments::Arguments),
     /// Memory, disk use, restart, reads and catch-up
     Scale(scale::Arguments),
 }
@@ -44,6 +47,7 @@ fn main() {
     config.segment_bytes = arguments.segment_bytes.unwrap_or(config.segment_bytes);
     match &arguments.benchmark {
         Benchmark::Flush(flush) => flush::run(&arguments.dir, &config, flush),
+        Benchmark::Payments(payments) => payments::run(&arguments.dir, &config, payments),
         Benchmark::Scale(scale) => scale::run(&arguments.dir, &config, scale),
     }
 }
