@@ -103,6 +103,10 @@ impl File for WatchedFile {
         self.activity.run_operation(|| self.inner.write_at(bytes, position))
     }
 
+    fn allocate_space(&self, size: u64) -> io::Result<()> {
+        self.activity.run_operation(|| self.inner.allocate_space(size))
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.activity.run_operation(|| self.inner.sync_data())
     }

@@ -154,6 +154,13 @@ impl File for FaultyFile {
         self.inner.write_at(bytes, position)
     }
 
+    fn allocate_space(&self, size: u64) -> io::Result<()> {
+        if self.faults.is_full.load(Relaxed) && size > self.inner.get_size()? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.inner.allocate_space(size)
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         wait_for_delay(&self.faults.flush_delay_us);
         if self.has_discarded_write.swap(false, Relaxed) {

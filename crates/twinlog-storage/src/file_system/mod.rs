@@ -65,6 +65,11 @@ pub trait File: Send + Sync {
     /// Fills `buffer`, or fails. Needs a mode for reading.
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], position: u64) -> io::Result<()>;
+    /// Extends the file to `size` with blocks that read as zeros, without writing them.
+    /// Fails with [`io::ErrorKind::Unsupported`] if the file system cannot do that.
+    fn allocate_space(&self, _size: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Makes the contents and the size durable. After a failure, unflushed writes may be lost for good.
     fn sync_data(&self) -> io::Result<()>;
     fn get_size(&self) -> io::Result<u64>;

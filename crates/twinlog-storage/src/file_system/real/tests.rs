@@ -1,5 +1,7 @@
 //! The real file system on a kernel that refuses its optional system calls.
 
+use std::{io, os::unix::fs::MetadataExt};
+
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tempfile::TempDir;
 
@@ -34,10 +36,16 @@ fn assert_file_is_usable(file_system: &RealFileSystem, mode: OpenMode) {
 #[test]
 fn files_are_written_without_the_optional_calls() {
     for errno in [libc::ENOSYS, libc::EOPNOTSUPP, libc::EINVAL, libc::EPERM] {
-        run_with_failing_calls(&[libc::SYS_sync_file_range, libc::SYS_fstatfs], errno, |file_system| {
-            assert_file_is_usable(file_system, OpenMode::CreateCached);
-            assert!(file_system.get_available_bytes().unwrap() > 0);
-        });
+        run_with_failing_calls(
+            &[libc::SYS_sync_file_range, libc::SYS_fstatfs, libc::SYS_fallocate],
+            errno,
+            |file_system| {
+                let file = file_system.open_file("reserve", OpenMode::Create).unwrap();
+                assert_eq!(file.allocate_space(4096).unwrap_err().kind(), io::ErrorKind::Unsupported);
+                assert_file_is_usable(file_system, OpenMode::CreateCached);
+                assert!(file_system.get_available_bytes().unwrap() > 0);
+            },
+        );
     }
 }
 
@@ -53,4 +61,14 @@ fn writeback_error_is_reported() {
         let file = file_system.open_file("file", OpenMode::CreateCached).unwrap();
         assert_eq!(file.write_at(b"abc", 0).unwrap_err().raw_os_error(), Some(libc::EIO));
     });
+}
+
+#[test]
+fn allocated_space_is_not_a_hole() {
+    let directory = TempDir::new().unwrap();
+    let file_system = RealFileSystem::open(&directory.path().join("data"), &directory.path().join("marker")).unwrap();
+    file_system.open_file("file", OpenMode::Create).unwrap().allocate_space(1 << 20).unwrap();
+    let metadata = directory.path().join("data/file").metadata().unwrap();
+    assert_eq!(metadata.len(), 1 << 20);
+    assert!(metadata.blocks() * 512 >= 1 << 20, "the file has only {} blocks of 512 bytes", metadata.blocks());
 }

@@ -9,7 +9,7 @@ use crate::disk::Disk;
 use crate::disk::data_file::WRITE_BYTES;
 use crate::disk::pacer::{Pace, Pacer};
 use crate::file_system::AlignedBuffer;
-use crate::{OpenMode, PAGE_BYTES, StorageConfig};
+use crate::{File, OpenMode, PAGE_BYTES, StorageConfig};
 
 pub(super) const FILE_NAME: &str = crate::disk::RESERVE_FILE_NAME;
 
@@ -44,6 +44,15 @@ pub(super) fn resize_file(disk: &Disk, size: u64) -> io::Result<()> {
     if old_size >= size {
         return file.truncate(size);
     }
+    // Writing the zeros would delay WAL flushes.
+    match file.allocate_space(size) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => write_zeros(disk, &*file, old_size, size)?,
+        result => result?,
+    }
+    file.sync_data()
+}
+
+fn write_zeros(disk: &Disk, file: &dyn File, old_size: u64, size: u64) -> io::Result<()> {
     let mut buffer = AlignedBuffer::new_at(old_size - old_size % PAGE_BYTES as u64);
     let mut pacer = Pacer::new(Pace::Checkpoint);
     let zeros = vec![0; WRITE_BYTES.min(size as usize)];
@@ -51,9 +60,9 @@ pub(super) fn resize_file(disk: &Disk, size: u64) -> io::Result<()> {
         let byte_count = (size - buffer.get_end_position()).min(zeros.len() as u64);
         pacer.reserve_bytes(disk, byte_count);
         buffer.append_bytes(&zeros[..byte_count as usize]);
-        buffer.write_whole_pages(&*file)?;
+        buffer.write_whole_pages(file)?;
     }
-    file.sync_data()
+    Ok(())
 }
 
 /// Deletes the file, if it exists.
