@@ -122,3 +122,61 @@ Each power loss dropped the unflushed writes and the restart marker. Times are s
 The run recorded 303,668 replies, errors and timeouts included. Among them were 31,895 acknowledgements with two copies,
 6,679 with one, and 5,324 deduplicated ones. All 48 groups were paired at the end, without a forced recovery. Earlier runs
 with the first four faults, on 20 nodes (`ff48ae3`) and on 8 nodes (`4bce865`), had no violation either.
+
+## Release 0.2.0
+
+Another model, which wrote none of this release, extended the audit from the docs and the `.proto` files.
+
+| Question | Options | Choice |
+|---|---|---|
+| A trim takes no offset, so when has a key expired? | Record the position of each trim, or bound the start offset by the times of the calls | The bounds. A reply must fit one start offset between the highest that was reported before the call and the highest that was requested before its end. |
+| How is a request with one changed field told from the original in the log? | Other values, or the same ones | The same values, or a comparison that skips the field would not show. So it is sent only after the original has an outcome. Requests with other values also race with the original. |
+| Two old disks lose writes with two copies. How is that checked? | Excuse the loss, or put the current disks back | Put them back. Nothing may be acknowledged on the old ones, and nothing is excused afterwards. |
+
+Nine mutations were built into scratch binaries, and each ran for 2 seeds.
+
+| Mutation | Seeds that failed | First checks |
+|---|---|---|
+| `answer-another-request-with-the-first-result` | 2 | `Durability`, `Copies`, `Conditions` |
+| `look-up-an-idempotency-key-without-pending-entries`, `drop-an-idempotency-key-at-its-trim` | 2 | `Deduplication` |
+| `scan-does-not-catch-up`, `scan-ignores-the-memtable` | 2 | `ScanResult` |
+| `leave-the-replicas-of-an-old-disk-trusted`, `serve-with-two-lost-directories` | 2 | `Isolation` |
+| `ignore-a-record-that-went-back` | 2 | `SingleOrder`, `Availability` |
+| `evaluate-an-expiring-key-without-a-pending-trim` | 0 | The append overlaps the trim in time, so the bounds allow either order. The simulation knows the order. |
+
+One expectation was wrong. After both replicas of a paired group had started on old copies, their current disks did not
+resume by themselves. The docs promise that only for a lone survivor, and a displaced disk cannot know what its copy
+acknowledged. The scenario now forces a recovery and requires every write with two copies, and the runbook names the case.
+Two other failures were the driver's: the copy's marker kept `local down` from deleting its directory, and a status was
+requested before any node listened.
+
+### Second reading of the tests that changed since 0.1.0
+
+Every test function of `73063be` was compared with its current text, and so were the simulator's checker, limits,
+convergence and schedules, the benchmark's checker and the mutations. Changes of names, types and error texts are left out.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| `money_is_conserved_and_each_transfer_applies_once` | **No, restored** | It repeated every transfer before it compared the balances, which would have applied a lost one again. It also accepted a timeout of any transfer. Repeats of reported transfers must now leave all balances unchanged, and a transfer within one group must succeed. One across groups may fail on one copy, by design. |
+| Simulation: the longest stall of an overload fell from 6 s to 1.5 s. | **No, restored** | With 6 s and without the next exclusion, 16 of 3,000 seeds failed. In 4, the operator's only forced recovery timed out behind a flush that outlasted the end of its fault. The schedule now waits for that flush, and seeds 0 to 3999 pass. |
+| Simulation: no overload while catch-up is throttled. | Yes, for what is promised | The other 12 of those seeds all had a transfer rate of 128 KiB/s. With a longer timeout all passed, and the slowest paired after 57 s. They were slow, not stuck. |
+| `start_cluster_with_large_records` sets `stalled_reader_timeout` to an hour. | **Partly restored** | `unread_replies_are_bounded` needs it, because such a reader is now ended, which has tests of its own. The slow subscriber passes with the default, and uses it again. |
+| `slow_store_prolongs_only_the_wait_for_a_rival_that_needs_it` expects 270 s instead of 13.5 s. | Yes | The cap hid an estimate that outages inflated. Both values are exact, and `outages_do_not_enter_the_round_trip` now tests the cause. |
+| The closed pipe in `commands.rs` runs `read` instead of `export`. | Yes | `export` must now fail there, which `exports.rs` asserts. |
+| `read_obeys_its_limits_and_waits_at_the_end`, and the comparison of an import with its export | Yes | A reply ends with an append, and the old limit is still tested. Only timestamps and append boundaries are left out of the comparison. |
+| Simulation: `RecoveryCause`, with a member that lost its membership, a superseded kept replica, and a member without space | Stricter | The old rule recovered any leaderless group with a flipped bit, any number of times. Each cause now needs an injected fault and a matching state, and is used once per circumstance. It still trusts the replica's own status. |
+| Simulation: the time to pair is 15 s, or 30 s if throttled, and restarts at a forced recovery. | Nearly | It was 30 s in all. With a limited disk the load now stops first, so pairing under load after a full disk is no longer required. In exchange the disk is no longer unlimited at the end. |
+| Simulation: `compute_min_capacity` enlarges a disk, and a second fill is skipped without a reserve. | Stricter than before, but generous | The old fault ended by removing the limit. The bound includes the product's own count of unwritten bytes, so a node that cannot write gets more space. `tests/capacity` has real limits. |
+| `full_disks_refuse_writes_and_recover_with_space` accepts `DISK_FULL` from either node. | Yes | A trim can now free B and move the leadership. Only a leader gives that error, and the final checks are stricter. |
+| `largest_appends_replicate_and_catch_up_within_the_frame_limit` appends until the size is reached. | Yes | The count of 34 was only the means to that size, which is still required. |
+| `scrub_repairs_a_damaged_segment_from_the_peer` flips 200 bits instead of 20. | Yes | The flips are the precondition. The assertion is the same, and more must be repaired. |
+| The scripts draw no scans, after two had failed with them. | Yes | They never had any. With a share of 5%, all 55 scripts passed at `648de61`. |
+| Simulation: `limits.rs` and the rollbacks that need `--old-disk` | Stricter | Each exclusion shrank to a window of R17. The new ones apply only to new faults. |
+| Simulation: a request may commit twice once its idempotency key has expired. A get may match any state at its offset. | Yes | The expiry is checked against the trims and the true time, and the states against the start offset at the call. Appends are now compared in every field. |
+| Simulation: `ages.rs` accepts a trim that a forced recovery logs again, and producer expiry by a share of the memory. | Yes | Both are documented. The first was wider than needed, and has been narrowed to the offsets that both generations share. |
+| Benchmark: the rules for an undetectable rollback and an unpaired group | Stricter | Both excuse less. The new exemptions apply only to payments. A deduplicated payment is exempt from the flush and isolation rules. |
+| Storage: `random_faults` accepts compaction up to a committed trim before the replica has applied it. | Yes | Only after a disk was limited, and it asserts that bound. |
+| Storage and API: eight tests of dropping a damaged block were replaced by those of lost ranges. | Nearly | The feature was replaced. Revived keys, lost expiries and missing files have successors. The race of a repair with a dropped tombstone has none: the storage tests pass without that condition of `apply_repair`. The old sequence is now excluded, because a prefix is not repaired while a range is lost. |
+| Storage: a directory without `manifest` or `node` starts empty instead of being refused. | Yes | That is the documented behaviour. The tests assert that the files are kept, and that a foreign file is still refused. |
+| `metrics_count_calls_and_cover_the_alert_rules` skips `twinlog_cas_*`. | Yes | The CAS service's test requires exactly those. |
+| Mutations | Yes | All 54 remain. Four follow moved code, and break the same rule. |

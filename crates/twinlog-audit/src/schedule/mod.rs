@@ -305,11 +305,12 @@ impl Driver<'_> {
     async fn wait_for_nodes(&self, description: &str, is_expected: impl Fn(&[Value]) -> bool) -> anyhow::Result<()> {
         let deadline = Instant::now() + self.recovery_timeout;
         loop {
-            let status = self.read_status().await?;
-            if status["nodes"].as_array().is_some_and(|nodes| is_expected(nodes)) {
+            // The command fails while no node listens.
+            let status = self.read_status().await;
+            if status.as_ref().is_ok_and(|status| status["nodes"].as_array().is_some_and(|nodes| is_expected(nodes))) {
                 return Ok(());
             }
-            ensure!(Instant::now() < deadline, "timeout while waiting until {description}: {status}");
+            ensure!(Instant::now() < deadline, "timeout while waiting until {description}: {status:?}");
             sleep(Duration::from_millis(200)).await;
         }
     }
