@@ -20,8 +20,8 @@ pub struct ClientConfig {
     /// The time limit of a call, with all its retries. Default: 5 s.
     pub timeout: Duration,
     /// After a leader has left a group's calls unanswered for this long, the client asks the other
-    /// replica whether it leads. Default: 300 ms, between the times at which a leader fences its
-    /// peer (200 ms) and a follower campaigns (400 ms).
+    /// replica whether it leads. If the leader has answered no other group either, it asks after a
+    /// quarter of this time, which is just before that replica campaigns. Default: 300 ms.
     pub hedge_delay: Duration,
     /// The memory limit of calls without a result. A call counts as its encoded size plus 512 bytes.
     /// Default: 128 MiB.

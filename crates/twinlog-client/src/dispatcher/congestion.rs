@@ -1,7 +1,8 @@
 //! Congestion control for one node, and load shedding. journal/client-overload.md has the measurements.
 //!
 //! The number of unanswered calls has no limit until the node answers `OVERLOADED`. The groups then
-//! take turns within a window, and calls that have waited too long fail without being sent.
+//! take turns within a window, and calls that have waited too long fail without being sent. Only time in which the node
+//! worked on a backlog counts as such a wait, so that a failover sheds no call.
 
 use std::collections::VecDeque;
 
@@ -29,6 +30,10 @@ pub struct Congestion {
     attempts_before_reduction: usize,
     /// The groups that wait for their turn.
     blocked_groups: VecDeque<u32>,
+    /// Since when groups have waited for their turn while the node has decided calls, both without interruption.
+    backlog_start_ms: u64,
+    /// When the node last decided a call.
+    progress_time_ms: u64,
 }
 
 impl Congestion {
@@ -49,13 +54,26 @@ impl Congestion {
         }
     }
 
-    pub fn record_success(&mut self) {
+    /// Records a decided call. A node that has decided none for `stall_ms` was stalled, and not overloaded.
+    pub fn record_success(&mut self, now_ms: u64, stall_ms: u64) {
+        if now_ms >= self.progress_time_ms + stall_ms {
+            self.backlog_start_ms = now_ms;
+        }
+        self.progress_time_ms = now_ms;
         self.scaled_window = self.scaled_window.map(|window| window.saturating_add(1));
     }
 
     /// Forgets the failed connection. The blocked groups still get their turns.
     pub fn reset_window(&mut self) {
         *self = Self { blocked_groups: std::mem::take(&mut self.blocked_groups), ..Self::default() };
+    }
+
+    pub fn get_progress_time_ms(&self) -> u64 {
+        self.progress_time_ms
+    }
+
+    fn get_backlog_duration_ms(&self) -> u64 {
+        self.progress_time_ms.saturating_sub(self.backlog_start_ms)
     }
 
     fn has_room(&self) -> bool {
@@ -73,6 +91,9 @@ impl Dispatcher {
             return true;
         }
         if state.blocking_node_id.replace(node_id) != Some(node_id) {
+            if congestion.blocked_groups.is_empty() && !has_turn {
+                congestion.backlog_start_ms = self.now_ms;
+            }
             congestion.blocked_groups.push_back(group);
             if state.in_flight_count == 0 {
                 self.restart_hedge_timer(group);
@@ -94,10 +115,12 @@ impl Dispatcher {
     }
 
     fn shed_queued_calls(&mut self, group: u32, node_id: u32) {
+        let backlog_duration_ms = self.links[&node_id].congestion.get_backlog_duration_ms();
         while let Some(call_id) = self.groups[group as usize].waiting_calls.get_first() {
             let call = &self.calls[&call_id];
             let age_ms = call.get_age_ms(self.now_ms);
-            if age_ms <= call.timeout_ms / QUEUE_TIMEOUT_DIVISOR || call.has_unknown_outcome() {
+            if age_ms.min(backlog_duration_ms) <= call.timeout_ms / QUEUE_TIMEOUT_DIVISOR || call.has_unknown_outcome()
+            {
                 return;
             }
             let message = format!("group {group}: the call has waited {age_ms} ms for the overloaded node {node_id}");

@@ -5,12 +5,14 @@
 //! offset is out of range. A probe has no payload and adds no attempt with an unknown outcome.
 
 use super::call::{CallId, CallKind, PendingCall};
-use super::group::Window;
+use super::group::{Group, Window};
 use super::{Dispatcher, Timer};
 use crate::{CallResult, ErrorCode, ReadRequest};
 
 /// The hedge delay for a node that has lost another group without telling this client.
 const SUSPECTED_HEDGE_DELAY_MS: u64 = 5;
+/// A node that decides no call of any group is probed after the hedge delay divided by this.
+const SILENT_NODE_DIVISOR: u64 = 4;
 /// The interval between probes doubles from the first value to the second.
 const MIN_PROBE_INTERVAL_MS: u64 = 50;
 const MAX_PROBE_INTERVAL_MS: u64 = 400;
@@ -22,21 +24,30 @@ const TIMER_RESOLUTION_MS: u64 = 10;
 pub struct HedgeState {
     /// A probe is due at this time, if calls are still in flight.
     due_time_ms: u64,
+    /// Until this time, progress of the target in any group postpones the probe.
+    latest_due_time_ms: u64,
     /// The expiry of the group's hedge timer. A reply only moves `due_time_ms`, which is cheaper.
     timer_ms: Option<u64>,
     /// The probes since the last progress.
     probe_count: u32,
-    has_probe_in_flight: bool,
+    /// The node of the last probe, until that has a result.
+    probed_node_id: Option<u32>,
 }
 
 impl Dispatcher {
+    /// Returns after how long without a decided call a node counts as stalled.
+    pub(super) fn get_node_stall_ms(&self) -> u64 {
+        self.hedge_delay_ms / SILENT_NODE_DIVISOR
+    }
+
     /// Starts to measure the silence of the group's target.
     pub(super) fn restart_hedge_timer(&mut self, group: u32) {
         let state = &mut self.groups[group as usize];
         let is_suspected = self.links.get(&state.target_node_id).is_some_and(|link| link.is_suspected);
         let delay_ms = if is_suspected { SUSPECTED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
         state.hedge.probe_count = 0;
-        self.schedule_hedge(group, self.now_ms + delay_ms);
+        state.hedge.latest_due_time_ms = self.now_ms + delay_ms;
+        self.schedule_hedge(group, self.now_ms + delay_ms.min(self.get_node_stall_ms()));
     }
 
     fn schedule_hedge(&mut self, group: u32, due_time_ms: u64) {
@@ -50,6 +61,7 @@ impl Dispatcher {
     }
 
     pub(super) fn handle_hedge_timer(&mut self, group: u32, timer_ms: u64) {
+        let stall_ms = self.get_node_stall_ms();
         let state = &mut self.groups[group as usize];
         let is_idle = state.in_flight_count == 0 && state.blocking_node_id.is_none();
         if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() || is_idle {
@@ -62,6 +74,14 @@ impl Dispatcher {
         // A healthy leader can hold a call for long (`min_copies` = 2), which must not block the others.
         if let Window::Searching(limit) | Window::Congested(limit) = &mut state.window {
             *limit = (*limit).max(state.in_flight_count + 1);
+        }
+        let progress_time_ms =
+            self.links.get(&state.target_node_id).map_or(0, |link| link.congestion.get_progress_time_ms());
+        let postponed_time_ms = (progress_time_ms + stall_ms).min(state.hedge.latest_due_time_ms);
+        if self.now_ms < postponed_time_ms {
+            self.schedule_hedge(group, postponed_time_ms);
+            self.send_waiting_calls(group);
+            return;
         }
         let interval_ms = (MIN_PROBE_INTERVAL_MS << state.hedge.probe_count.min(8)).min(MAX_PROBE_INTERVAL_MS);
         self.schedule_hedge(group, self.now_ms + interval_ms);
@@ -76,15 +96,16 @@ impl Dispatcher {
         }
     }
 
-    /// Asks another replica whether it leads the group, unless a probe is in flight.
+    /// Asks another replica whether it leads the group, unless such a probe is in flight.
     pub(super) fn send_probe(&mut self, group: u32) {
-        let hedge = &self.groups[group as usize].hedge;
-        if hedge.has_probe_in_flight {
+        let Group { hedge, target_node_id, .. } = &self.groups[group as usize];
+        // A probed node that has become the target may be the silent one.
+        if hedge.probed_node_id.is_some_and(|node_id| node_id != *target_node_id) {
             return;
         }
         let Some(node_id) = self.find_other_replica(group, hedge.probe_count) else { return };
         let hedge = &mut self.groups[group as usize].hedge;
-        (hedge.has_probe_in_flight, hedge.probe_count) = (true, hedge.probe_count.saturating_add(1));
+        (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
         let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, PROBE_TIMEOUT_MS);
         self.submit_single_attempt(node_id, call);
@@ -92,7 +113,7 @@ impl Dispatcher {
 
     pub(super) fn handle_probe_result(&mut self, group: u32, node_id: u32, result: &CallResult) {
         let state = &mut self.groups[group as usize];
-        state.hedge.has_probe_in_flight = false;
+        state.hedge.probed_node_id.take_if(|probed_node_id| *probed_node_id == node_id);
         let leader_node_id = match result {
             CallResult::Error(error) if error.code() == ErrorCode::NotLeader => error.leader_node_id,
             CallResult::Error(error) if error.code() != ErrorCode::OffsetOutOfRange => None,

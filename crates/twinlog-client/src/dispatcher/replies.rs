@@ -51,6 +51,7 @@ impl Dispatcher {
     pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
         self.links.entry(node_id).or_default().record_replies();
         self.effects.completions.reserve(replies.len());
+        let stall_ms = self.get_node_stall_ms();
         for reply in replies {
             let attempt_id = AttemptId(reply.id);
             let result = reply.result.unwrap_or_else(|| {
@@ -62,7 +63,7 @@ impl Dispatcher {
             match &result {
                 CallResult::Error(error) if error.code() == ErrorCode::Overloaded => congestion.record_overload(),
                 CallResult::Error(error) if !error.logged => {}
-                _ => congestion.record_success(),
+                _ => congestion.record_success(self.now_ms, stall_ms),
             }
             match result {
                 CallResult::Error(error) if !error.logged => self.handle_attempt_failure(node_id, attempt_id, error),

@@ -113,6 +113,21 @@ fn overload_keeps_the_goodput_and_leaves_a_short_backlog() {
 }
 
 #[test]
+fn backlog_of_a_stalled_node_is_sent_after_the_stall() {
+    let mut client = TestClient::new();
+    client.submit_appends(100);
+    let calls = client.receive_calls(NODE_A);
+    client.send_reply(NODE_A, &calls[99], create_refusal(ErrorCode::Overloaded));
+    let blocked_index = client.submit(create_append(1));
+    client.advance_time(TIMEOUT_MS / 2);
+    calls[..99].iter().for_each(|call| client.send_reply(NODE_A, call, create_success(NODE_A, 1)));
+    for call in client.receive_calls(NODE_A) {
+        client.send_reply(NODE_A, &call, create_success(NODE_A, 1));
+    }
+    assert_eq!(client.get_result(blocked_index), Some(create_success(NODE_A, 1)));
+}
+
+#[test]
 fn backlogged_call_near_its_deadline_is_not_sent() {
     let mut client = TestClient::new();
     client.stopped_nodes.extend([NODE_A, NODE_B]);

@@ -24,12 +24,28 @@ fn leader_that_answers_within_the_hedge_delay_causes_no_probe() {
     for _ in 0..5 {
         client.submit_appends(1);
         let call = client.receive_one_call(NODE_A);
-        client.advance_time(290);
+        for _ in 0..5 {
+            client.advance_time(58);
+            client.submit(create_append(1));
+            let other_call = client.receive_one_call(NODE_A);
+            client.send_reply(NODE_A, &other_call, create_success(NODE_A, 1));
+        }
         client.send_reply(NODE_A, &call, create_success(NODE_A, 1));
     }
     client.advance_time(1000);
     assert_eq!(client.receive_calls(NODE_B), []);
     assert_eq!(client.dispatcher.handle_timers(), None);
+}
+
+#[test]
+fn node_that_answers_no_group_is_probed_after_a_quarter_of_the_hedge_delay() {
+    let mut client = TestClient::new();
+    client.submit_appends(1);
+    client.receive_one_call(NODE_A);
+    client.advance_time(74);
+    assert_eq!(client.receive_calls(NODE_B), []);
+    client.advance_time(10);
+    client.receive_one_call(NODE_B);
 }
 
 #[test]
@@ -50,6 +66,19 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
     client.submit(create_append(1));
     client.advance_time(15);
     assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::Read(ReadRequest { group: 1, .. }))));
+}
+
+#[test]
+fn unanswered_probe_does_not_keep_the_group_on_the_probed_node() {
+    let mut client = TestClient::new();
+    client.submit_appends(1);
+    let call = client.receive_one_call(NODE_A);
+    client.advance_time(80);
+    client.receive_one_call(NODE_B);
+    client.send_reply(NODE_A, &call, create_redirect(NODE_B));
+    client.receive_one_call(NODE_B);
+    client.advance_time(80);
+    assert!(matches!(client.receive_one_call(NODE_A).request, Some(Request::Read(_))));
 }
 
 #[test]
