@@ -8,7 +8,9 @@ mod full_disk;
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status};
+use twinlog_consensus::{
+    BlockedReason, CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status,
+};
 use twinlog_proto::v1::GroupPlacement;
 
 pub(crate) use self::full_disk::FullPeerFence;
@@ -139,7 +141,8 @@ impl Group {
         true
     }
 
-    /// Campaigns if the leader is missing or has failed. Returns whether the replica has a healthy leader.
+    /// Campaigns if the leader is missing or has failed. Returns whether the replica has a healthy leader, or is fenced
+    /// and must wait for it.
     fn reconcile_follower(&mut self, host: &mut Host, status: &Status, placement: GroupPlacement) -> bool {
         let now = host.now.monotonic;
         if status.leader.is_some_and(|leader| host.peers.get_suspicion(leader) == Suspicion::None) {
@@ -151,13 +154,11 @@ impl Group {
             return false;
         }
         let peer = self.replica.get_peer();
-        // On a slow store, the reads of campaigns would queue ahead of the fences that make them needless.
-        let is_store_slow = host.registers.get_busy_duration(host.now.monotonic) > host.config.fence_timeout * 3 / 4;
-        let threshold =
-            if self.calls.is_empty() || is_store_slow { Suspicion::CampaignIdle } else { Suspicion::CampaignBusy };
-        if peer.is_none_or(|peer| host.peers.get_suspicion(peer) >= threshold) {
+        if peer.is_none_or(|peer| host.peers.get_suspicion(peer) >= self.get_campaign_threshold(host, peer)) {
             self.step_replica(host, |replica, context| replica.campaign(context, PeerHealth::Failed));
-        } else if peer.is_some_and(|peer| host.peers.get_healthy_peer(peer).is_some()) {
+            return matches!(status.blocked_reason, Some(BlockedReason::Fenced { .. }));
+        }
+        if peer.is_some_and(|peer| host.peers.get_healthy_peer(peer).is_some()) {
             // The preferred leader goes first, so that two healthy replicas do not split the vote.
             let is_preferred = placement.primary_node_id == host.get_node_id().0;
             let delay = if is_preferred { Duration::ZERO } else { host.config.campaign_timeout };
@@ -168,7 +169,38 @@ impl Group {
         false
     }
 
-    /// Returns whether the group is paired as its placement says.
+    /// Returns the suspicion of `peer` from which this follower turns to the witness.
+    fn get_campaign_threshold(&self, host: &Host, peer: ReplicaId) -> Suspicion {
+        let (now, config, registers) = (host.now.monotonic, &host.config, &host.registers);
+        if self.calls.is_empty() {
+            return Suspicion::CampaignIdle;
+        }
+        // On a slow store, the reads of campaigns would queue ahead of the fences that make them needless.
+        let mut latency = registers.get_current_latency(now);
+        if host.peers.is_flapping(now, config, peer) {
+            latency = latency.max(registers.get_round_trip());
+        }
+        if latency <= config.fence_timeout / 8 {
+            Suspicion::CampaignEarly
+        } else if latency.max(registers.get_busy_duration(now)) <= config.fence_timeout * 3 / 4 {
+            Suspicion::CampaignBusy
+        } else {
+            Suspicion::CampaignIdle
+        }
+    }
+
+    /// Returns the suspicion of `peer` from which this leader fences it.
+    fn get_fence_threshold(&self, host: &Host, peer: ReplicaId) -> Suspicion {
+        // Other calls can only fail sooner after a fence, and they succeed if a flapping peer returns instead.
+        let is_busy = if host.peers.is_flapping(host.now.monotonic, &host.config, peer) {
+            self.has_call_for_single_copy()
+        } else {
+            !self.calls.is_empty()
+        };
+        if is_busy { Suspicion::FenceBusy } else { Suspicion::FenceIdle }
+    }
+
+    /// Returns whether the group is paired as its placement says, or can only wait for its peer to catch up.
     fn reconcile_leader(&mut self, host: &mut Host, status: &Status, placement: GroupPlacement) -> bool {
         if status.group_state == GroupState::Paired {
             self.reconcile.single_copy_since = None;
@@ -196,7 +228,15 @@ impl Group {
 
         let is_peer_placed = peer.is_some_and(|peer| peer.node_id == target_node_id);
         let is_leader_placed = self.reconcile_leadership(host, status, placement, is_peer_placed);
-        status.group_state == GroupState::Paired && is_peer_healthy && is_peer_placed && is_leader_placed
+        // Only replication can bring a fenced peer closer to a rejoin. Thousands of groups wait so after a cut, and
+        // reconciling each of them at every write and tick would delay the commits.
+        let awaits_catch_up = self.replica.get_commit_mode() == Some(CommitMode::Solo)
+            && is_peer_placed
+            && self.replica.get_learner().or(learner).is_none()
+            && peer.is_some_and(|peer| !self.is_stream_live(peer))
+            && !host.peers.has_full_disk();
+        awaits_catch_up
+            || (status.group_state == GroupState::Paired && is_peer_healthy && is_peer_placed && is_leader_placed)
     }
 
     /// Starts a solo subterm if the peer has failed, or would hold up commits while it catches up (R1, R3).
@@ -205,10 +245,11 @@ impl Group {
         if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
             return;
         }
-        let threshold = if self.calls.is_empty() { Suspicion::FenceIdle } else { Suspicion::FenceBusy };
         let cause = match self.replica.get_peer() {
             None => Some("the replica has no peer"),
-            Some(peer) if host.peers.get_suspicion(peer) >= threshold => host.peers.describe_failure(peer),
+            Some(peer) if host.peers.get_suspicion(peer) >= self.get_fence_threshold(host, peer) => {
+                host.peers.describe_failure(peer)
+            }
             Some(_) if needs_space => Some("the peer's disk is full"),
             Some(peer) if self.is_far_behind(host, peer) => Some("the peer is too far behind"),
             Some(_) => None,
@@ -252,8 +293,12 @@ impl Group {
         let is_rejoin_allowed = host.peers.nodes.get(&follower.node_id).is_some_and(|peer| {
             peer.detector.is_rejoin_allowed(host.now.monotonic, &host.config) && !peer.detector.get_report().is_stopping
         });
-        // A leader that waits for its fence commits nothing, so even a flapping peer is an improvement.
-        (is_rejoin_allowed || mode == Some(CommitMode::Fencing))
+        // A leader that waits for its fence commits nothing, so even a flapping peer is an improvement. But while the
+        // store answers, the fence ends the stalls of all later flaps too.
+        let is_fence_preferred = host.peers.is_flapping(host.now.monotonic, &host.config, follower)
+            && host.registers.is_store_answering(host.now.monotonic, host.config.link_timeout)
+            && self.replica.get_status().register_error.is_none();
+        (is_rejoin_allowed || (mode == Some(CommitMode::Fencing) && !is_fence_preferred))
             && self.step_replica(host, |replica, context| replica.pair_with(context, follower)).is_ok()
     }
 

@@ -26,6 +26,8 @@ pub struct Shard {
     pub(crate) host: Host,
     pub(crate) groups: GroupTable,
     pub(crate) next_tick_at: MonotonicTime,
+    /// The next tick or the next deadline of a failure detector, as of the last loop iteration.
+    pub(crate) detection_deadline: MonotonicTime,
     pub(crate) maintenance: MaintenanceState,
     pub(crate) node_record: NodeRecordDriver,
     pub(crate) generation_check: GenerationCheck,
@@ -86,7 +88,7 @@ impl Shard {
             host.storage.get_next_deadline(),
             if self.get_record_keeper().may_call_registers() { host.registers.get_next_deadline() } else { None },
             host.probes.get_next_deadline(),
-            self.get_next_suspicion_deadline(),
+            Some(self.detection_deadline),
             self.get_next_catch_up_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
@@ -115,6 +117,10 @@ impl Shard {
     fn advance_clock(&mut self, now: Now) {
         let elapsed = now.monotonic.duration_since(self.host.now.monotonic);
         self.host.now = now;
+        let delay = now.monotonic.duration_since(self.detection_deadline).min(elapsed);
+        if !delay.is_zero() {
+            self.handle_late_iteration(delay);
+        }
         // A running process polls at least once per heartbeat interval.
         if elapsed > self.host.config.heartbeat_interval * 3 / 2 {
             self.handle_own_pause(elapsed - self.host.config.heartbeat_interval);
@@ -151,6 +157,8 @@ impl Shard {
         self.output_frames(is_tick);
         self.output_witness_calls();
         self.host.calls.output_replies(&mut self.host.outputs);
+        self.detection_deadline =
+            self.get_next_suspicion_deadline().unwrap_or(self.next_tick_at).min(self.next_tick_at);
     }
 
     fn handle_tick(&mut self) {

@@ -80,6 +80,7 @@ impl Shard {
             host,
             groups: Default::default(),
             next_tick_at: now.monotonic,
+            detection_deadline: now.monotonic,
             maintenance: Default::default(),
             generation_check: Default::default(),
             durable_admin_replies: Default::default(),

@@ -27,6 +27,8 @@ pub struct SimulationConfig {
     pub disk_capacities: Vec<Option<u64>>,
     /// Whether one request in a hundred is a trim.
     pub has_client_trims: bool,
+    /// Whether one append in five requires two copies.
+    pub has_two_copy_appends: bool,
     pub client_count: usize,
     /// New requests per second, over all clients.
     pub request_rate: f64,
@@ -64,6 +66,7 @@ impl SimulationConfig {
             wrong_clock: None,
             disk_capacities: Vec::new(),
             has_client_trims: true,
+            has_two_copy_appends: true,
             client_count: 3,
             request_rate: 100.0,
             library_share: 0.0,

@@ -1,7 +1,7 @@
 //! Clients that run the dispatcher of `twinlog-client`, on simulated `Batch` streams.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, mpsc},
     task::{Poll, Waker},
     time::Duration,
@@ -51,7 +51,8 @@ pub(crate) struct LibraryClients {
     streams: Vec<Stream>,
     /// The stream and the `Call.id` of each transmission without a reply.
     transmissions: BTreeMap<OperationId, (StreamId, u64)>,
-    pending_calls: BTreeSet<OperationId>,
+    /// The submission time of each call without a result.
+    pending_calls: BTreeMap<OperationId, Duration>,
     /// The callbacks of all calls send their results through this channel.
     result_sender: mpsc::Sender<(OperationId, CallResult)>,
     result_receiver: mpsc::Receiver<(OperationId, CallResult)>,
@@ -137,7 +138,7 @@ impl Simulation {
                 sender.send((operation_id, result)).expect("the simulation keeps the receiver")
             }),
         };
-        self.library.pending_calls.insert(operation_id);
+        self.library.pending_calls.insert(operation_id, self.now);
         self.schedule(timeout + DEADLINE_MARGIN, Event::Library(LibraryEvent::CheckCompletion(operation_id)));
         self.update_dispatcher(client, |dispatcher| dispatcher.submit(submission))
     }
@@ -172,7 +173,7 @@ impl Simulation {
                 self.update_dispatcher(client, |dispatcher| dispatcher.handle_replies(node_id, vec![reply]))
             }
             LibraryEvent::CheckCompletion(operation_id) => {
-                let is_pending = self.library.pending_calls.contains(&operation_id);
+                let is_pending = self.library.pending_calls.contains_key(&operation_id);
                 require!(!is_pending, Liveness, "the dispatcher has not completed call {operation_id} at its timeout");
                 Ok(())
             }
@@ -240,7 +241,12 @@ impl Simulation {
             callback(result);
         }
         while let Ok((operation_id, result)) = self.library.result_receiver.try_recv() {
-            self.library.pending_calls.remove(&operation_id);
+            if let Some(start_time) = self.library.pending_calls.remove(&operation_id)
+                && matches!(self.checker.get_request(operation_id), Request::Append(append) if append.min_copies < 2)
+            {
+                let latency = &mut self.statistics.max_append_latency;
+                *latency = (self.now - start_time).max(*latency);
+            }
             tracing::trace!(time = ?self.now, client, operation = operation_id, ?result, "a dispatcher completes a call");
             self.statistics.add_count(get_claim_name(&result), 1);
             self.checker.check_claim(operation_id, &result)?;

@@ -97,7 +97,7 @@ fn draw_append(random: &mut impl Rng, history: &History, config: &SimulationConf
             None => Condition::require_absent(key),
         });
     }
-    request.min_copies = choose(random, &[0, 1, 1, 1, 2]);
+    request.min_copies = choose(random, &[0, 1, 1, 1, if config.has_two_copy_appends { 2 } else { 1 }]);
     request
 }
 

@@ -83,10 +83,13 @@ impl Group {
     }
 
     /// Returns whether this replica may serve calls soon, or soon know which one does.
-    fn is_leadership_undecided(&self, host: &Host) -> bool {
+    fn is_leadership_undecided(&self, host: &mut Host) -> bool {
         let status = self.replica.get_status();
-        let has_healthy_leader =
-            status.leader.is_some_and(|leader| host.peers.get_suspicion(leader) == Suspicion::None);
+        // A client that finds the leader silent asks here, and then learns of a new leader without asking again.
+        let has_healthy_leader = status.leader.is_some_and(|leader| {
+            host.peers.get_suspicion(leader) == Suspicion::None
+                && !host.peers.wait_for_overdue_leader(host.now.monotonic, &host.config, leader, self.id)
+        });
         let may_lead =
             matches!(status.blocked_reason, None | Some(BlockedReason::NoQuorum | BlockedReason::RegisterNotRead));
         host.lifecycle.is_serving() && (self.replica.is_leader() || (may_lead && !has_healthy_leader))
@@ -126,5 +129,12 @@ impl Group {
             }
         }
         self.expire_pending_replies(host);
+        // A frame without the acknowledgement may have ended the wait that the last request started.
+        if (!self.calls.awaiting_commit.is_empty() || !self.calls.unconfirmed_reads.is_empty())
+            && self.replica.get_commit_mode() == Some(CommitMode::Paired)
+            && let Some(peer) = self.replica.get_peer()
+        {
+            host.peers.expect_frame(now, peer);
+        }
     }
 }

@@ -76,6 +76,14 @@ impl Shard {
 }
 
 impl Group {
+    /// Returns whether a waiting call would be answered on one copy. A long poll has its proof already.
+    pub fn has_call_for_single_copy(&self) -> bool {
+        let calls = &self.calls;
+        !calls.parked.is_empty()
+            || !calls.unconfirmed_reads.is_empty()
+            || calls.awaiting_commit.iter().chain(&calls.awaiting_proof).any(|pending| !pending.needs_two_copies)
+    }
+
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,

@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
+use super::flapping::FailureHistory;
+use super::jitter::JitterEstimate;
+use super::ping::PingTimer;
 use super::report::LinkReport;
+use super::timeouts::{PingTimeouts, get_max_jitter, get_ping_delay};
 use crate::ShardConfig;
 
-/// Failures that are further apart than this do not add to the rejoin delay.
-const FLAP_WINDOW: Duration = Duration::from_secs(30);
-/// The rejoin delay after the second recent failure. It doubles with each further one.
-const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
 const SILENCE_CAUSE: &str = "the peer is silent";
+const RACK_CUT_CAUSE: &str = "every peer in the other rack is silent";
+/// An unanswered ping is checked this many times per ping delay, which also measures this node's own jitter.
+const CHECKS_PER_PING_DELAY: u32 = 4;
 
 /// What the duration of a peer's failure allows. Each level includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +22,8 @@ pub(crate) enum Suspicion {
     None,
     /// Leaders with waiting clients fence the peer.
     FenceBusy,
+    /// Followers with waiting clients campaign if the store is fast, because a live leader would have fenced by now.
+    CampaignEarly,
     /// Followers with waiting clients campaign.
     CampaignBusy,
     FenceIdle,
@@ -26,13 +31,14 @@ pub(crate) enum Suspicion {
 }
 
 impl Suspicion {
-    /// Returns each level above `None` with the silence from which it holds, in ascending order.
-    fn list_thresholds(config: &ShardConfig) -> [(Self, Duration); 4] {
+    /// Returns each level that needs no ping with the silence from which it holds, in ascending order.
+    fn list_thresholds(config: &ShardConfig, idle_delay: Duration) -> [(Self, Duration); 4] {
+        let idle_timeout = config.campaign_timeout.saturating_add(idle_delay);
         [
             (Self::FenceBusy, config.fence_timeout),
             (Self::CampaignBusy, config.campaign_timeout),
-            (Self::FenceIdle, config.fence_timeout.saturating_add(config.campaign_timeout)),
-            (Self::CampaignIdle, config.campaign_timeout.saturating_mul(2)),
+            (Self::FenceIdle, idle_timeout.saturating_add(config.fence_timeout)),
+            (Self::CampaignIdle, idle_timeout.saturating_add(config.campaign_timeout)),
         ]
     }
 }
@@ -44,6 +50,8 @@ pub(crate) struct OwnHealth {
     pub resumed_at: MonotonicTime,
     /// The last time at which this node's own flush was slow. Nodes that share a disk stall together.
     pub flush_slow_at: MonotonicTime,
+    /// How late this node's event loop has run. Peers on the same host or under the same load are late too.
+    pub jitter: JitterEstimate,
 }
 
 /// Decides how far one peer node is suspected.
@@ -56,8 +64,18 @@ pub(crate) struct FailureDetector {
     report: LinkReport,
     has_connected: bool,
     has_process_exited: bool,
-    healthy_since: MonotonicTime,
-    recent_failure_count: u32,
+    ping_timer: PingTimer,
+    /// How long the peer has taken to answer pings.
+    jitter: JitterEstimate,
+    /// When the current ping timed out, and the cause to report.
+    ping_timeout: Option<(MonotonicTime, &'static str)>,
+    /// The highest level since the last frame. Jitter that is measured meanwhile does not lower it.
+    silence_suspicion: Suspicion,
+    /// When continued silence reaches the next level, as of the last update.
+    silence_deadline: Option<MonotonicTime>,
+    /// Set while a sign of failure has lasted for `fence_timeout`, even if jitter postpones the suspicion.
+    has_failed: bool,
+    history: FailureHistory,
 }
 
 impl FailureDetector {
@@ -70,8 +88,13 @@ impl FailureDetector {
             report: LinkReport::default(),
             has_connected: false,
             has_process_exited: false,
-            healthy_since: MonotonicTime::default(),
-            recent_failure_count: 0,
+            ping_timer: PingTimer::default(),
+            jitter: JitterEstimate::default(),
+            ping_timeout: None,
+            silence_suspicion: Suspicion::None,
+            silence_deadline: None,
+            has_failed: false,
+            history: FailureHistory::default(),
         }
     }
 
@@ -93,39 +116,72 @@ impl FailureDetector {
         now.duration_since(self.last_frame_at)
     }
 
+    pub fn get_ping_timer(&self) -> &PingTimer {
+        &self.ping_timer
+    }
+
+    pub fn get_ping_timer_mut(&mut self) -> &mut PingTimer {
+        &mut self.ping_timer
+    }
+
+    /// Makes a ping due once the peer's current silence has lasted for the ping delay.
+    pub fn request_ping(&mut self) {
+        self.ping_timer.expect_frame(self.last_frame_at);
+    }
+
     /// Returns the time since the peer connected for the first time or recovered.
     pub fn get_healthy_duration(&self, now: MonotonicTime) -> Duration {
-        if self.suspicion == Suspicion::None { now.duration_since(self.healthy_since) } else { Duration::ZERO }
+        let is_healthy = self.suspicion == Suspicion::None && !self.has_failed;
+        if is_healthy { self.history.get_time_since_recovery(now) } else { Duration::ZERO }
     }
 
     /// Returns whether the peer has been healthy for long enough to count toward commits again.
     pub fn is_rejoin_allowed(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
-        let delay = match self.recent_failure_count.checked_sub(2) {
-            Some(doubling_count) => (FIRST_REJOIN_DELAY * (1 << doubling_count.min(16))).min(config.max_rejoin_delay),
-            None => Duration::ZERO,
-        };
-        self.suspicion == Suspicion::None && self.get_healthy_duration(now) >= delay
+        self.suspicion == Suspicion::None && self.get_healthy_duration(now) >= self.history.get_rejoin_delay(config)
     }
 
-    pub fn record_connection(&mut self, now: MonotonicTime) {
+    /// Returns whether the peer's last failure came soon after a recovery, and it has not been stable since.
+    pub fn is_flapping(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        self.history.is_flapping(config) && self.get_healthy_duration(now) < config.max_rejoin_delay
+    }
+
+    pub fn record_connection(&mut self, now: MonotonicTime, config: &ShardConfig) {
         if !self.has_connected {
-            self.healthy_since = now;
+            self.history.record_recovery(now);
         }
         self.has_connected = true;
         self.has_process_exited = false;
+        // An outage that has ended a connection says nothing about the delays of a live one.
+        self.ping_timer = PingTimer::default();
         // The disk counts as full until a frame says otherwise.
-        self.record_frame(now, LinkReport { is_disk_full: self.report.is_disk_full, ..LinkReport::default() });
+        self.record_frame(now, config, LinkReport { is_disk_full: self.report.is_disk_full, ..LinkReport::default() });
     }
 
-    pub fn record_frame(&mut self, now: MonotonicTime, report: LinkReport) {
+    pub fn record_frame(&mut self, now: MonotonicTime, config: &ShardConfig, report: LinkReport) {
         // A disk that fills repeatedly delays the rejoin like any other failure, although it raises no suspicion.
         match (self.report.is_disk_full, report.is_disk_full) {
-            (false, true) => self.count_failure(now),
-            (true, false) => self.healthy_since = now,
+            (false, true) => self.history.record_failure(now, config),
+            (true, false) => self.history.record_recovery(now),
             _ => {}
         }
+        if let Some(ping_age) = std::mem::take(&mut self.ping_timer).get_ping_age(now) {
+            self.jitter.record_delay(now, ping_age.min(get_max_jitter(config)));
+        }
+        self.ping_timeout = None;
+        self.silence_suspicion = Suspicion::None;
         self.last_frame_at = now;
         self.report = report;
+    }
+
+    /// Returns whether the ping has been unanswered for long enough to count as part of a rack cut.
+    pub fn has_reached_rack_timeout(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> bool {
+        let timeout = self.get_ping_timeouts(now, config, own_health).rack_timeout;
+        self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeout)
+    }
+
+    /// Records that the peer's whole rack is silent.
+    pub fn record_rack_cut(&mut self, now: MonotonicTime) {
+        self.ping_timeout.get_or_insert((now, RACK_CUT_CAUSE));
     }
 
     /// Records that the peer's port is closed. A peer that has never connected may still be starting.
@@ -136,6 +192,7 @@ impl FailureDetector {
     /// Excludes a pause of this process, which ended `now`, from the peer's silence.
     pub fn record_own_pause(&mut self, now: MonotonicTime, pause: Duration) {
         self.last_frame_at = (self.last_frame_at + pause).min(now.max(self.last_frame_at));
+        self.ping_timer.record_own_pause(now, pause);
     }
 
     /// Recomputes the suspicion, and returns the previous one if it has changed.
@@ -145,39 +202,87 @@ impl FailureDetector {
         config: &ShardConfig,
         own_health: OwnHealth,
     ) -> Option<Suspicion> {
-        let (failure_duration, failure_cause) = self.find_worst_failure(now, config, own_health);
-        self.failure_cause = failure_cause;
-        let reached_level = Suspicion::list_thresholds(config).into_iter().rfind(|level| failure_duration >= level.1);
-        let suspicion = reached_level.map_or(Suspicion::None, |level| level.0);
+        let (failure_duration, _) = self.find_worst_failure(now, config, own_health, Duration::ZERO);
+        self.update_history(now, config, failure_duration >= config.fence_timeout);
+        let timeouts = self.get_ping_timeouts(now, config, own_health);
+        let jitter_delay = timeouts.peer_timeout.saturating_sub(config.fence_timeout);
+
+        // A group without clients gains nothing from following each flap.
+        let idle_delay = if self.is_flapping(now, config) { config.max_rejoin_delay } else { Duration::ZERO };
+        let thresholds = Suspicion::list_thresholds(config, idle_delay);
+        let find_level = |duration: Duration| {
+            thresholds.iter().rfind(|level| duration >= level.1).map_or(Suspicion::None, |level| level.0)
+        };
+        let silence_level = find_level(self.get_silence(now).saturating_sub(jitter_delay));
+        let ping_level = self.check_ping(now, config, timeouts);
+        self.silence_suspicion = self.silence_suspicion.max(silence_level).max(ping_level);
+        let (failure_duration, failure_cause) = self.find_worst_failure(now, config, own_health, jitter_delay);
+        let failure_level = find_level(failure_duration);
+        let suspicion = failure_level.max(self.silence_suspicion);
+        self.failure_cause = match self.ping_timeout {
+            Some((_, cause)) if failure_level == Suspicion::None || failure_cause == SILENCE_CAUSE => cause,
+            _ => failure_cause,
+        };
+        let next_level = thresholds.iter().find(|level| level.0 > suspicion);
+        self.silence_deadline = next_level.map(|level| self.last_frame_at + jitter_delay + level.1);
+
         let previous = std::mem::replace(&mut self.suspicion, suspicion);
         if suspicion == previous {
             return None;
         }
         if suspicion == Suspicion::None {
-            self.healthy_since = now;
-        } else if previous == Suspicion::None && !self.report.is_stopping {
-            self.count_failure(now);
+            self.history.record_recovery(now);
+        } else if previous == Suspicion::None {
+            self.history.forget_old_failures(now, config);
         }
         Some(previous)
     }
 
-    fn count_failure(&mut self, now: MonotonicTime) {
-        let is_recent = now.duration_since(self.healthy_since) < FLAP_WINDOW;
-        self.recent_failure_count = if is_recent { self.recent_failure_count.saturating_add(1) } else { 1 };
+    /// Returns when the detector must be updated next.
+    pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
+        let is_ping_checked = self.ping_timer.get_ping_age(now).is_some() && self.suspicion < Suspicion::CampaignEarly;
+        let check_time = is_ping_checked.then(|| now + get_ping_delay(config) / CHECKS_PER_PING_DELAY);
+        check_time.into_iter().chain(self.silence_deadline).min()
     }
 
-    /// Returns when continued silence raises the suspicion.
-    pub fn get_next_deadline(&self, config: &ShardConfig) -> Option<MonotonicTime> {
-        let next_level = Suspicion::list_thresholds(config).into_iter().find(|level| level.0 > self.suspicion)?;
-        Some(self.last_frame_at + next_level.1)
+    /// Returns the jitter of the link or of this node, whichever is larger.
+    pub fn get_jitter(&self, now: MonotonicTime, own_health: OwnHealth) -> Duration {
+        self.jitter.get_value(now).max(own_health.jitter.get_value(now))
     }
 
-    /// Returns the silence that is equivalent to the worst sign of failure, and that sign.
+    fn get_ping_timeouts(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> PingTimeouts {
+        PingTimeouts::new(config, self.get_jitter(now, own_health), self.is_flapping(now, config))
+    }
+
+    /// Returns the level that the unanswered ping allows.
+    fn check_ping(&mut self, now: MonotonicTime, config: &ShardConfig, timeouts: PingTimeouts) -> Suspicion {
+        if self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeouts.peer_timeout) {
+            self.ping_timeout.get_or_insert((now, SILENCE_CAUSE));
+        }
+        match self.ping_timeout {
+            None => Suspicion::None,
+            Some((time, _)) if now < time + timeouts.campaign_delay => Suspicion::FenceBusy,
+            Some(_) => Suspicion::CampaignEarly,
+        }
+    }
+
+    /// A suspicion that ends before `fence_timeout` is no failure, so a wrong one delays no rejoin.
+    fn update_history(&mut self, now: MonotonicTime, config: &ShardConfig, has_failed: bool) {
+        match (std::mem::replace(&mut self.has_failed, has_failed), has_failed) {
+            (false, true) if !self.report.is_stopping => self.history.record_failure(now, config),
+            (true, false) => self.history.record_recovery(now),
+            _ => {}
+        }
+    }
+
+    /// Returns the silence that is equivalent to the worst sign of failure, and that sign. `jitter_delay` of a silence
+    /// does not count.
     fn find_worst_failure(
         &self,
         now: MonotonicTime,
         config: &ShardConfig,
         own_health: OwnHealth,
+        jitter_delay: Duration,
     ) -> (Duration, &'static str) {
         if self.report.is_stopped {
             return (Duration::MAX, "the peer has stopped gracefully");
@@ -190,8 +295,8 @@ impl FailureDetector {
         let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
         let flush_duration = self.report.flush_duration.min(now.duration_since(own_health.flush_slow_at));
         let disk_silence = (flush_duration + config.fence_timeout).saturating_sub(config.disk_stall_timeout);
-        (self.get_silence(now), SILENCE_CAUSE)
-            .max((remote_silence, "the peer does not hear this node"))
+        (self.get_silence(now).saturating_sub(jitter_delay), SILENCE_CAUSE)
+            .max((remote_silence.saturating_sub(jitter_delay), "the peer does not hear this node"))
             .max((disk_silence, "the peer's flush does not finish"))
     }
 }
@@ -206,7 +311,7 @@ mod tests {
 
     fn create_connected_detector() -> FailureDetector {
         let mut detector = FailureDetector::new(create_time(0));
-        detector.record_connection(create_time(0));
+        detector.record_connection(create_time(0), &ShardConfig::default());
         detector
     }
 
@@ -230,7 +335,7 @@ mod tests {
         let own_health = OwnHealth { resumed_at: create_time(5000), ..OwnHealth::default() };
         assert_eq!(get_suspicion_at(&mut detector, 5000, own_health), Suspicion::None);
         let report = LinkReport { silence: Duration::from_secs(5), ..LinkReport::default() };
-        detector.record_frame(create_time(5001), report);
+        detector.record_frame(create_time(5001), &ShardConfig::default(), report);
         assert_eq!(get_suspicion_at(&mut detector, 5001, own_health), Suspicion::None);
         assert_eq!(get_suspicion_at(&mut detector, 5001, OwnHealth::default()), Suspicion::CampaignIdle);
     }
@@ -239,7 +344,7 @@ mod tests {
     fn stalled_disk_fails_a_peer_unless_the_own_disk_stalled_too() {
         let mut detector = create_connected_detector();
         let report = LinkReport { flush_duration: Duration::from_millis(500), ..LinkReport::default() };
-        detector.record_frame(create_time(500), report);
+        detector.record_frame(create_time(500), &ShardConfig::default(), report);
         let own_health = OwnHealth { flush_slow_at: create_time(490), ..OwnHealth::default() };
         assert_eq!(get_suspicion_at(&mut detector, 500, own_health), Suspicion::None);
         assert_eq!(get_suspicion_at(&mut detector, 500, OwnHealth::default()), Suspicion::FenceBusy);
@@ -249,9 +354,9 @@ mod tests {
     fn repeated_failures_delay_the_rejoin() {
         let config = ShardConfig::default();
         let mut detector = create_connected_detector();
-        for (recovery_time, expected_delay) in [(1000, 0), (2000, 250), (3000, 500), (4000, 1000)] {
+        for (recovery_time, expected_delay) in [(5000, 0), (10_000, 250), (15_000, 500), (20_000, 1000)] {
             get_suspicion_at(&mut detector, recovery_time, OwnHealth::default());
-            detector.record_frame(create_time(recovery_time), LinkReport::default());
+            detector.record_frame(create_time(recovery_time), &config, LinkReport::default());
             get_suspicion_at(&mut detector, recovery_time, OwnHealth::default());
             let delay = (0..).find(|delay| detector.is_rejoin_allowed(create_time(recovery_time + delay), &config));
             assert_eq!(delay, Some(expected_delay));

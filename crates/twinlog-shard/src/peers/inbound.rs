@@ -50,7 +50,7 @@ impl Shard {
             if report.metadata_version > host.metadata.version.max(peer.detector.get_report().metadata_version) {
                 host.outputs.push(Output::RefreshMetadata);
             }
-            peer.detector.record_frame(host.now.monotonic, report);
+            peer.detector.record_frame(host.now.monotonic, &host.config, report);
             if let Some(link) = &mut peer.link {
                 link.record_frame(report, item_length, host.storage.get_last_sequence());
             }

@@ -81,6 +81,7 @@ impl Link {
 
     /// Accounts for a handled frame, after which the last storage write was `last_sequence`.
     pub fn record_frame(&mut self, report: LinkReport, item_length: usize, last_sequence: WriteSequence) {
+        self.is_report_due |= report.extension.is_ping;
         self.acknowledged_bytes = report.flushed_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
         if item_length > 0 {
             self.received_bytes += item_length as u64;

@@ -1,11 +1,16 @@
 //! The nodes with which this node shares groups.
 
 mod detector;
+mod flapping;
 pub(crate) mod frame;
 mod inbound;
+mod jitter;
 mod link;
 mod monitor;
+mod ping;
+mod rack_cut;
 pub(crate) mod report;
+mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,8 +21,9 @@ pub(crate) use self::detector::Suspicion;
 use self::detector::{FailureDetector, OwnHealth};
 use self::frame::Item;
 use self::link::Link;
+use self::rack_cut::RackCutDetector;
 use crate::replication::PeerCatchUp;
-use crate::{Lane, LinkId};
+use crate::{Lane, LinkId, ShardConfig};
 
 /// Another node.
 pub(crate) struct Peer {
@@ -31,6 +37,8 @@ pub(crate) struct Peer {
     /// Groups that have entries to send and wait for the replication window.
     pub blocked_groups: VecDeque<GroupId>,
     pub catch_up: PeerCatchUp,
+    /// Groups that this peer leads, and whose calls are parked until it answers a ping.
+    parked_groups: BTreeSet<GroupId>,
 }
 
 impl Peer {
@@ -51,6 +59,9 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
+    rack_cut: RackCutDetector,
+    /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
+    storm_end_time: MonotonicTime,
     /// The duration of the last `Input::DiskStall`.
     disk_stall: Duration,
     /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
@@ -70,6 +81,7 @@ impl PeerTable {
             last_process: None,
             blocked_groups: VecDeque::new(),
             catch_up: PeerCatchUp::default(),
+            parked_groups: BTreeSet::new(),
         })
     }
 
@@ -104,6 +116,34 @@ impl PeerTable {
             return Some("the peer's node runs on another disk");
         }
         peer.detector.get_failure_cause()
+    }
+
+    /// Records that a client waits for the node of `replica_id`, which is pinged unless it sends a frame soon.
+    pub fn expect_frame(&mut self, now: MonotonicTime, replica_id: ReplicaId) {
+        if let Some(peer) = self.get_healthy_peer(replica_id) {
+            peer.detector.get_ping_timer_mut().expect_frame_for_client(now);
+        }
+    }
+
+    /// Returns whether the ping of `leader` is overdue. If so, `group_id` is advanced again when the answer arrives.
+    pub fn wait_for_overdue_leader(
+        &mut self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        leader: ReplicaId,
+        group_id: GroupId,
+    ) -> bool {
+        self.expect_frame(now, leader);
+        let Some(peer) = self.get_healthy_peer(leader) else { return false };
+        let is_overdue = peer.detector.get_ping_timer().is_overdue(now, config);
+        if is_overdue {
+            peer.parked_groups.insert(group_id);
+        }
+        is_overdue
+    }
+
+    pub fn is_flapping(&self, now: MonotonicTime, config: &ShardConfig, replica_id: ReplicaId) -> bool {
+        self.nodes.get(&replica_id.node_id).is_some_and(|peer| peer.detector.is_flapping(now, config))
     }
 
     /// Returns whether the disk of this node or of any peer is full.

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
+use twinlog_proto::format::FormatVersion;
 
 use super::Suspicion;
 use super::link::Link;
 use super::report::LinkReport;
+use super::timeouts::get_max_jitter;
 use crate::shutdown::Lifecycle;
 use crate::{Lane, LinkId, Output, Shard};
 
@@ -42,7 +44,7 @@ impl Shard {
         let was_running = peer.last_process.replace(remote) == Some(remote);
         peer.link = Some(Link::new(link_id, remote));
         peer.catch_up.reset_round();
-        peer.detector.record_connection(now);
+        peer.detector.record_connection(now, &self.host.config);
         let was_suspected = peer.detector.update_suspicion(now, &self.host.config, own_health).is_some();
         self.host.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
         self.host.clock.handle_link_established(node_id);
@@ -94,6 +96,14 @@ impl Shard {
         }
     }
 
+    /// Records that the event loop runs `delay` after its deadline.
+    pub(crate) fn handle_late_iteration(&mut self, delay: Duration) {
+        let (now, peers) = (self.host.now.monotonic, &mut self.host.peers);
+        if now >= peers.storm_end_time {
+            peers.own_health.jitter.record_delay(now, delay.min(get_max_jitter(&self.host.config)));
+        }
+    }
+
     /// Computes the nodes that this node needs connections to, and tells the driver if they have changed.
     pub(crate) fn update_needed_peers(&mut self, grace: Duration) {
         let host = &mut self.host;
@@ -128,17 +138,36 @@ impl Shard {
             self.host.peers.own_health.flush_slow_at = now;
         }
         self.update_full_disks();
+        self.host.detect_rack_cut();
         let own_health = self.host.peers.own_health;
-        let mut changes = Vec::new();
+        let (mut changes, mut resumed_group_ids) = (Vec::new(), BTreeSet::new());
         for (&node_id, peer) in &mut self.host.peers.nodes {
             if let Some(previous) = peer.detector.update_suspicion(now, &self.host.config, own_health) {
-                changes.push((node_id, previous, peer.detector.get_suspicion(), peer.detector.get_report()));
+                changes.push((node_id, previous));
+            }
+            if !peer.parked_groups.is_empty() && !peer.detector.get_ping_timer().is_overdue(now, &self.host.config) {
+                resumed_group_ids.append(&mut peer.parked_groups);
             }
         }
-        for (node_id, previous, suspicion, report) in changes {
+        for group_id in resumed_group_ids {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.mark_ready(&mut self.host);
+            }
+        }
+        for (node_id, previous) in changes {
+            let detector = &self.host.peers.nodes[&node_id].detector;
+            let suspicion = detector.get_suspicion();
+            self.host.peers.storm_end_time = now + self.host.config.campaign_timeout;
             if previous == Suspicion::None {
                 self.host.counters.peer_suspicions += 1;
-                tracing::warn!(peer = node_id.0, ?report, "peer is suspected of failure");
+                tracing::warn!(
+                    peer = node_id.0,
+                    cause = detector.get_failure_cause(),
+                    silence_ms = detector.get_silence(now).as_millis() as u64,
+                    jitter_ms = detector.get_jitter(now, own_health).as_millis() as u64,
+                    report = ?detector.get_report(),
+                    "peer is suspected of failure"
+                );
             } else if suspicion == Suspicion::None {
                 self.host.counters.false_peer_suspicions += 1;
                 tracing::info!(peer = node_id.0, "peer has recovered");
@@ -213,6 +242,12 @@ impl Shard {
                 link.record_flush(host.storage.get_durable_sequence());
             }
             let mut report = LinkReport { silence: peer.detector.get_silence(host.now.monotonic), ..report };
+            // A node of release 0.1.0 answers no ping, and may still run at version 1.
+            if format_version >= FormatVersion::V2 {
+                report.extension.is_ping =
+                    peer.detector.get_ping_timer_mut().poll_ping(host.now.monotonic, &host.config);
+                link.is_report_due |= report.extension.is_ping;
+            }
             host.clock.fill_report(host.now, node_id, &mut report);
             link.output_frames(format_version, report, &mut host.outputs);
             link.has_sent_frame &= !is_tick;
@@ -227,7 +262,14 @@ impl Shard {
     }
 
     pub(crate) fn get_next_suspicion_deadline(&self) -> Option<MonotonicTime> {
-        self.host.peers.nodes.values().filter_map(|peer| peer.detector.get_next_deadline(&self.host.config)).min()
+        let host = &self.host;
+        let can_ping = host.get_format_version() >= FormatVersion::V2;
+        let deadlines = host.peers.nodes.values().flat_map(|peer| {
+            let is_pinged = can_ping && peer.link.is_some();
+            let ping_time = if is_pinged { peer.detector.get_ping_timer().get_ping_time(&host.config) } else { None };
+            [ping_time, peer.detector.get_next_deadline(host.now.monotonic, &host.config)]
+        });
+        deadlines.flatten().min()
     }
 
     /// Returns for how long the disk has held up replication: by a flush, by a checkpoint that is long overdue, or by

@@ -48,6 +48,9 @@ pub(crate) struct ReportExtension {
     /// The last `uptime_ms` that the sender has received from the recipient. It bounds the delay of `unix_ms`.
     #[prost(uint64, tag = "3")]
     pub echoed_uptime_ms: u64,
+    /// The recipient must send a frame at once.
+    #[prost(bool, tag = "4")]
+    pub is_ping: bool,
     /// The limits that the sender's memory sets on all producers of a group, and on one of them.
     #[prost(uint32, optional, tag = "10")]
     pub max_group_producer_bytes: Option<u32>,

@@ -2,9 +2,9 @@
 //!
 //! A node pair starts its next round when the peer has flushed the last one, or after a fixed interval if the round trip
 //! is long. The node also spaces its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it
-//! is live, because a group is exposed until its last byte has arrived.
+//! is live, because a group is exposed until its last byte has arrived. The group with the most bytes on one copy is next.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
@@ -29,6 +29,9 @@ const MAX_ENTRY_READS: usize = 16;
 /// Unused time that later rounds may make up for, since timers fire late.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
+/// Puts a group whose turn a disk read has interrupted before all others.
+const STARTED_PRIORITY: u64 = u64::MAX;
+
 /// The catch-up state of the node.
 #[derive(Default)]
 pub(crate) struct CatchUpScheduler {
@@ -45,7 +48,8 @@ pub(crate) struct CatchUpScheduler {
 /// The catch-up state of one node pair.
 #[derive(Default)]
 pub(crate) struct PeerCatchUp {
-    queue: VecDeque<(GroupId, ReplicaId)>,
+    /// Each group with the bytes that its follower lacked when it was queued, or with `STARTED_PRIORITY`.
+    queue: BinaryHeap<(u64, GroupId, ReplicaId)>,
     /// The link's sent bytes at the end of the last round.
     round_end_bytes: u64,
     round_sent_at: MonotonicTime,
@@ -105,7 +109,7 @@ impl Shard {
                 host.counters.catch_up_bytes += group.send_entries(host, follower, &mut entries) as u64;
                 group.mark_ready(host);
                 if let Some(peer) = host.peers.nodes.get_mut(&follower.node_id) {
-                    peer.catch_up.queue.push_front((group_id, follower));
+                    peer.catch_up.queue.push((STARTED_PRIORITY, group_id, follower));
                     peer.end_round(host.now.monotonic);
                 }
             }
@@ -132,12 +136,12 @@ impl Shard {
         let mut used_bytes = 0;
         while used_bytes < ROUND_BYTES + credit_bytes
             && host.catch_up.entry_reads.len() < MAX_ENTRY_READS
-            && let Some(&(group_id, follower)) = queue.front()
+            && let Some(&(_, group_id, follower)) = queue.peek()
         {
             let max_bytes = ROUND_BYTES + credit_bytes - used_bytes;
             match self.groups.get_mut(group_id).and_then(|group| group.take_catch_up_turn(host, follower, max_bytes)) {
                 Some(turn_bytes) => used_bytes += turn_bytes,
-                None => drop(queue.pop_front()),
+                None => drop(queue.pop()),
             }
         }
         if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
@@ -165,8 +169,10 @@ impl Group {
     }
 
     pub(super) fn queue_catch_up(&mut self, host: &mut Host, follower: ReplicaId) {
+        let Some(progress) = self.replica.get_follower_progress(follower) else { return };
+        let exposed_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
         if let Some(peer) = host.peers.get_healthy_peer(follower) {
-            peer.catch_up.queue.push_back((self.id, follower));
+            peer.catch_up.queue.push((exposed_bytes, self.id, follower));
             self.streams.set_phase(follower, Phase::Queued);
         }
     }
@@ -179,7 +185,7 @@ impl Group {
         }
         let progress = self.replica.get_follower_progress(follower)?;
         if progress.next_index > progress.sendable_index {
-            self.mark_live(follower, progress.sendable_index);
+            self.mark_live(host, follower, progress.sendable_index);
             self.mark_ready(host);
             return None;
         }
@@ -192,7 +198,7 @@ impl Group {
         host.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
         // A stream that has reached the end becomes live now, before a new entry puts it behind again.
         if self.streams.find_stream(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
-            self.mark_live(follower, progress.sendable_index);
+            self.mark_live(host, follower, progress.sendable_index);
         }
         Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))
     }

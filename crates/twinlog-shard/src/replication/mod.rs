@@ -184,6 +184,11 @@ impl Group {
         progress.next_index < log.get_first_sendable_index() || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
     }
 
+    /// Returns whether `follower` has been sent the whole log.
+    pub fn is_stream_live(&self, follower: ReplicaId) -> bool {
+        matches!(self.streams.get_phase(follower), Some(Phase::Live(_)))
+    }
+
     /// Returns whether `follower` lacks only entries that were appended while it was live (R7).
     pub fn is_nearly_caught_up(&self, host: &Host, follower: ReplicaId) -> bool {
         let Some(Phase::Live(live_index)) = self.streams.get_phase(follower) else { return false };
@@ -241,13 +246,15 @@ impl Group {
                 if progress.is_commit_index_due {
                     self.schedule_commit_notice(host);
                 }
-                return self.mark_live(follower, progress.sendable_index);
+                self.mark_live(host, follower, progress.sendable_index);
+                return;
             }
             let (Some(peer), Some(stream)) =
                 (host.peers.get_healthy_peer(follower), self.streams.find_stream(follower))
             else {
                 return;
             };
+            peer.detector.get_ping_timer_mut().expect_frame_for_client(host.now.monotonic);
             if peer.link.as_ref().is_some_and(|link| link.get_bytes_in_flight() >= host.config.replication_window_bytes)
             {
                 if !mem::replace(&mut stream.is_blocked, true) {
@@ -267,12 +274,15 @@ impl Group {
         }
     }
 
-    fn mark_live(&mut self, follower: ReplicaId, last_index: LogIndex) {
+    fn mark_live(&mut self, host: &mut Host, follower: ReplicaId, last_index: LogIndex) {
         if let Some(stream) =
             self.streams.find_stream(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_)))
         {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            if self.replica.get_commit_mode() == Some(CommitMode::Solo) {
+                self.request_reconcile(host);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 mod capacity;
 mod clocks;
 mod damage;
+mod failover;
 mod producers;
 mod rack_cut;
 mod records;

@@ -244,6 +244,18 @@ impl RegisterScheduler {
         self.busy_since.map_or(Duration::ZERO, |busy_since| now.duration_since(busy_since))
     }
 
+    /// Returns the latency of the last reply or the age of the oldest unanswered batch, whichever is longer. It is zero
+    /// while no call is outstanding.
+    pub fn get_current_latency(&self, now: MonotonicTime) -> Duration {
+        let oldest_batch = self.batches_in_flight.values().next();
+        oldest_batch.map_or(Duration::ZERO, |batch| now.duration_since(batch.sent_at)).max(self.last_latency)
+    }
+
+    /// Returns false if the last batch has failed, or if outstanding calls have had no reply for `timeout`.
+    pub fn is_store_answering(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        self.backoff.is_none() && self.get_busy_duration(now).min(now.duration_since(self.last_reply_time)) < timeout
+    }
+
     /// Returns the current counters and gauges.
     pub fn get_statistics(&self) -> SchedulerStatistics {
         SchedulerStatistics {

@@ -1,0 +1,92 @@
+//! Remembers the recent failures of a peer, so that a flapping link does not cause a fence and a rejoin per flap.
+
+use std::time::Duration;
+
+use twinlog_consensus::MonotonicTime;
+
+use crate::ShardConfig;
+
+/// Failures that are further apart than this do not add to the rejoin delay.
+const FLAP_WINDOW: Duration = Duration::from_secs(30);
+/// The rejoin delay after the second recent failure. It doubles with each further one.
+const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
+
+/// The failures and recoveries of one peer.
+#[derive(Debug, Default)]
+pub(crate) struct FailureHistory {
+    recovered_at: MonotonicTime,
+    recent_failure_count: u32,
+    /// The longest time between a recovery and the next failure, over the last failures that each came within
+    /// `max_rejoin_delay`.
+    longest_flap_interval: Duration,
+}
+
+impl FailureHistory {
+    /// Forgets the failures that the time since the last recovery has outdated. Call it when that healthy period ends.
+    pub fn forget_old_failures(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        let interval = self.get_time_since_recovery(now);
+        if interval >= config.max_rejoin_delay {
+            self.longest_flap_interval = Duration::ZERO;
+        }
+        if interval >= FLAP_WINDOW {
+            self.recent_failure_count = 0;
+        }
+    }
+
+    pub fn record_failure(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        self.forget_old_failures(now, config);
+        self.recent_failure_count = self.recent_failure_count.saturating_add(1);
+        let interval = self.get_time_since_recovery(now);
+        if self.recent_failure_count >= 2 && interval < config.max_rejoin_delay {
+            self.longest_flap_interval = self.longest_flap_interval.max(interval);
+        }
+    }
+
+    pub fn record_recovery(&mut self, now: MonotonicTime) {
+        self.recovered_at = now;
+    }
+
+    pub fn get_time_since_recovery(&self, now: MonotonicTime) -> Duration {
+        now.duration_since(self.recovered_at)
+    }
+
+    /// Returns whether the last failure came soon after a recovery. The frames that a cut has delayed report the
+    /// silence once more at its end, which is no flap.
+    pub fn is_flapping(&self, config: &ShardConfig) -> bool {
+        self.longest_flap_interval >= config.heartbeat_interval
+    }
+
+    /// Returns for how long the peer must stay healthy: at least twice as long as it did between its last flaps.
+    pub fn get_rejoin_delay(&self, config: &ShardConfig) -> Duration {
+        let Some(doubling_count) = self.recent_failure_count.checked_sub(2) else { return Duration::ZERO };
+        let backoff = FIRST_REJOIN_DELAY * (1 << doubling_count.min(16));
+        backoff.max(self.longest_flap_interval * 2).min(config.max_rejoin_delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the rejoin delay after each failure. Each lasts a second, and follows its healthy interval.
+    fn list_rejoin_delays<const N: usize>(intervals_ms: [u64; N]) -> [u128; N] {
+        let (config, mut history, mut now) = (ShardConfig::default(), FailureHistory::default(), MonotonicTime(0));
+        intervals_ms.map(|interval_ms| {
+            now = now + Duration::from_millis(interval_ms);
+            history.record_failure(now, &config);
+            now = now + Duration::from_secs(1);
+            history.record_recovery(now);
+            history.get_rejoin_delay(&config).as_millis()
+        })
+    }
+
+    #[test]
+    fn repeated_failures_double_the_rejoin_delay_until_a_healthy_period() {
+        assert_eq!(list_rejoin_delays([5000, 5000, 5000, 5000, 30_000]), [0, 250, 500, 1000, 0]);
+    }
+
+    #[test]
+    fn rejoin_delay_outlasts_the_flaps() {
+        assert_eq!(list_rejoin_delays([100, 700, 10, 1900, 3000]), [0, 1400, 1400, 3800, 4000]);
+    }
+}

@@ -1,0 +1,207 @@
+//! When failures are detected, and when they must not be. All durations are in virtual time.
+
+use std::time::Duration;
+
+use twinlog_proto::format::FormatVersion;
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation};
+
+use crate::support::*;
+
+const GROUP_COUNT: u32 = 64;
+/// The reads with which the nodes check for lost replies of a slow store. They do not grow with the groups.
+const MAX_LOSS_CHECK_COUNT: u64 = 80;
+const WITNESS_CUT: Fault = Fault::Cut { from: Target::Rack(0), to: Target::Witness };
+const RACK_PAUSE: [Fault; 4] = [
+    Fault::Pause { node_id: 0 },
+    Fault::Pause { node_id: 2 },
+    Fault::Pause { node_id: 4 },
+    Fault::Pause { node_id: 6 },
+];
+const SLOW_WITNESS: Fault = Fault::WitnessDelay { delay: Duration::from_millis(300), reply_loss: 0.0 };
+
+fn create_config(seed: u64) -> SimulationConfig {
+    SimulationConfig {
+        request_rate: 2500.0,
+        library_share: 1.0,
+        // A third client would have no producer, and could not repeat an append on the new leader.
+        client_count: 2,
+        has_client_trims: false,
+        // Such an append waits for the heal, and can fill the window of its client after a refusal.
+        has_two_copy_appends: false,
+        network_latency: Duration::from_micros(100),
+        disk_latency: Duration::from_micros(200),
+        ..SimulationConfig::new(seed, 8, GROUP_COUNT)
+    }
+}
+
+/// Runs `faults` together for `duration_ms`, then a second without them, and returns the statistics of both.
+fn run_faults(simulation: &mut Simulation, faults: &[Fault], duration_ms: u64) -> Result<Statistics, Violation> {
+    let fault_ids: Vec<_> = faults.iter().map(|fault| simulation.start_fault(*fault)).collect();
+    simulation.run_for(Duration::from_millis(duration_ms))?;
+    fault_ids.into_iter().for_each(|fault_id| simulation.end_fault(fault_id));
+    simulation.run_for(SECOND)?;
+    Ok(simulation.take_statistics())
+}
+
+fn count_register_calls(statistics: &Statistics) -> u64 {
+    statistics.get_count("witness_reads") + statistics.get_count("witness_cas")
+}
+
+/// Asserts the median of the longest stall in three runs. The simulation also resets the streams of clients at random,
+/// which can prolong a single run.
+fn assert_stall_below(create_config: fn(u64) -> SimulationConfig, faults: &[Fault], limit_ms: u128) -> TestResult {
+    let mut stalls_ms = Vec::new();
+    for seed in 0..3 {
+        let mut simulation = start_cluster(create_config(seed))?;
+        stalls_ms.push(run_faults(&mut simulation, faults, 1000)?.max_append_latency.as_millis());
+        wait_until_paired(&mut simulation)?;
+    }
+    stalls_ms.sort_unstable();
+    assert!((40..limit_ms).contains(&stalls_ms[1]) && stalls_ms[2] < 2 * limit_ms, "{stalls_ms:?} ms in {faults:?}");
+    Ok(())
+}
+
+#[test]
+fn rack_cut_stalls_writes_for_less_than_100_ms() -> TestResult {
+    assert_stall_below(create_config, &[RACK_CUT], 100)
+}
+
+#[test]
+fn rack_cut_under_a_light_load_stalls_writes_for_less_than_100_ms() -> TestResult {
+    assert_stall_below(|seed| SimulationConfig { request_rate: 100.0, ..create_config(seed) }, &[RACK_CUT], 100)
+}
+
+#[test]
+fn forgotten_leader_stalls_writes_for_less_than_200_ms() -> TestResult {
+    assert_stall_below(create_config, &[RACK_CUT, WITNESS_CUT], 200)
+}
+
+#[test]
+fn paused_node_stalls_writes_for_less_than_200_ms() -> TestResult {
+    assert_stall_below(create_config, &[Fault::Pause { node_id: 0 }], 200)
+}
+
+#[test]
+fn paused_rack_stalls_writes_for_less_than_200_ms() -> TestResult {
+    assert_stall_below(create_config, &RACK_PAUSE, 200)
+}
+
+/// Asserts that `faults` of `duration_ms` make no replica turn to its register.
+fn assert_no_suspicion(simulation: &mut Simulation, faults: &[Fault], duration_ms: u64) -> TestResult {
+    let statistics = run_faults(simulation, faults, duration_ms)?;
+    assert_eq!(count_register_calls(&statistics), 0, "{faults:?}: {statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn short_silence_is_no_cut_without_complete_evidence() -> TestResult {
+    let delay = Duration::from_millis(55);
+    let slow_interface =
+        [Target::Rack(1), Target::Witness].map(|from| Fault::Delay { from, to: Target::Node(0), delay });
+    for faults in [&RACK_PAUSE[..1], &RACK_PAUSE[..3], &slow_interface] {
+        assert_no_suspicion(&mut start_cluster(create_config(0))?, faults, 85)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
+    let faults = [1, 3, 5, 7].map(|node_id| Fault::SlowDisk { node_id, delay: Duration::from_millis(150) });
+    assert_no_suspicion(&mut start_cluster(create_config(0))?, &faults, 1000)
+}
+
+#[test]
+fn link_with_jitter_gets_longer_timeouts_until_it_is_stable_again() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 1000.0, ..create_config(0) })?;
+    for duration_ms in [40, 65, 90, 300] {
+        assert_no_suspicion(&mut simulation, &RACK_PAUSE, duration_ms)?;
+    }
+    simulation.run_for(SECOND * 10)?;
+    let statistics = run_faults(&mut simulation, &[RACK_CUT], 1000)?;
+    assert!(statistics.max_append_latency < Duration::from_millis(200), "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn peer_that_returns_during_the_fence_causes_no_single_copy_append() -> TestResult {
+    let mut simulation = start_cluster(create_config(0))?;
+    simulation.start_fault(SLOW_WITNESS);
+    let statistics = run_faults(&mut simulation, &RACK_PAUSE, 80)?;
+    assert!(statistics.get_count("witness_cas") > 0, "{statistics:?}");
+    assert_eq!(statistics.get_count("single_copy_appends"), 0, "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn cluster_at_format_version_1_waits_for_the_fence_timeout() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig { format_version: FormatVersion::V1, ..create_config(0) })?;
+    assert_no_suspicion(&mut simulation, &RACK_PAUSE, 120)
+}
+
+/// Cuts and heals the rack link alternately for `flap_ms` each, during at least `duration`.
+fn flap_link(simulation: &mut Simulation, flap_ms: u64, duration: Duration) -> TestResult {
+    let end_time = simulation.get_time() + duration;
+    while simulation.get_time() < end_time {
+        let cut = simulation.start_fault(RACK_CUT);
+        simulation.run_for(Duration::from_millis(flap_ms))?;
+        simulation.end_fault(cut);
+        simulation.run_for(Duration::from_millis(flap_ms))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn flapping_link_costs_at_most_five_register_calls_per_group() -> TestResult {
+    for flap_ms in [100, 200, 350, 400, 450, 700, 1000, 1500, 2000] {
+        let mut simulation = start_cluster(SimulationConfig { request_rate: 400.0, ..create_config(flap_ms) })?;
+        simulation.start_fault(SLOW_WITNESS);
+        flap_link(&mut simulation, flap_ms, SECOND * 20)?;
+        simulation.end_all_faults();
+        wait_until_paired(&mut simulation)?;
+        let statistics = simulation.take_statistics();
+        let (read_count, cas_count) = (statistics.get_count("witness_reads"), statistics.get_count("witness_cas"));
+        println!("{flap_ms} ms: {read_count} reads, {cas_count} CAS, stall {:?}", statistics.max_append_latency);
+        let limit = 5 * u64::from(GROUP_COUNT) + MAX_LOSS_CHECK_COUNT;
+        assert!(read_count + cas_count <= limit, "{flap_ms} ms: {statistics:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn flapping_link_commits_between_its_cuts_without_the_witness() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 400.0, ..create_config(0) })?;
+    for rack in [0, 1] {
+        simulation.start_fault(Fault::Cut { from: Target::Rack(rack), to: Target::Witness });
+    }
+    flap_link(&mut simulation, 600, SECOND * 10)?;
+    let statistics = simulation.take_statistics();
+    assert!((SECOND / 2..SECOND * 2).contains(&statistics.max_append_latency), "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn most_exposed_groups_pair_first_while_they_stay_busy() -> TestResult {
+    let mut config = SimulationConfig { request_rate: 400.0, ..SimulationConfig::new(0, 2, 32) };
+    config.has_client_trims = false;
+    config.shard.catch_up_bytes_per_second = 64 << 10;
+    // The entries stay in memory, so that the order of disk reads plays no part.
+    config.storage.checkpoint_bytes = 4 << 20;
+    config.storage.memory_budget_bytes = 64 << 20;
+    config.shard.bulk_transfer_threshold_bytes = u64::MAX;
+    let mut simulation = start_cluster(config)?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 10)?;
+    let mut groups = simulation.get_cluster_status()?.single_copy_groups;
+    groups.retain(|group| group.leader_node_id == NODE_A);
+    groups.sort_by_key(|group| group.exposed_bytes);
+    let (least_exposed, most_exposed) = (groups[0].group, groups[groups.len() - 1].group);
+    simulation.end_fault(cut);
+    let is_exposed = |simulation: &mut Simulation, group: u32| {
+        Ok(simulation.get_cluster_status()?.single_copy_groups.iter().any(|exposed| exposed.group == group))
+    };
+    simulation.run_until("the most exposed group is paired", SETTLE_TIMEOUT, |simulation| {
+        is_exposed(simulation, most_exposed).map(|is_exposed: bool| !is_exposed)
+    })?;
+    assert!(is_exposed(&mut simulation, least_exposed)?, "{groups:?}");
+    wait_until_paired(&mut simulation)
+}
