@@ -60,3 +60,18 @@ trim needs. A full disk takes no appends, so the periodic writes now end there.
 | A start without one, after a crash | Until the record is two periods old. A real reboot takes longer than that with the CAS service and etcd. |
 
 In 6,000 simulated seeds, 5 did not converge. All had tiny disks without space, as had 9 of 6,000 seeds before R17.
+
+## An old copy that overtakes the right disk
+
+The record made the right disk only *displaced*, but the restart marker still made it old. The copy writes two WAL records per
+period, so its marker soon passes the right disk's sequence. On real processes, a survivor then needed a forced recovery
+after 25 s on the wrong copy, unless the operator rebooted in between.
+
+| Option | Result |
+|---|---|
+| A process on an old disk leaves the marker alone | It must write the marker as soon as a peer has refilled one of its groups. Not built. |
+| Keep the marker that the old copy replaced | There is none if the machine was booted from the copy, which is the likely case. Not built. |
+| Treat every disk that is behind as unverified, and rely on the record | Two old disks during an outage of the store would go undetected. Not built. |
+| Keep the disk's starts after the marker (chosen) | A sequence has one writer, so a disk whose last frame has another one is no earlier state. It counts as after a reboot. |
+
+Release 0.1.0 refuses a longer marker, so only format version 2 writes the starts.

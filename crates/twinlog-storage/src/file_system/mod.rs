@@ -52,7 +52,7 @@ pub trait FileSystem: Send + Sync {
     fn get_available_bytes(&self) -> io::Result<u64>;
     /// Returns the restart marker (R10), which is empty after a reboot.
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
-    /// Overwrites the restart marker, which always has the same length.
+    /// Overwrites the first `marker.len()` bytes of the restart marker, and keeps the rest.
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
     /// Blocks a paced job until `deadline`.
     fn sleep_until(&self, deadline: Instant) {

@@ -16,7 +16,7 @@ use rustix::{
 
 use super::{File, FileSystem, OpenMode};
 use crate::OpenError;
-use crate::wal::restart_marker::MARKER_BYTES;
+use crate::wal::{restart_marker::MARKER_BYTES, start_history::MARKER_WITH_HISTORY_BYTES};
 
 /// How a kernel, a file system or a seccomp filter refuses an optional system call.
 const UNSUPPORTED_ERRORS: [Errno; 4] = [Errno::NOSYS, Errno::OPNOTSUPP, Errno::INVAL, Errno::PERM];
@@ -52,8 +52,10 @@ impl RealFileSystem {
                 fs::TryLockError::Error(error) => error,
             })?;
             match marker.metadata()?.len() as usize {
-                0 | MARKER_BYTES => Ok(marker),
-                size => Err(io::Error::other(format!("it has {size} bytes, but a restart marker has {MARKER_BYTES}"))),
+                0 | MARKER_BYTES | MARKER_WITH_HISTORY_BYTES => Ok(marker),
+                size => Err(io::Error::other(format!(
+                    "it has {size} bytes, but a restart marker has {MARKER_BYTES} or {MARKER_WITH_HISTORY_BYTES}"
+                ))),
             }
         };
         file_system.restart_marker = Some(open_marker().map_err(describe_path_error(restart_marker_path))?);

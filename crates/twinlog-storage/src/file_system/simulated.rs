@@ -239,7 +239,8 @@ impl FileSystem for SimulatedFileSystem {
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.start_operation()?;
-        marker.clone_into(&mut disk.restart_marker);
+        let replaced_length = marker.len().min(disk.restart_marker.len());
+        disk.restart_marker.splice(..replaced_length, marker.iter().copied());
         Ok(())
     }
 

@@ -10,10 +10,11 @@ use crate::disk::{node_file::Identity, orphans, pacer::Pace};
 use crate::recovery::{RecoveredDirectory, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
+use crate::wal::start_history::StartHistory;
 use crate::wal::writer::{WalFile, WalWriter};
 use crate::{
-    DiskStatus, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem, StorageConfig,
-    WriteSequence,
+    DiskStatus, FormatVersion, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem,
+    StorageConfig, WriteSequence,
 };
 
 impl Storage {
@@ -29,7 +30,8 @@ impl Storage {
         orphans::rename_unrecoverable_files(&file_system, &options)?;
         let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options)?;
         let identity = node_file.get_identity();
-        let marker = RestartMarker::decode(&file_system.read_restart_marker()?);
+        let marker_bytes = file_system.read_restart_marker()?;
+        let marker = RestartMarker::decode(&marker_bytes);
         let mut directory = recover_directory(file_system.clone(), config, node_file.clone(), marker)?;
         let last_sequence = directory.last_sequence;
         if !directory.has_manifest {
@@ -38,12 +40,18 @@ impl Storage {
         let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
         let writer = resume_wal(&mut directory, identity, options.boot_id)?;
 
+        let mut history = StartHistory::decode(&marker_bytes);
         let marker_status = match marker {
             _ if is_new => DiskStatus::Intact,
-            Some(marker) => marker.check_disk(identity.storage_id, writer_boot_id, last_sequence),
+            Some(marker) => marker.check_disk(&history, identity.storage_id, writer_boot_id, last_sequence),
             None => DiskStatus::Unverified,
         };
-        // Otherwise the first flush updates the marker, and that flush makes the replicas' status durable.
+        // Release 0.1.0 refuses a longer marker. It is R17 that checks a disk which the history makes unverified.
+        if node_file.get_format_version() >= FormatVersion::V2 {
+            history.record_start(options.boot_id, writer_boot_id, last_sequence);
+            file_system.write_restart_marker(&history.encode(&marker_bytes))?;
+        }
+        // For another status, the first flush updates the marker, and that flush makes the replicas' status durable.
         if marker_status == DiskStatus::Intact {
             let (storage_id, boot_id) = (identity.storage_id, options.boot_id);
             let marker = RestartMarker { storage_id, writer_boot_id, boot_id, sequence: last_sequence };

@@ -4,6 +4,7 @@ use bytes::BufMut;
 use twinlog_consensus::{BootId, StorageId};
 
 use super::format::strip_checksum;
+use super::start_history::StartHistory;
 use crate::codec::{Decoder, compute_checksum};
 use crate::{DiskStatus, WriteSequence};
 
@@ -48,9 +49,17 @@ impl RestartMarker {
     /// Compares the marker with a disk whose WAL ends at `sequence`, in a frame of `writer_boot_id`.
     ///
     /// The marker proves nothing about another disk, such as the empty directory below a mount point, or about a
-    /// disk that has been written further under another marker.
-    pub fn check_disk(&self, storage_id: StorageId, writer_boot_id: BootId, sequence: WriteSequence) -> DiskStatus {
-        if storage_id != self.storage_id {
+    /// disk that has been written further under another marker, or than the old copy from which `history` continues.
+    pub fn check_disk(
+        &self,
+        history: &StartHistory,
+        storage_id: StorageId,
+        writer_boot_id: BootId,
+        sequence: WriteSequence,
+    ) -> DiskStatus {
+        let has_diverged =
+            history.contains_process(self.writer_boot_id) && history.has_diverged_from(writer_boot_id, sequence);
+        if storage_id != self.storage_id || has_diverged {
             DiskStatus::Unverified
         } else if sequence < self.sequence {
             DiskStatus::Old

@@ -2,9 +2,13 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
+use twinlog_harness::wait::wait_until;
 use twinlog_proto::v1::{GroupState, NodeStatus};
 
-use crate::{fixture::*, support::TestCluster};
+use crate::{
+    fixture::*,
+    support::{CONDITION_TIMEOUT, TestCluster},
+};
 
 /// The user `nobody`.
 const OTHER_USER_ID: u32 = 65_534;
@@ -19,6 +23,12 @@ fn unmount_disk(cluster: &TestCluster) -> PathBuf {
 fn mount_disk(cluster: &TestCluster, disk: PathBuf) {
     fs::rename(&cluster.get_node(0).data_dir, cluster.get_directory().join("mount-point")).unwrap();
     fs::rename(disk, &cluster.get_node(0).data_dir).unwrap();
+}
+
+/// Returns the last durable WAL sequence in the restart marker of node 0. docs/storage.md has the layout.
+fn read_marker_sequence(cluster: &TestCluster) -> u64 {
+    let marker = fs::read(cluster.get_node(0).marker_file.as_ref().unwrap()).unwrap();
+    u64::from_le_bytes(marker[28..36].try_into().unwrap())
 }
 
 fn has_joined(status: &NodeStatus) -> bool {
@@ -108,6 +118,29 @@ async fn survivor_resumes_after_a_start_on_an_old_copy_of_its_disk() {
     cluster.replace_directory(cluster.get_node(0), &disk);
     cluster.undo_fault(reboot).await.unwrap();
     wait_for_balance(&cluster.get_node(0).address, 30).await;
+}
+
+/// The copy writes more WAL records than it lacks, so the restart marker is then ahead of the right disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_resumes_without_a_reboot_after_an_old_copy_has_overtaken_its_disk() {
+    for fault in ["kill --target node:0", "kill --target node:0 --reboot"] {
+        let (cluster, _) = TestCluster::start_with_survivor().await;
+        let copy = cluster.copy_directory("node:0").await;
+        cluster.set_balance(0, 30).await;
+        cluster.wait_for_new_record(0).await;
+        let disk_sequence = read_marker_sequence(&cluster);
+        let kill = cluster.inject(fault).await;
+        let disk = cluster.replace_directory(cluster.get_node(0), &copy);
+        cluster.undo_fault(kill).await.unwrap();
+        cluster.wait_until_old(0).await;
+        let has_overtaken = async || read_marker_sequence(&cluster) > disk_sequence + 4;
+        wait_until("the copy to overtake the disk", CONDITION_TIMEOUT, has_overtaken).await.unwrap();
+
+        let kill = cluster.inject("kill --target node:0").await;
+        cluster.replace_directory(cluster.get_node(0), &disk);
+        cluster.undo_fault(kill).await.unwrap();
+        wait_for_balance(&cluster.get_node(0).address, 30).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
