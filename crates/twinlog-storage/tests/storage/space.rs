@@ -8,6 +8,7 @@ use twinlog_state_machine::CommandEncoder;
 use twinlog_storage::{Event, FileSystem, SimulatedFileSystem, StorageConfig, TransferOutcome};
 
 use crate::node::{GROUP, TestNode};
+use crate::node_pair::NodePair;
 
 const MIN_FREE_BYTES: u64 = 128 << 10;
 
@@ -111,4 +112,24 @@ fn transfer_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction(
     }
     assert_eq!(outcomes, [TransferOutcome::Failed]);
     assert!(sender.get_metric("segment_bytes") < 1000);
+}
+
+#[test]
+fn receiver_that_is_not_full_refuses_a_snapshot_while_it_cannot_request_a_chunk() {
+    let config =
+        StorageConfig { min_free_disk_bytes: 4096, segment_bytes: 256 << 10, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(100, config);
+    pair.run_rounds(100);
+    set_free_bytes(&pair.disks[1], 128 << 10);
+    pair.run_rounds(100);
+    assert!(!pair.nodes[1].storage.get_pressure().is_disk_full);
+
+    pair.start_transfer();
+    pair.run_rounds(200);
+    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
+    assert!(pair.nodes[1].storage.lacks_space_for_snapshot(GROUP));
+
+    pair.disks[1].set_capacity(None);
+    pair.run_rounds(100);
+    pair.transfer_snapshot();
 }

@@ -142,6 +142,10 @@ impl Storage {
     ///
     /// A snapshot must not make the disk full. One that replaces more than it brings may use the reserve meanwhile.
     fn can_stage_bytes(&self, log: &GroupLog, staged: &Layout, added_bytes: u64, total_added_bytes: u64) -> bool {
+        // If `min_free_disk_bytes` is less than this takes, a disk that is not full would wait for space in silence.
+        if !self.has_disk_space_for_chunks() {
+            return false;
+        }
         if self.space.can_store_bytes(total_added_bytes, 0) {
             return true;
         }

@@ -385,7 +385,7 @@ impl Storage {
         for group_id in silent {
             self.fail_download(group_id, "the sender is silent");
         }
-        if self.space.is_full() {
+        if self.space.is_full() || !self.has_disk_space_for_chunks() {
             for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
                 self.enforce_space_limit(group_id);
             }
@@ -404,8 +404,7 @@ impl Storage {
             self.send_message(confirmation.group_id, confirmation.peer, &message);
         }
         // A snapshot has its own, stricter limit. A repair must run on a full disk, because damage stops compaction.
-        let needed_bytes = self.transfers.receiver.buffered_bytes + self.disk.config.segment_bytes;
-        let has_disk_space = self.space.has_free_bytes(needed_bytes + self.space.get_metadata_bytes(&self.disk.config));
+        let has_disk_space = self.has_disk_space_for_chunks();
         let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && has_disk_space;
         if self.transfers.receiver.downloads.is_empty() {
             return self.transfers.receiver.peers.clear();
@@ -418,6 +417,12 @@ impl Storage {
             self.send_message(group_id, peer, &Message::RequestChunk(request));
         }
         while self.transfers.receiver.staging_file_ids.len() < MAX_STAGING_JOB_COUNT && self.start_staging() {}
+    }
+
+    /// Returns whether the buffered chunks and one more segment can be written and listed in a manifest.
+    pub(super) fn has_disk_space_for_chunks(&self) -> bool {
+        let needed_bytes = self.transfers.receiver.buffered_bytes + self.disk.config.segment_bytes;
+        self.space.has_free_bytes(needed_bytes + self.space.get_metadata_bytes(&self.disk.config))
     }
 
     fn has_buffer_space(&self) -> bool {
