@@ -1,5 +1,6 @@
 //! The semantics of `Append`, `Get`, `Read` and `Batch`, and forwarding.
 
+mod cold_keys;
 mod whole_appends;
 
 use std::collections::BTreeMap;
