@@ -67,6 +67,8 @@ pub(crate) struct FailureDetector {
     ping_timer: PingTimer,
     /// How long the peer has taken to answer pings.
     jitter: JitterEstimate,
+    /// The result of [`Self::get_jitter`] when the last frame arrived.
+    jitter_at_last_frame: Duration,
     /// When the current ping timed out, and the cause to report.
     ping_timeout: Option<(MonotonicTime, &'static str)>,
     /// The highest level since the last frame. Jitter that is measured meanwhile does not lower it.
@@ -90,6 +92,7 @@ impl FailureDetector {
             has_process_exited: false,
             ping_timer: PingTimer::default(),
             jitter: JitterEstimate::default(),
+            jitter_at_last_frame: Duration::ZERO,
             ping_timeout: None,
             silence_suspicion: Suspicion::None,
             silence_deadline: None,
@@ -202,6 +205,9 @@ impl FailureDetector {
         config: &ShardConfig,
         own_health: OwnHealth,
     ) -> Option<Suspicion> {
+        if self.get_silence(now).is_zero() {
+            self.jitter_at_last_frame = self.get_jitter(now, own_health);
+        }
         let (failure_duration, _) = self.find_worst_failure(now, config, own_health, Duration::ZERO);
         self.update_history(now, config, failure_duration >= config.fence_timeout);
         let timeouts = self.get_ping_timeouts(now, config, own_health);
@@ -251,7 +257,15 @@ impl FailureDetector {
     }
 
     fn get_ping_timeouts(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> PingTimeouts {
-        PingTimeouts::new(config, self.get_jitter(now, own_health), self.is_flapping(now, config))
+        // One fence costs less than a stall in every flap.
+        let max_timeout = if self.is_flapping(now, config) {
+            config.fence_timeout
+        } else {
+            // Jitter since the last frame can come from the failover itself, as on a host with many nodes.
+            let timeouts = PingTimeouts::new(config, self.jitter_at_last_frame, config.fence_timeout.saturating_mul(2));
+            timeouts.peer_timeout.max(config.fence_timeout)
+        };
+        PingTimeouts::new(config, self.get_jitter(now, own_health), max_timeout)
     }
 
     /// Returns the level that the unanswered ping allows.
@@ -326,6 +340,20 @@ mod tests {
         let levels = [199, 200, 400, 600, 800].map(|time| get_suspicion_at(&mut detector, time, OwnHealth::default()));
         use Suspicion::*;
         assert_eq!(levels, [None, FenceBusy, CampaignBusy, FenceIdle, CampaignIdle]);
+    }
+
+    #[test]
+    fn only_jitter_from_before_the_silence_postpones_the_fence_timeout() {
+        for (jitter_time, expected_time) in [(0, 400), (100, 200)] {
+            let (mut detector, mut own_health) = (create_connected_detector(), OwnHealth::default());
+            let suspicion_time = (0..1000).find(|&time| {
+                if time == jitter_time {
+                    own_health.jitter.record_delay(create_time(time), Duration::from_millis(80));
+                }
+                get_suspicion_at(&mut detector, time, own_health) != Suspicion::None
+            });
+            assert_eq!(suspicion_time, Some(expected_time));
+        }
     }
 
     #[test]

@@ -19,11 +19,9 @@ pub(crate) struct PingTimeouts {
 }
 
 impl PingTimeouts {
-    /// Jitter above the ping delay prolongs the timeouts in proportion, up to twice `fence_timeout`. The limit for
-    /// a flapping peer is `fence_timeout`, because one fence costs less than a stall in every flap.
-    pub fn new(config: &ShardConfig, jitter: Duration, is_flapping: bool) -> Self {
+    /// Jitter above the ping delay prolongs the timeouts in proportion, up to `max_timeout`.
+    pub fn new(config: &ShardConfig, jitter: Duration, max_timeout: Duration) -> Self {
         let factor = jitter.div_duration_f64(get_ping_delay(config)).clamp(1.0, MAX_JITTER_FACTOR.into());
-        let max_timeout = config.fence_timeout.saturating_mul(if is_flapping { 1 } else { 2 });
         let max_campaign_delay = config.campaign_timeout.saturating_sub(config.fence_timeout);
         let scale = |timeout: Duration, max: Duration| {
             Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).map_or(max, |scaled| scaled.min(max))
@@ -53,7 +51,11 @@ mod tests {
     #[test]
     fn jitter_prolongs_the_timeouts_up_to_their_limits() {
         let compute_timeouts = |jitter_ms| {
-            let timeouts = PingTimeouts::new(&ShardConfig::default(), Duration::from_millis(jitter_ms), false);
+            let timeouts = PingTimeouts::new(
+                &ShardConfig::default(),
+                Duration::from_millis(jitter_ms),
+                Duration::from_millis(400),
+            );
             [timeouts.rack_timeout, timeouts.peer_timeout, timeouts.campaign_delay].map(|timeout| timeout.as_millis())
         };
         let expected = [[50, 100, 40], [50, 100, 40], [100, 200, 80], [400, 400, 200]];
