@@ -27,6 +27,8 @@ has its own journal, threads and unpaced compaction, and the simulator could not
 
 ## Choice
 
+Format version 2 adds filters and a page index to this design: see `key-filters.md`.
+
 Sorted runs of fixed 24-byte rows for each group, in the same files and manifest as the segments.
 
 - Keys are replaced by a 128-bit hash, so rows are uniform and a lookup interpolates to its page. No block index and no
