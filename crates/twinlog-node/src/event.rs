@@ -36,36 +36,19 @@ pub(crate) enum Event {
     },
 }
 
-/// The event loop's queues. Each source bounds its own share: clients by the intake, peers by the bytes in
+/// The event loop's queue. Each source bounds its own share: clients by the intake, peers by the bytes in
 /// flight on a link, and storage and the witness by the work that the shard handed out.
 #[derive(Clone)]
-pub(crate) struct EventSender {
-    clients: mpsc::UnboundedSender<Event>,
-    internal: mpsc::UnboundedSender<Event>,
-}
-
-/// The events of clients have their own queue, so that they can wait without waking the event loop.
-pub(crate) struct EventReceivers {
-    pub clients: mpsc::UnboundedReceiver<Event>,
-    pub internal: mpsc::UnboundedReceiver<Event>,
-}
+pub(crate) struct EventSender(mpsc::UnboundedSender<Event>);
 
 impl EventSender {
-    pub fn create_channel() -> (Self, EventReceivers) {
-        let (clients, client_receiver) = mpsc::unbounded_channel();
-        let (internal, internal_receiver) = mpsc::unbounded_channel();
-        (Self { clients, internal }, EventReceivers { clients: client_receiver, internal: internal_receiver })
+    pub fn create_channel() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
     }
 
     /// Queues `event`, or drops it if the event loop has ended.
     pub fn send_event(&self, event: Event) {
-        let queue = match event {
-            Event::Input(_) | Event::Peer(_) | Event::Admin { .. } => &self.internal,
-            Event::OpenStream { .. }
-            | Event::StreamCalls { .. }
-            | Event::CloseStream { .. }
-            | Event::SingleCall { .. } => &self.clients,
-        };
-        let _ended = queue.send(event);
+        let _ended = self.0.send(event);
     }
 }

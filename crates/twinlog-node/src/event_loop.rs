@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashMap,
-    iter,
     pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -22,15 +21,14 @@ use twinlog_witness::Witness;
 use crate::{
     NodeError,
     budget::Charge,
-    call_batching::CallBatching,
     context::{NodeContext, SINGLE_CALL_CLIENT_ID},
-    event::{Event, EventReceivers},
+    event::Event,
     generations::{Generations, record_generations},
     peer::PeerTransport,
     storage_workers::StorageWorkers,
 };
 
-/// The most events of each queue that the shard handles before its outputs are performed.
+/// The most events that the shard handles before its outputs are performed.
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
 
 /// Converts between Tokio's clock and the shard's.
@@ -57,7 +55,6 @@ impl Clock {
 pub(crate) struct EventLoop {
     shard: Shard,
     clock: Clock,
-    call_batching: CallBatching,
     context: Arc<NodeContext>,
     peers: PeerTransport,
     /// The nodes of the shard's last `SetPeers`.
@@ -81,7 +78,6 @@ impl EventLoop {
             generation_requests,
             shard,
             clock,
-            call_batching: CallBatching::default(),
             storage_workers: StorageWorkers::new(&context.events),
             context,
             peers,
@@ -94,32 +90,30 @@ impl EventLoop {
     }
 
     /// Runs until the shard fails. After a graceful stop it still answers calls, until the task is dropped.
-    pub async fn run(mut self, mut receivers: EventReceivers) -> Result<(), NodeError> {
-        let (mut events, mut client_events, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+    pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
+        let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(sleep(Duration::ZERO));
         let mut is_due = true;
-        let mut are_calls_delayed = false;
         loop {
             // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
             tokio::select! {
                 biased;
-                _ = receivers.internal.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
-                _ = receivers.clients.recv_many(&mut client_events, MAX_EVENTS_PER_ITERATION), if !are_calls_delayed => {}
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
                 () = std::future::ready(()), if is_due => {}
                 () = &mut timer => {}
             }
             let now = self.clock.read_time();
-            self.handle_events(now, &mut events);
-            self.handle_client_events(now, &mut client_events, &mut receivers.clients);
+            for event in events.drain(..) {
+                if let Some(input) = self.convert_event(event) {
+                    self.shard.handle_input(now, input);
+                }
+            }
             self.shard.poll_outputs(now, &mut outputs);
             outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
             self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
 
-            let delay_end = self.get_call_delay_end(now);
-            are_calls_delayed = delay_end.is_some();
-            let shard_deadline = self.shard.get_next_deadline();
-            let deadline = delay_end.map_or(shard_deadline, |delay_end| delay_end.min(shard_deadline));
+            let deadline = self.shard.get_next_deadline();
             // The timer would round a deadline that has passed up to the next millisecond.
             is_due = deadline <= now.monotonic;
             // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
@@ -127,34 +121,9 @@ impl EventLoop {
             if timer.is_elapsed() || deadline_instant < timer.deadline() {
                 timer.as_mut().reset(deadline_instant);
             }
-            let has_calls = !are_calls_delayed && !receivers.clients.is_empty();
-            if is_due || has_calls || !receivers.internal.is_empty() {
+            if is_due || !receiver.is_empty() {
                 // The frames and replies of this iteration leave before the next one starts.
                 tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    fn get_call_delay_end(&self, now: Now) -> Option<MonotonicTime> {
-        let is_flushing = self.shard.get_storage().get_flush_start_time().is_some();
-        self.call_batching.get_delay_end(now.monotonic, is_flushing)
-    }
-
-    /// Handles `events`, and the events in `queue` unless those wait for the end of a flush.
-    fn handle_client_events(&mut self, now: Now, events: &mut Vec<Event>, queue: &mut mpsc::UnboundedReceiver<Event>) {
-        if self.get_call_delay_end(now).is_none() {
-            events.extend(iter::from_fn(|| queue.try_recv().ok()).take(MAX_EVENTS_PER_ITERATION - events.len()));
-        }
-        if !events.is_empty() {
-            self.call_batching.record_batch(now.monotonic, events.len());
-            self.handle_events(now, events);
-        }
-    }
-
-    fn handle_events(&mut self, now: Now, events: &mut Vec<Event>) {
-        for event in events.drain(..) {
-            if let Some(input) = self.convert_event(event) {
-                self.shard.handle_input(now, input);
             }
         }
     }

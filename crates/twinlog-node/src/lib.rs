@@ -6,7 +6,6 @@
 
 mod arguments;
 mod budget;
-mod call_batching;
 mod client_threads;
 mod config;
 mod context;

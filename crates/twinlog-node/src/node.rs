@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use tokio::{
     runtime::Handle,
-    sync::watch,
+    sync::{mpsc, watch},
     task::{JoinError, JoinSet},
     time::timeout,
 };
@@ -25,7 +25,7 @@ use crate::{
     data_directory::watch_data_directory,
     disk::{follow_disk_faults, open_storage},
     disk_watch::report_disk_stalls,
-    event::{Event, EventReceivers, EventSender},
+    event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
     forwarding::Forwarder,
     grpc::serve_clients,
@@ -242,7 +242,7 @@ struct ShardLauncher {
 
 impl ShardLauncher {
     /// Waits for cluster metadata that does not list the node at another address, then creates the shard and runs it.
-    async fn run_shard(self, event_receiver: EventReceivers) -> Result<(), NodeError> {
+    async fn run_shard(self, event_receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
         let mut metadata_updates = self.context.metadata.subscribe();
         let cache = self.context.metadata.clone();
         let is_usable = |metadata: &Option<Arc<ClusterMetadata>>| {

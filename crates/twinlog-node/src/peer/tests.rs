@@ -37,7 +37,7 @@ impl TestPeer {
     async fn start(node_id: u32) -> Self {
         let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
         let address = listener.get_local_address().to_string();
-        let (sender, receivers) = EventSender::create_channel();
+        let (sender, events) = EventSender::create_channel();
         let transport = PeerTransport::new(
             Network::default(),
             create_identity(node_id),
@@ -45,7 +45,7 @@ impl TestPeer {
             listener,
             sender,
         );
-        Self { transport, events: receivers.internal, node_id: NodeId(node_id), address }
+        Self { transport, events, node_id: NodeId(node_id), address }
     }
 
     fn dial_peer(&mut self, peer: &Self) {
