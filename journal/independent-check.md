@@ -152,13 +152,13 @@ requested before any node listened.
 
 ### Second reading of the tests that changed since 0.1.0
 
-Every test function of `73063be` was compared with its current text, and so were the simulator's checker, limits,
+Every test function of `73063be` was compared with its text at `95269d6`, and so were the simulator's checker, limits,
 convergence and schedules, the benchmark's checker and the mutations. Changes of names, types and error texts are left out.
 
 | Change | As strict? | Reason |
 |---|---|---|
 | `money_is_conserved_and_each_transfer_applies_once` | **No, restored** | It repeated every transfer before it compared the balances, which would have applied a lost one again. It also accepted a timeout of any transfer. Repeats of reported transfers must now leave all balances unchanged, and a transfer within one group must succeed. One across groups may fail on one copy, by design. |
-| Simulation: the longest stall of an overload fell from 6 s to 1.5 s. | **No, restored** | With 6 s and without the next exclusion, 16 of 3,000 seeds failed. In 4, the operator's only forced recovery timed out behind a flush that outlasted the end of its fault. The schedule now waits for that flush, and seeds 0 to 3999 pass. |
+| Simulation: the longest stall of an overload fell from 6 s to 1.5 s. | **No, restored** | With 6 s and without the next exclusion, 16 of 3,000 seeds failed, all of them throttled. Four never paired. In the three whose logs were read, the operator's only forced recovery timed out behind a flush that outlasted the end of its fault, which any seed can meet. The schedule now waits for that flush, and seeds 0 to 3999 pass. |
 | Simulation: no overload while catch-up is throttled. | Yes, for what is promised | The other 12 of those seeds all had a transfer rate of 128 KiB/s. With a longer timeout all passed, and the slowest paired after 57 s. They were slow, not stuck. |
 | `start_cluster_with_large_records` sets `stalled_reader_timeout` to an hour. | **Partly restored** | `unread_replies_are_bounded` needs it, because such a reader is now ended, which has tests of its own. The slow subscriber passes with the default, and uses it again. |
 | `slow_store_prolongs_only_the_wait_for_a_rival_that_needs_it` expects 270 s instead of 13.5 s. | Yes | The cap hid an estimate that outages inflated. Both values are exact, and `outages_do_not_enter_the_round_trip` now tests the cause. |
@@ -179,4 +179,7 @@ convergence and schedules, the benchmark's checker and the mutations. Changes of
 | Storage and API: eight tests of dropping a damaged block were replaced by those of lost ranges. | Nearly | The feature was replaced. Revived keys, lost expiries and missing files have successors. The race of a repair with a dropped tombstone has none: the storage tests pass without that condition of `apply_repair`. The old sequence is now excluded, because a prefix is not repaired while a range is lost. |
 | Storage: a directory without `manifest` or `node` starts empty instead of being refused. | Yes | That is the documented behaviour. The tests assert that the files are kept, and that a foreign file is still refused. |
 | `metrics_count_calls_and_cover_the_alert_rules` skips `twinlog_cas_*`. | Yes | The CAS service's test requires exactly those. |
+| `leader_that_answers_within_the_hedge_delay_causes_no_probe` lets the node answer another group meanwhile. | Yes | A node that answers no group is now probed after 75 ms, as documented. A new test has that bound. |
+| `repeated_failures_delay_the_rejoin` fails every 5 s instead of every second. | Yes | The delays are the same. Failures in quick succession now count as flapping, which the simulation's `failover.rs` tests. |
+| `damaged_leader_hands_over_until_it_is_repaired` expects at least one damaged replica instead of one. | Yes | It deletes every data file, and whether the second group has one depends on timing. |
 | Mutations | Yes | All 54 remain. Four follow moved code, and break the same rule. |
