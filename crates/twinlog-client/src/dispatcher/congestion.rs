@@ -30,7 +30,7 @@ pub struct Congestion {
     attempts_before_reduction: usize,
     /// The groups that wait for their turn.
     blocked_groups: VecDeque<u32>,
-    /// Since when groups have waited for their turn while the node has decided calls, both without interruption.
+    /// Since when groups have waited for their turn without interruption, moved forward by each stall of the node.
     backlog_start_ms: u64,
     /// When the node last decided a call.
     progress_time_ms: u64,
@@ -56,8 +56,9 @@ impl Congestion {
 
     /// Records a decided call. A node that has decided none for `stall_ms` was stalled, and not overloaded.
     pub fn record_success(&mut self, now_ms: u64, stall_ms: u64) {
-        if now_ms >= self.progress_time_ms + stall_ms {
-            self.backlog_start_ms = now_ms;
+        let silence_ms = now_ms.saturating_sub(self.progress_time_ms);
+        if silence_ms >= stall_ms {
+            self.backlog_start_ms = (self.backlog_start_ms + silence_ms).min(now_ms);
         }
         self.progress_time_ms = now_ms;
         self.scaled_window = self.scaled_window.map(|window| window.saturating_add(1));
