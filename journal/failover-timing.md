@@ -55,10 +55,14 @@ first six rows, and the healthy p99 was 10 to 16 ms. The jitter then still halve
 | `many-nodes` | 517 in the cut, 646 at the heal | 1,552 elections |
 
 `many-nodes` looks like the longest timeout plus the storm. The guess is that the start of 600 processes left the jitter at
-its limit, so the half-life went from 10 s to 3 s.
+its limit, so the half-life went from 10 s to 3 s. A run on a busy machine then showed a second cause in the logs: the
+failover of the first nodes delayed the loops of the others, which waited 400 ms. So only jitter from before the silence
+now prolongs it beyond 200 ms. Neither change has been measured on a quiet machine. At a load average of up to 300, one
+pair of runs stalled for 3,622 ms against 2,228 ms for 0.1.0, and was already slower before the cut. Whether pings add to
+such a saturation is not known.
 
-Beside builds and tests at a load average of 45 to 56, this version and 0.1.0 ran side by side at 8,000 writes/s for 75 s.
-Neither suspected a peer.
+Beside builds and tests at a load average of 45 to 56, this version and 0.1.0 ran side by side at 8,000 writes/s for 75 s,
+and at up to 83 for 100 s. Neither suspected a peer.
 
 ## `OVERLOADED` in a failover
 
@@ -76,6 +80,7 @@ In the simulator every period from 100 ms to 2 s costs at most five calls per gr
 
 The first version let jitter prolong the timeout to 400 ms on a flapping link too. At a period of 350 ms it made only
 7,773 register calls in 8 s, and every second had a p99 of 360 ms: it sat out each cut. So the limit is 200 ms once a peer flaps.
+With that, 15 s of `flapping-link` on a busy machine took 15,802 register operations at 350 ms and 20,795 at 2 s.
 
 ## Catch-up
 
