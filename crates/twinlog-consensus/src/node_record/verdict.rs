@@ -140,6 +140,8 @@ impl RecordKeeper {
         }
         let verdict = verdict.max(previous_verdict.unwrap_or(verdict));
         self.proposal = None;
+        // A full disk has ended the periodic writes, and a takeover needs one.
+        self.next_write_at = self.next_write_at.min(context.now + self.config.period);
         // A displaced disk may hold the only copy of some writes, so it returns by itself once the other copy ends.
         self.standing = if verdict == DiskVerdict::Old && change_count >= LIVE_CHANGE_COUNT {
             Standing::Duplicate

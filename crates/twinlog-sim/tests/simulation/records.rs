@@ -120,3 +120,21 @@ fn graceful_stop_writes_the_record() -> TestResult {
     assert!(simulation.is_backup_outdated(NODE_B));
     Ok(())
 }
+
+/// A full disk ends the periodic writes of the record, but not the write of a takeover.
+#[test]
+fn survivor_with_a_full_disk_returns_after_a_copy_has_taken_over() {
+    run_script(|simulation| {
+        back_up_survivor(simulation)?;
+        simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: 4096 });
+        simulation.run_for(SECOND * 3)?;
+        simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
+        let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
+        let is_active = |simulation: &Simulation| {
+            simulation.get_record_keeper(NODE_A).is_some_and(|keeper| keeper.get_inactive_reason().is_none())
+        };
+        simulation.run_until("the copy has taken over", SETTLE_TIMEOUT, |simulation| Ok(!is_active(simulation)))?;
+        simulation.end_fault(copy);
+        simulation.run_until("A is active again", SETTLE_TIMEOUT, |simulation| Ok(is_active(simulation)))
+    });
+}
