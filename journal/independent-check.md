@@ -183,3 +183,14 @@ convergence and schedules, the benchmark's checker and the mutations. Changes of
 | `repeated_failures_delay_the_rejoin` fails every 5 s instead of every second. | Yes | The delays are the same. Failures in quick succession now count as flapping, which the simulation's `failover.rs` tests. |
 | `damaged_leader_hands_over_until_it_is_repaired` expects at least one damaged replica instead of one. | Yes | It deletes every data file, and whether the second group has one depends on timing. |
 | Mutations | Yes | All 54 remain. Four follow moved code, and break the same rule. |
+
+### Result
+
+On one loaded machine, with the dev profile and four clusters at once, no run broke a promise.
+
+| Commit | Seeds | Scenarios |
+|---|---|---|
+| `648de61`, `b994b42`, `95269d6`, `88ce051` | 300 to 311, 600 to 615, 800 to 815, 900 to 911 | 10 of all for each seed |
+| `8d474f0` | 400 to 408 | 8 of those that destroy or replace data. The driver's early status request ended seed 404. |
+| `9b78941` | 700 to 711 | 10, with 3,000 operations/s on 4 groups, and 8 MiB of memory |
+| `318f668` | 1100 to 1107, and 1000 to 1003 | 10 of all, and `--every-scenario` |
