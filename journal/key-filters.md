@@ -49,8 +49,20 @@ Without the inline record, each row would have two reads more. On whole clusters
 | A hash table as the overlay, the entry's index in the key table, prefetches | One account | p99 430 ms | p99 501 ms: no gain shown, although `memcmp` and the binary search, 11% together, left the profile |
 | An append that waits for its predecessor requests its keys | 60 ordered appends, 2 s per read | 120 s by calculation | The whole test takes 9 s |
 
+## What is left
+
+authorizations.toml misses a p99 of 5 ms, with 32 ms in its one full run (`docs/performance.md`). Lookups are unlikely to be the cause: the disk
+did 5,000 to 14,000 reads/s, and a copy with a fifth of the data and 0.036 reads per operation was nearly as slow as the full
+data on the same host (29 against 39 ms). What was seen, without an experiment that separates the causes:
+
+- Nodes and clients take 21 of the 32 virtual CPUs, and every shard thread is always busy. In each run of this workload the
+  host kept the CPUs waiting, for 0.4 to 2.4 s per second. The best half minute had a p99 of 6 to 8 ms.
+- For 35 s the p99 was 20 to 50 ms, while the disk completed 4,000 to 10,000 writes/s instead of 14,000 to 19,000. So flushes
+  were slow. The first merges of small segments fall into about that time, and are the next thing to test.
+
 ## Wrong guesses
 
 - A page index of 32-bit prefixes names two pages for the last row of a page. Interpolating between them read the wrong one
   half of the time, which a test that counts reads showed: 1,020 for 1,000 keys.
 - We expected a few functions to limit a hot account. The profile of its leader is flat: no function has more than 7%.
+  The same code had a p99 of 501 ms on one host and 13 ms on a quieter one, so the thread is at its limit at that rate.
