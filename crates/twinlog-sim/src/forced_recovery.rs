@@ -25,8 +25,11 @@ pub(crate) struct RecoveryAttempt {
     group: u32,
     /// An injected flush error that strikes late interrupts the recovery.
     pending_flush_error_count: u32,
-    /// The first attempt can show that an earlier recovery has excluded the kept replica, which leaves an empty restart.
-    superseded_replica_count: usize,
+    /// The command refuses to start while a node is down, as one is for a moment after such an error.
+    running_node_count: usize,
+    /// An attempt can show that an earlier recovery has excluded the kept replica, which leaves an empty restart, or
+    /// has taken the generation of that restart, in which case the command plans again by itself.
+    superseding_generations: Vec<Generation>,
 }
 
 impl RecoveryCause {
@@ -49,7 +52,14 @@ fn is_committing(replica: &Replica) -> bool {
 }
 
 fn is_superseded(replica: &Replica) -> bool {
-    matches!(replica.get_status().blocked_reason, Some(BlockedReason::Stopped(StopReason::Superseded { .. })))
+    get_superseding_generation(replica).is_some()
+}
+
+fn get_superseding_generation(replica: &Replica) -> Option<Generation> {
+    match replica.get_status().blocked_reason {
+        Some(BlockedReason::Stopped(StopReason::Superseded { generation })) => Some(generation),
+        _ => None,
+    }
 }
 
 impl Simulation {
@@ -57,7 +67,11 @@ impl Simulation {
         RecoveryAttempt {
             group,
             pending_flush_error_count: self.nodes.iter().map(|node| node.flush_error_count).sum(),
-            superseded_replica_count: self.list_replicas(group).filter(|(_, replica)| is_superseded(replica)).count(),
+            running_node_count: self.nodes.iter().filter(|node| node.process.is_some()).count(),
+            superseding_generations: self
+                .list_replicas(group)
+                .filter_map(|(_, replica)| get_superseding_generation(replica))
+                .collect(),
         }
     }
 
