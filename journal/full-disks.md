@@ -69,6 +69,15 @@ something that frees none, or to wait in a circle:
 
 With these fixed, seeds 20000 to 28999 passed. A program that also takes the released reserve remains a limit.
 
+Two more cases appeared later:
+
+- Seed 86477 looked like a spent reserve, but 60 KB were free. A checkpoint of 1,705 applied bytes was admitted by that size, and
+  put the memtable's unapplied entries, about 80 KB, into every later manifest. None fitted, so no file could be freed. Admission
+  now counts twice the manifest's growth, and the job checks it again against the current free space.
+- The reserve was deleted as soon as the disk was full, so a program that wrote again took it before any trim existed. It is now
+  deleted for a pending trim, a failed rewrite, or a failed manifest that leaves at least its size to reclaim. A blocked WAL
+  gets an eighth at a time. The file grows back only once the disk is no longer full.
+
 ## The memtable deadlock
 
 A node withheld its peers' window whenever its memtable was full. Only a checkpoint frees memory without further replication,

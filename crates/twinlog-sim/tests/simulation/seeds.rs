@@ -45,3 +45,15 @@ fn catch_up_ends_on_a_disk_that_is_always_slow() {
         run_seeds(seed..seed + 1);
     }
 }
+
+#[test]
+fn operator_repeats_a_recovery_that_met_a_stopped_node_or_a_used_generation() {
+    for seed in [75003, 83455] {
+        run_seeds(seed..seed + 1);
+    }
+}
+
+#[test]
+fn unapplied_entries_of_a_checkpoint_do_not_block_the_manifest_of_a_full_disk() {
+    run_seeds(86477..86478);
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, time::Duration};
 
-use twinlog_consensus::{BootId, GroupId, MonotonicTime};
+use twinlog_consensus::{BootId, Entry, GroupId, MonotonicTime};
 
 use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage};
@@ -17,7 +17,7 @@ use crate::disk::{Disk, key_run::RowRef, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{FormatVersion, Lane, OpenMode};
+use crate::{FormatVersion, Lane, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -177,7 +177,10 @@ impl Storage {
             self.needs_poll = true;
             return Phase::Capturing { group_ids, captures };
         }
-        if !self.space.can_write_checkpoint(captures.iter().map(|capture| capture.byte_count).sum()) {
+        let data_bytes: u64 = captures.iter().map(|capture| capture.byte_count).sum();
+        // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
+        let growth_bytes = 2 * self.estimate_manifest_growth(&captures);
+        if !self.space.can_write_checkpoint(data_bytes + growth_bytes) {
             self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
             return Phase::Capturing { group_ids, captures };
         }
@@ -187,7 +190,8 @@ impl Storage {
         let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let write = move |disk: &Disk| {
-            let result = write_captures(disk, metadata_bytes, format_version, &mut captures, &written_bytes);
+            let result = check_manifest_space(disk, growth_bytes, data_bytes + metadata_bytes)
+                .and_then(|()| write_captures(disk, metadata_bytes, format_version, &mut captures, &written_bytes));
             (captures, result)
         };
         self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
@@ -203,6 +207,14 @@ impl Storage {
             };
         });
         Phase::Writing
+    }
+
+    /// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest.
+    fn estimate_manifest_growth(&self, captures: &[Capture]) -> u64 {
+        let logs = captures.iter().filter_map(|capture| self.get_log(capture.group_id));
+        let old_bytes = count_entry_bytes(logs.flat_map(|log| &log.stored.checkpoint.unapplied_entries));
+        let new_bytes = count_entry_bytes(captures.iter().flat_map(|capture| &capture.checkpoint.unapplied_entries));
+        new_bytes.saturating_sub(old_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64
     }
 
     fn release_groups(&mut self, mut results: Vec<(Capture, LayoutExtension)>) -> Phase {
@@ -224,6 +236,19 @@ impl Storage {
         self.publisher.set_wal_start(self.checkpoint.wal_start);
         Phase::Idle
     }
+}
+
+fn count_entry_bytes<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
+    entries.map(|entry| get_payload_bytes(entry) as u64).sum()
+}
+
+/// Fails if the manifests grow by `growth_bytes` that do not fit beside `other_bytes`. A released capture cannot be
+/// undone, and no file is freed without a manifest. The last measurement may predate another program's writes.
+fn check_manifest_space(disk: &Disk, growth_bytes: u64, other_bytes: u64) -> io::Result<()> {
+    if growth_bytes > 0 && disk.file_system.get_available_bytes()? < growth_bytes + other_bytes {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    Ok(())
 }
 
 fn write_captures(

@@ -15,7 +15,7 @@ use super::rewrite_plans::{
     plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
 use super::space::finish_data_files;
-use super::{RETRY_DELAY, Storage, sparse_files::SparseFiles};
+use super::{RETRY_DELAY, Storage, is_disk_full_error, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacer::{Pace, Pacer};
@@ -213,11 +213,12 @@ impl Storage {
 
         let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
+        let is_disk_full = self.space.is_full();
         let run = move |disk: &Disk| {
             let result = run_batch(disk, metadata_bytes, format_version, &mut batch);
             (batch, result)
         };
-        self.start_job(Lane::Background, "rewrite segments", run, |storage, (batch, result)| {
+        self.start_job(Lane::Background, "rewrite segments", run, move |storage, (batch, result)| {
             storage.compaction.first_file_id = None;
             storage.space.request_check();
             storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));
@@ -228,6 +229,10 @@ impl Storage {
                 }
                 Err(error) => {
                     storage.compaction.retry_timer.ensure_started(4 * RETRY_DELAY);
+                    // A rewrite that is planned on a full disk frees space, or repairs what blocks compaction.
+                    if is_disk_full && is_disk_full_error(&error) {
+                        storage.release_reserve();
+                    }
                     storage.report_write_error("a rewrite of segments", &error);
                 }
             }

@@ -2,8 +2,8 @@
 
 use std::{io, time::Duration};
 
-use super::Storage;
-use super::space::select_files_to_move;
+use super::space::{count_reclaimable_bytes, select_files_to_move};
+use super::{Storage, is_disk_full_error};
 use crate::Lane;
 use crate::disk::manifest::{Manifest, WalStart};
 use crate::disk::pacer::{Pace, Pacer};
@@ -91,14 +91,18 @@ impl Storage {
         self.key_filters.request_update();
         let wal_start = manifest.wal_start;
         let is_disk_full = self.space.is_full();
-        let publish = move |disk: &Disk| {
+        let publish = move |disk: &Disk, manifest: &Manifest| {
             let mut usage = manifest.publish(disk, first_protected_file_id)?;
             if is_disk_full {
-                select_files_to_move(disk, &manifest, &mut usage)?;
+                select_files_to_move(disk, manifest, &mut usage)?;
             }
             io::Result::Ok((usage, manifest.get_extents().map(|extent| extent.length).sum()))
         };
-        self.start_job(Lane::Background, "publish manifest", publish, move |storage, result| {
+        let run = move |disk: &Disk| {
+            publish(disk, &manifest)
+                .map_err(|error| (error, count_reclaimable_bytes(disk, &manifest, first_protected_file_id)))
+        };
+        self.start_job(Lane::Background, "publish manifest", run, move |storage, result| {
             let publisher = &mut storage.publisher;
             publisher.is_writing = false;
             publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
@@ -114,8 +118,13 @@ impl Storage {
                     let sparse_files = &mut storage.compaction.sparse_files;
                     sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
                 }
-                Err(error) => {
+                Err((error, reclaimable_bytes)) => {
                     publisher.is_dirty = true;
+                    if is_disk_full_error(&error)
+                        && let Ok(reclaimable_bytes) = reclaimable_bytes
+                    {
+                        storage.release_reserve_for_bytes(reclaimable_bytes);
+                    }
                     storage.report_write_error("a write of the manifest", &error);
                 }
             }

@@ -276,6 +276,7 @@ impl Storage {
         wal.writer = Some(writer);
         if wal.is_waiting_for_space {
             self.report_full_disk();
+            self.shrink_reserve_for_wal();
         }
     }
 

@@ -186,13 +186,15 @@ fn full_disk_stalls_writes_across_a_restart_and_recovers() {
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..50);
     disk.set_capacity(Some(disk.get_used_bytes()));
-    let mut durable_length = 0;
+    let mut previous_sequences = Vec::new();
     for key_number in 0..200 {
+        // The entry is the next record of the WAL.
+        previous_sequences.push(node.storage.get_last_sequence());
         node.put_keys(GROUP, &mut log, [key_number]);
-        if node.storage.get_flush_start_time().is_none() {
-            durable_length = log.entries.len();
-        }
     }
+    let durable_sequence = node.storage.get_durable_sequence();
+    let unflushed_count = previous_sequences.iter().filter(|sequence| **sequence >= durable_sequence).count();
+    let durable_length = log.entries.len() - unflushed_count;
     assert!(node.storage.get_pressure().is_disk_full && durable_length < log.entries.len());
     assert!(node.events.iter().all(|event| matches!(event, Event::Durable(_))));
 

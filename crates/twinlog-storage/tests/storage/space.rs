@@ -45,6 +45,30 @@ fn full_disk_needs_a_margin_to_have_space_again() {
 }
 
 #[test]
+fn trim_frees_space_after_another_program_has_repeatedly_taken_all_free_space() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    for _ in 0..200 {
+        node.put_keys(GROUP, &mut log, [1; 100]);
+    }
+    node.run_checkpoint();
+    node.run_for(Duration::from_secs(5));
+    for _ in 0..5 {
+        set_free_bytes(&disk, 0);
+        node.run_for(Duration::from_secs(5));
+    }
+    set_free_bytes(&disk, 0);
+    assert!(node.storage.get_pressure().is_disk_full);
+
+    let trim = CommandEncoder::default().encode_trim(log.get_next_offset());
+    node.commit_entry(GROUP, log.push_command(trim));
+    node.run_for(Duration::from_secs(60));
+    assert!(!node.storage.get_pressure().is_disk_full);
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
 fn trim_frees_shared_files_whose_live_records_exceed_the_free_space() {
     let disk = SimulatedFileSystem::default();
     let config = StorageConfig {

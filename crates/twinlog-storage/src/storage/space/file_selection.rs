@@ -54,3 +54,28 @@ pub(in crate::storage) fn select_files_to_move(
     usage.sparse_file_ids = file_ids;
     Ok(())
 }
+
+/// Returns the bytes of data files that `manifest` does not refer to, without the padding of their last pages.
+/// Files from `first_protected_file_id` on may belong to running jobs, and do not count.
+pub(in crate::storage) fn count_reclaimable_bytes(
+    disk: &Disk,
+    manifest: &Manifest,
+    first_protected_file_id: u64,
+) -> io::Result<u64> {
+    let mut live_bytes_by_file = BTreeMap::<u64, u64>::new();
+    for extent in manifest.get_extents() {
+        *live_bytes_by_file.entry(extent.file_id).or_default() += extent.length;
+    }
+    let mut reclaimable_bytes = 0;
+    for (name, size) in disk.file_system.list_files()? {
+        if let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION)
+            && file_id < first_protected_file_id
+        {
+            let live_bytes = live_bytes_by_file.get(&file_id).copied().unwrap_or(0);
+            if live_bytes + size / UNUSED_DIVISOR < size {
+                reclaimable_bytes += size.saturating_sub(live_bytes.next_multiple_of(PAGE_BYTES as u64));
+            }
+        }
+    }
+    Ok(reclaimable_bytes)
+}

@@ -10,8 +10,9 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use twinlog_consensus::MonotonicTime;
 
-pub(super) use self::file_selection::select_files_to_move;
+pub(super) use self::file_selection::{count_reclaimable_bytes, select_files_to_move};
 use super::Storage;
+use super::rewrite_plans::plan_pass;
 use super::transfer::count_exclusive_bytes;
 use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, data_file, manifest, parse_file_number};
@@ -24,6 +25,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const TRIAL_WRITE_DELAY: Duration = Duration::from_millis(1500);
 /// The margin is this fraction of `min_free_disk_bytes`.
 const MARGIN_DIVISOR: u64 = 8;
+/// Each failed flush of the WAL gets at least this fraction of the reserve file.
+const WAL_STEP_DIVISOR: u64 = 8;
 
 /// The free space at one time.
 #[derive(Clone, Copy)]
@@ -234,7 +237,7 @@ impl Storage {
             self.space.trial_write_at = Some(self.now + TRIAL_WRITE_DELAY);
         }
         self.enter_full_state();
-        self.release_reserve();
+        self.release_reserve_for_trim();
         // The manifest is smaller once the entries that it holds as unapplied are in segments.
         self.request_checkpoint();
     }
@@ -319,7 +322,7 @@ impl Storage {
                 self.space.trial_write_at = None;
             }
             if self.space.get_available_bytes() < target_bytes {
-                self.release_reserve();
+                self.release_reserve_for_trim();
             } else if self.space.reserve_bytes.is_some_and(|bytes| bytes > target_bytes) {
                 self.resize_reserve(target_bytes, 0);
             }
@@ -355,7 +358,37 @@ impl Storage {
         });
     }
 
-    fn release_reserve(&mut self) {
+    /// Shortens the reserve file for a flush of the WAL that has failed for lack of space, since a trim is logged behind it.
+    pub(super) fn shrink_reserve_for_wal(&mut self) {
+        let step_bytes = self.wal.get_unflushed_bytes().max(self.space.target_reserve_bytes / WAL_STEP_DIVISOR);
+        match self.space.reserve_bytes.unwrap_or(0).saturating_sub(step_bytes.next_multiple_of(PAGE_BYTES as u64)) {
+            0 => self.release_reserve(),
+            size => self.resize_reserve(size, 0),
+        }
+    }
+
+    /// Deletes the reserve file if a job that has failed for lack of space would free at least its size.
+    pub(super) fn release_reserve_for_bytes(&mut self, reclaimable_bytes: u64) {
+        if self.space.reserve_bytes.is_none_or(|bytes| bytes <= reclaimable_bytes) {
+            self.release_reserve();
+        }
+    }
+
+    /// Deletes the reserve file if a trim waits for its checkpoint or compaction. Any earlier, the program that has
+    /// filled the disk could take that space too.
+    fn release_reserve_for_trim(&mut self) {
+        let has_pending_trim = |log: &GroupLog| {
+            log.get_state().get_start_offset() > log.stored.checkpoint.start_offset
+                || plan_pass(&log.stored.layout, self.get_known_trim_offset(log), log.incarnation).is_some()
+        };
+        if self.space.reserve_bytes != Some(0)
+            && self.replicas.list_group_ids().into_iter().filter_map(|id| self.get_log(id)).any(has_pending_trim)
+        {
+            self.release_reserve();
+        }
+    }
+
+    pub(super) fn release_reserve(&mut self) {
         if self.space.reserve_bytes == Some(0) || std::mem::replace(&mut self.space.is_resizing_reserve, true) {
             return;
         }
