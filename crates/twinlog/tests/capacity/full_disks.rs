@@ -189,6 +189,11 @@ fn trim_frees_disks_that_another_program_filled_while_the_nodes_were_down() {
         let stop = cluster.inject("kill --target nodes").await;
         disks.iter().for_each(SmallDisk::fill_to_last_byte);
         cluster.undo_fault(stop).await.unwrap();
+        // The program also takes what the nodes free by themselves. The WAL of a burst can exceed min_free_disk_mb.
+        for _ in 0..10 {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            disks.iter().for_each(SmallDisk::fill_to_last_byte);
+        }
         let are_full = |status: &ClusterStatus| status.nodes.iter().all(|node| node.is_disk_full);
         cluster.wait_for_status("both nodes to run on full disks", are_full).await;
         assert!(!append_records(&client, &[0, 1], 1).await);
