@@ -57,3 +57,8 @@ fn operator_repeats_a_recovery_that_met_a_stopped_node_or_a_used_generation() {
 fn unapplied_entries_of_a_checkpoint_do_not_block_the_manifest_of_a_full_disk() {
     run_seeds(86477..86478);
 }
+
+#[test]
+fn idempotency_key_of_a_lost_entry_does_not_expire_with_the_intact_part_of_its_segment() {
+    run_seeds(136396..136397);
+}

@@ -217,7 +217,15 @@ impl GroupLog {
             .take_while(|segment| segment.end_offset <= trim_point.start_offset)
             .filter(|segment| segment.idempotency_keys.count > 0)
             .take_while(|segment| segment.idempotency_keys.max_timestamp_ms < min_timestamp_ms);
-        expired.last().map(|segment| segment.last_index.get_next())
+        // The offsets and timestamps of a segment omit its lost entries, so only a later segment vouches for those.
+        let has_lost_entries = |last_index: LogIndex| {
+            let earlier_segments = &layout.segments[..layout.find_segment_after(last_index.get_previous())];
+            let previous_index = earlier_segments.last().map_or(LogIndex(0), |segment| segment.last_index);
+            let mut ranges = layout.losses.get_ranges().iter();
+            ranges.any(|range| range.first_index <= last_index && range.last_index > previous_index)
+        };
+        let last_indexes = expired.map(|segment| segment.last_index);
+        last_indexes.filter(|last_index| !has_lost_entries(*last_index)).last().map(LogIndex::get_next)
     }
 
     /// Returns the size of the encoded state that a snapshot would carry.
