@@ -32,3 +32,5 @@ looked trimmed, because its offsets omit them. That is fixed. These do not pair 
 | 129737 | Both disks stay full, and retention trims nothing. |
 | 136803 | A node that is not full keeps 100 KB of a trimmed group, and refuses two snapshots. |
 | 138269 | A forced recovery stays in progress. |
+
+With the fix, 200286 and 203602 of the seeds 200000 to 209999 do not pair again either. They are not analysed.
