@@ -91,3 +91,12 @@ nothing to wake it.
 
 With only the old rule for the window restored, the simulated deadlock still ends, because the commit notice lets the follower
 checkpoint. It returns when that notice, the bound on uncommitted entries and the report of an overdue checkpoint are removed too.
+
+## Open: a trim does not free records that are only in the WAL
+
+`trim_frees_disks_that_another_program_filled_while_the_nodes_were_down` fails in some runs, and the fault is the
+product's. In the failing run, one node was killed before its first checkpoint, and restarted on a full disk with a
+memtable of 120 MB. It stayed full for 120 s after the whole history was trimmed, 177 MB short. The other node, with a
+memtable of 35 MB, recovered 2 s after the trim. The inference: a checkpoint needs space for the whole memtable, trimmed
+records included, before it frees a WAL file, and the reserve has 20 MiB. A checkpoint that omits trimmed records would
+end that. The test is unchanged: waiting for a checkpoint before the kill would hide the fault.
