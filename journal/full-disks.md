@@ -99,4 +99,5 @@ product's. In the failing run, one node was killed before its first checkpoint, 
 memtable of 120 MB. It stayed full for 120 s after the whole history was trimmed, 177 MB short. The other node, with a
 memtable of 35 MB, recovered 2 s after the trim. The inference: a checkpoint needs space for the whole memtable, trimmed
 records included, before it frees a WAL file, and the reserve has 20 MiB. A checkpoint that omits trimmed records would
-end that. The test is unchanged: waiting for a checkpoint before the kill would hide the fault.
+end that. Waiting for a checkpoint before the kill would hide the fault, so the test does not. An earlier version of it also
+failed in some runs, and was changed so that the other program keeps filling the disks for 5 s.
