@@ -1,4 +1,4 @@
-//! Decodes arbitrary bytes as a frame of the replication lane.
+//! Decodes arbitrary bytes as a frame of the replication kind.
 
 #![no_main]
 

@@ -71,7 +71,8 @@ class Mutation:
 
 def copy_repository() -> None:
     """Copies the tracked files to the scratch directory, and keeps the build cache there."""
-    shutil.rmtree(SCRATCH_DIRECTORY / "crates", ignore_errors=True)
+    for source_directory in ("crates", "testing"):
+        shutil.rmtree(SCRATCH_DIRECTORY / source_directory, ignore_errors=True)
     listing = subprocess.run(["git", "ls-files"], cwd=REPOSITORY, check=True, capture_output=True, text=True)
     for path in listing.stdout.splitlines():
         (SCRATCH_DIRECTORY / path).parent.mkdir(parents=True, exist_ok=True)

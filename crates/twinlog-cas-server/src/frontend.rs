@@ -170,8 +170,8 @@ impl Frontend {
 
     /// Says why this process is not ready, and what an operator can do about it.
     fn describe_unavailability(&self) -> String {
-        if let Some(obstacle) = self.monitor.find_obstacle() {
-            return obstacle.to_string();
+        if let Some(blocked_reason) = self.monitor.find_blocked_reason() {
+            return blocked_reason.to_string();
         }
         let index = self.index;
         let mut causes = vec![match self.executor.get().map(|executor| executor.member.find_missing_log_id()) {

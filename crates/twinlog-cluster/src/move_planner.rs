@@ -101,7 +101,7 @@ pub fn plan_moves(
             }
             planner.redirect_moves(*node_id, rack, &destinations);
             if planner.space.is_short(*node_id) && (goal.rebalance || goal.full_node_ids.contains(node_id)) {
-                planner.relieve_node(*node_id, rack, &destinations);
+                planner.plan_moves_from_node(*node_id, rack, &destinations);
             }
         }
         if goal.rebalance {
@@ -240,9 +240,9 @@ impl<'a> Planner<'a> {
                 if self.get_replica_count(node_id) <= target_counts[&node_id] {
                     break;
                 }
-                let is_settled = self.plan.groups[group].leaving_node_id.is_none()
+                let is_converged = self.plan.groups[group].leaving_node_id.is_none()
                     && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired);
-                if is_settled {
+                if is_converged {
                     let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
                     let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
                     is_delayed |= self.start_move(group, node_id, rack, &destinations) == MoveStart::Delayed;

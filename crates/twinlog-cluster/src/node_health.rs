@@ -30,7 +30,7 @@ pub enum NodeFault {
 
 /// What the nodes that share a group with one node report about it.
 #[derive(Default)]
-struct PeerOpinions {
+struct PeerReports {
     healthy_count: usize,
     /// The peers that suspect the node and have a healthy peer.
     credible_node_ids: Vec<u32>,
@@ -38,19 +38,19 @@ struct PeerOpinions {
 
 /// Returns the nodes of `reports` that cannot do their work. During a rack cut no node that answers is among them.
 pub(crate) fn find_node_faults(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, NodeFault> {
-    let mut opinions = collect_opinions(metadata, reports);
+    let mut peer_reports = collect_peer_reports(metadata, reports);
     let mut faults = BTreeMap::new();
     for (&node_id, report) in reports {
-        let opinions = opinions.remove(&node_id).unwrap_or_default();
+        let peer_reports = peer_reports.remove(&node_id).unwrap_or_default();
         let fault = match report {
             // Only the path from here to the node has failed.
-            Err(_) if opinions.healthy_count > opinions.credible_node_ids.len() => None,
+            Err(_) if peer_reports.healthy_count > peer_reports.credible_node_ids.len() => None,
             Err(_) => Some(NodeFault::Silent),
             Ok(status) if Duration::from_millis(status.disk_stall_ms) >= DISK_STALL_TIMEOUT => {
                 Some(NodeFault::DiskStalled { duration_ms: status.disk_stall_ms })
             }
-            Ok(_) if opinions.credible_node_ids.len() > opinions.healthy_count => {
-                Some(NodeFault::SuspectedByPeers { peer_node_ids: opinions.credible_node_ids })
+            Ok(_) if peer_reports.credible_node_ids.len() > peer_reports.healthy_count => {
+                Some(NodeFault::SuspectedByPeers { peer_node_ids: peer_reports.credible_node_ids })
             }
             Ok(_) => None,
         };
@@ -59,28 +59,28 @@ pub(crate) fn find_node_faults(metadata: &ClusterMetadata, reports: &NodeReports
     faults
 }
 
-fn collect_opinions(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, PeerOpinions> {
+fn collect_peer_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, PeerReports> {
     let mut node_pairs = BTreeSet::new();
     for placement in &metadata.groups {
         node_pairs.insert((placement.primary_node_id, placement.secondary_node_id));
         node_pairs.insert((placement.secondary_node_id, placement.primary_node_id));
     }
-    let mut opinions = BTreeMap::<u32, PeerOpinions>::new();
+    let mut peer_reports = BTreeMap::<u32, PeerReports>::new();
     for (&reporter_id, report) in reports {
         let Ok(status) = report else { continue };
         let peers: Vec<_> =
             status.peers.iter().filter(|peer| node_pairs.contains(&(reporter_id, peer.node_id))).collect();
         let has_healthy_peer = peers.iter().any(|peer| peer.healthy);
         for peer in &peers {
-            let opinions = opinions.entry(peer.node_id).or_default();
+            let peer_reports = peer_reports.entry(peer.node_id).or_default();
             if peer.healthy {
-                opinions.healthy_count += 1;
+                peer_reports.healthy_count += 1;
             } else if has_healthy_peer {
-                opinions.credible_node_ids.push(reporter_id);
+                peer_reports.credible_node_ids.push(reporter_id);
             }
         }
     }
-    opinions
+    peer_reports
 }
 
 #[cfg(test)]

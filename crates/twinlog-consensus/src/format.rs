@@ -170,7 +170,7 @@ enum BallotV1 {
 enum VerificationV1 {
     Verified,
     Unverified,
-    Old,
+    RolledBack,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -27,7 +27,7 @@ impl HardState {
     /// Returns a substitute for the lost hard state of the replica that has `log`. That replica is old (R10.1).
     pub fn new_old(log: &LogSummary) -> Self {
         let generation = log.get_last_epoch_start().map_or(Generation(1), |start| start.generation);
-        Self { term: log.get_last_position().epoch.term, ..Self::new(generation, Verification::Old) }
+        Self { term: log.get_last_position().epoch.term, ..Self::new(generation, Verification::RolledBack) }
     }
 
     pub(crate) fn new(generation: Generation, verification: Verification) -> Self {
@@ -59,7 +59,7 @@ pub enum Verification {
     /// The disk may be an old copy.
     Unverified,
     /// The disk is known to be incomplete. The replica neither votes nor campaigns. A learner starts like this.
-    Old,
+    RolledBack,
 }
 
 /// Why a replica takes no further part in its group. Its data stays on disk.

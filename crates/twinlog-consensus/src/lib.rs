@@ -3,7 +3,7 @@
 //! The protocol is Raft for two replicas and a witness register. `docs/protocol.md` states its rules R1 to R17, and
 //! names the module of each. Start at [`Replica`], whose inputs are its methods, and at [`Output`].
 //!
-//! R17 concerns a whole node, and is [`RecordKeeper`].
+//! R17 concerns a whole node, and is [`CounterWriter`].
 //!
 //! A replica holds no payloads. A leader's caller asks [`Replica::get_follower_progress`] what to send, fetches those
 //! entries from storage, and passes them to [`Replica::build_append`].
@@ -38,7 +38,7 @@ pub use register::{
 };
 pub use replica::{PeerHealth, RecoveredState, Replica, ReplicaConfig};
 pub use status::{
-    BlockedReason, CommitMode, FollowerProgress, GroupState, ReadStatus, ReadTicket, RegisterError, RequestError, Role,
+    BlockedReason, CommitMode, FollowerProgress, GroupState, ReadRound, ReadStatus, RegisterError, RequestError, Role,
     Status,
 };
 pub use time::MonotonicTime;

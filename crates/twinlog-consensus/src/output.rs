@@ -46,9 +46,9 @@ pub enum Output {
     Committed { commit_index: LogIndex, two_copy_index: LogIndex },
     /// The replica leads from here on. The write of its first entry follows.
     BecameLeader,
-    /// The replica no longer leads. The outcome of its uncommitted entries is unknown, and its read tickets are void.
+    /// The replica no longer leads. The outcome of its uncommitted entries is unknown, and its read rounds are void.
     SteppedDown,
-    /// Read tickets that were pending may now be confirmed.
+    /// Read rounds that were pending may now be confirmed.
     ReadsConfirmed,
     /// [`Replica::get_status`](crate::Replica::get_status) has changed, or a follower has been synchronized.
     StatusChanged,

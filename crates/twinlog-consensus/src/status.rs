@@ -95,7 +95,7 @@ pub enum BlockedReason {
     #[error("the replica is unverified and waits for the witness to return its register")]
     RegisterNotRead,
     #[error("the replica's log is incomplete, so it waits for a leader; if none can return, run a forced recovery")]
-    Old,
+    RolledBack,
     #[error("the replica is unverified after a reboot and waits for its peer; if that is lost, run a forced recovery")]
     Unverified,
     #[error(
@@ -147,19 +147,19 @@ pub enum RequestError {
     Halted,
 }
 
-/// A read's claim to a proof of leadership (R8). Later tickets of a term are never confirmed before earlier ones.
+/// A read's claim to a proof of leadership (R8). Later rounds of a term are never confirmed before earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ReadTicket {
+pub struct ReadRound {
     pub(crate) term: Term,
     pub(crate) round: u64,
 }
 
-/// Whether the read of a [`ReadTicket`] may be served.
+/// Whether the read of a [`ReadRound`] may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReadStatus {
     /// Serve the read from the state at the current commit index or at any later one.
     Confirmed,
     Pending,
-    /// The replica no longer leads the ticket's term.
+    /// The replica no longer leads the round's term.
     Void,
 }

@@ -74,7 +74,7 @@ fn hard_state_has_the_bytes_of_release_0_1_0() {
         generation: Generation(26),
         term: Term(27),
         ballot: Ballot::Cast(VOTE),
-        verification: Verification::Old,
+        verification: Verification::RolledBack,
         newest_register: Some((StoreId(28), rank)),
         stop_reason: Some(StopReason::Superseded { generation: Generation(29) }),
         ..HardState::new_member(Pair::new(FIRST_REPLICA, SECOND_REPLICA))

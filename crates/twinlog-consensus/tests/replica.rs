@@ -163,7 +163,7 @@ fn retry_delay_doubles_up_to_its_limit() {
 }
 
 #[test]
-fn rival_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
+fn competitor_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
     let mut driver = Driver::recover(&[1]);
     let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
     let register =
@@ -175,7 +175,7 @@ fn rival_vote_delays_the_campaign_by_three_round_trips_and_jitter() {
 }
 
 #[test]
-fn slow_store_prolongs_only_the_wait_for_a_rival_that_needs_it() {
+fn slow_store_prolongs_only_the_wait_for_a_competitor_that_needs_it() {
     let create_driver = || Driver { witness_round_trip: Duration::from_secs(60), ..Driver::recover(&[1]) };
     let mut driver = create_driver();
     driver.run(|replica, context| replica.campaign(context, PeerHealth::Healthy));

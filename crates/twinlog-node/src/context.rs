@@ -15,10 +15,10 @@ use twinlog_shard::{AdminReply, AdminRequest, ClientId};
 use twinlog_witness::Witness;
 
 use crate::{
+    admission::{AdmissionSemaphore, estimate_work_units},
     budget::{Charge, ClientBudgets},
     event::{Event, EventSender},
     forwarding::Forwarder,
-    intake::{Intake, estimate_work_units},
     metadata::MetadataCache,
     metrics::{NodeMetrics, add_process_metrics},
 };
@@ -31,7 +31,7 @@ pub(crate) struct NodeContext {
     pub witness: Witness,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
-    pub intake: Intake,
+    pub admission: AdmissionSemaphore,
     pub metrics: NodeMetrics,
     /// Cancelled when a graceful stop begins.
     pub stopping: CancellationToken,
@@ -84,7 +84,7 @@ impl NodeContext {
 
     /// Executes `call` on this node's shard.
     pub async fn execute_locally(&self, call: Call, charge: Charge) -> call_reply::Result {
-        let _permit = self.intake.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
+        let _permit = self.admission.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
         let (reply, result) = oneshot::channel();
         self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply, _permit });
         let mut result = result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()));

@@ -4,7 +4,7 @@ use tokio::sync::{mpsc, oneshot};
 use twinlog_proto::v1::{Call, CallReply, Error, call_reply};
 use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
 
-use crate::{budget::Charge, intake::IntakePermit, peer::PeerEvent};
+use crate::{admission::AdmissionPermit, budget::Charge, peer::PeerEvent};
 
 pub(crate) enum Event {
     /// Goes to the shard unchanged.
@@ -18,7 +18,7 @@ pub(crate) enum Event {
     StreamCalls {
         client_id: ClientId,
         calls: Vec<Call>,
-        _permit: IntakePermit,
+        _permit: AdmissionPermit,
     },
     CloseStream {
         client_id: ClientId,
@@ -28,7 +28,7 @@ pub(crate) enum Event {
         call: Box<Call>,
         charge: Charge,
         reply: oneshot::Sender<call_reply::Result>,
-        _permit: IntakePermit,
+        _permit: AdmissionPermit,
     },
     Admin {
         request: AdminRequest,
@@ -36,7 +36,7 @@ pub(crate) enum Event {
     },
 }
 
-/// The event loop's queue. Each source bounds its own share: clients by the intake, peers by the bytes in
+/// The event loop's queue. Each source bounds its own share: clients by the admission, peers by the bytes in
 /// flight on a link, and storage and the witness by the work that the shard handed out.
 #[derive(Clone)]
 pub(crate) struct EventSender(mpsc::UnboundedSender<Event>);

@@ -162,19 +162,19 @@ impl EventLoop {
             Output::Replies { client_id, replies } => self.deliver_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
-            Output::RegisterBatch { batch, ticket } => {
+            Output::RegisterBatch { batch, call_id } => {
                 let witness = self.witness.clone();
                 self.spawn_for_input(async move {
-                    let (result, reading) = witness.execute_checked_batch(batch, ticket.key).await;
-                    Input::RegisterBatchCompleted { result, ticket, reading }
+                    let (result, reading) = witness.execute_checked_batch(batch, call_id.key).await;
+                    Input::RegisterBatchCompleted { result, call_id, reading }
                 });
             }
-            Output::RecordCall { ticket, request } => {
+            Output::RecordCall { call_id, request } => {
                 let witness = self.witness.clone();
                 self.spawn_for_input(async move {
                     Input::RecordCallCompleted {
-                        ticket,
-                        reading: witness.execute_record_call(ticket.key, request).await,
+                        call_id,
+                        reading: witness.execute_record_call(call_id.key, request).await,
                     }
                 });
             }

@@ -4,6 +4,7 @@
 //! reach the WAL. Its path is `grpc::batch`, `event_loop`, the shard, then `peer::link` and `storage_workers` in
 //! parallel, and back.
 
+mod admission;
 mod arguments;
 mod budget;
 mod client_threads;
@@ -19,7 +20,6 @@ mod event_loop;
 mod forwarding;
 mod generations;
 mod grpc;
-mod intake;
 mod memory_usage;
 mod metadata;
 mod metrics;

@@ -198,7 +198,7 @@ fn create_context(
         witness,
         budgets: ClientBudgets::new(&config.limits),
         metrics: NodeMetrics::default(),
-        intake: Default::default(),
+        admission: Default::default(),
         stopping: Default::default(),
         draining: Default::default(),
         next_stream_id: Default::default(),

@@ -31,8 +31,8 @@ pub(crate) fn apply_old_disk_flag(
     let previous_writer = format_boot_id(storage.get_previous_writer());
     let is_repeated = fs::read_to_string(&path).is_ok_and(|text| text.lines().any(|line| line == previous_writer));
     if !is_repeated {
-        recovery.disk_status = DiskStatus::Old;
-        recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::Old);
+        recovery.disk_status = DiskStatus::RolledBack;
+        recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::RolledBack);
     } else if recovery.disk_status == DiskStatus::Unverified && storage.get_node_state().is_empty() {
         // Neither a marker nor a record (R17) can tell a flag that was left in place from a further restore.
         return Err(NodeError::InvalidConfig(format!(
@@ -91,8 +91,8 @@ mod tests {
         let unflagged = NodeConfig { data_dir, marker_file: Some(marker_file.clone()), ..NodeConfig::default() };
         let flagged = NodeConfig { is_old_disk: true, ..unflagged.clone() };
         assert_eq!(start_process(&unflagged, true), Ok(DiskStatus::Intact));
-        assert_eq!(start_process(&flagged, false), Ok(DiskStatus::Old));
-        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::Old));
+        assert_eq!(start_process(&flagged, false), Ok(DiskStatus::RolledBack));
+        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::RolledBack));
         for flushes in [false, true, false] {
             assert_eq!(start_process(&flagged, flushes), Ok(DiskStatus::Intact));
         }
@@ -100,6 +100,6 @@ mod tests {
         fs::remove_file(marker_file).unwrap();
         assert!(start_process(&flagged, true).unwrap_err().contains("--old-disk was already applied"));
         assert_eq!(start_process(&unflagged, true), Ok(DiskStatus::Unverified));
-        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::Old));
+        assert_eq!(start_process(&flagged, true), Ok(DiskStatus::RolledBack));
     }
 }

@@ -1,4 +1,4 @@
-//! The threads that run storage jobs. A lane starts a thread only when all of its threads are busy.
+//! The threads that run storage jobs. A class starts a thread only when all of its threads are busy.
 
 use std::{
     collections::VecDeque,
@@ -8,13 +8,13 @@ use std::{
 };
 
 use twinlog_shard::Input;
-use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, LOOKUP_THREAD_COUNT, Lane};
+use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, JobClass, LOOKUP_THREAD_COUNT};
 
 use crate::event::{Event, EventSender};
 
 const READ_THREAD_COUNT: usize = 4;
 
-/// One thread pool per lane. Dropping it ends each thread after its current job.
+/// One thread pool per class. Dropping it ends each thread after its current job.
 pub(crate) struct StorageWorkers {
     wal: ThreadPool,
     lookup: ThreadPool,
@@ -43,11 +43,11 @@ impl StorageWorkers {
 
     /// Queues `job`. Its result returns as an event. Fails if a needed thread cannot be started.
     pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
-        match job.get_lane() {
-            Lane::Wal => self.wal.submit_job(job),
-            Lane::Lookup => self.lookup.submit_job(job),
-            Lane::Read => self.read.submit_job(job),
-            Lane::Background => self.background.submit_job(job),
+        match job.get_class() {
+            JobClass::Wal => self.wal.submit_job(job),
+            JobClass::Lookup => self.lookup.submit_job(job),
+            JobClass::Read => self.read.submit_job(job),
+            JobClass::Background => self.background.submit_job(job),
         }
     }
 }
@@ -66,7 +66,7 @@ struct SharedQueue {
 
 #[derive(Default)]
 struct QueueState {
-    /// Storage bounds the jobs in flight in each lane.
+    /// Storage bounds the jobs in flight in each class.
     jobs: VecDeque<Job>,
     idle_thread_count: usize,
     is_closed: bool,

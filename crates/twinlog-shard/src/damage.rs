@@ -10,8 +10,8 @@ use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
 use twinlog_proto::format::FormatVersion;
 
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 use crate::peers::frame::Item;
 
 /// The period of the reports about a damaged replica. A leader hands over only if its damage outlasts the first.
@@ -43,33 +43,34 @@ pub(crate) struct DamageTracker {
 impl Shard {
     /// Starts or continues the repair of a group from the connected nodes that may have a replica of it.
     pub(crate) fn handle_repair_request(&mut self, group_id: GroupId) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let Some(group) = self.groups.get(group_id) else { return };
-        let placed_node_ids = host.get_placement(group_id).into_iter().flat_map(|placement| placement.list_node_ids());
+        let placed_node_ids =
+            context.get_placement(group_id).into_iter().flat_map(|placement| placement.list_node_ids());
         let mut sources = Vec::new();
         for node_id in group.list_related_replicas().map(|replica| replica.node_id).chain(placed_node_ids.map(NodeId)) {
-            if host.peers.get_healthy_replica(node_id).is_some() && !sources.contains(&node_id) {
+            if context.peers.get_healthy_replica(node_id).is_some() && !sources.contains(&node_id) {
                 sources.push(node_id);
             }
         }
-        host.storage.start_repair(group_id, &sources);
-        if host.storage.is_damaged(group_id) {
-            let now = host.now.monotonic;
-            host.damage.own.entry(group_id).or_insert(OwnDamage { found_at: now, next_report_at: now });
+        context.storage.start_repair(group_id, &sources);
+        if context.storage.is_damaged(group_id) {
+            let now = context.now.monotonic;
+            context.damage.own.entry(group_id).or_insert(OwnDamage { found_at: now, next_report_at: now });
         }
     }
 
     pub(crate) fn handle_damage_report(&mut self, node_id: NodeId, group_id: GroupId, first_offset: Option<u64>) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
         match first_offset {
             Some(first_offset) => {
-                let expires_at = host.now.monotonic + REPORT_LIFETIME;
-                host.damage.peers.insert((group_id, node_id), PeerDamage { first_offset, expires_at });
+                let expires_at = context.now.monotonic + REPORT_LIFETIME;
+                context.damage.peers.insert((group_id, node_id), PeerDamage { first_offset, expires_at });
             }
-            None => drop(host.damage.peers.remove(&(group_id, node_id))),
+            None => drop(context.damage.peers.remove(&(group_id, node_id))),
         }
-        group.request_reconcile(host);
+        group.request_reconcile(context);
     }
 
     /// Sends the reports that are due, expires those of the peers, and deletes orphaned files that are obsolete.
@@ -80,75 +81,75 @@ impl Shard {
     }
 
     fn report_own_damage(&mut self) {
-        let host = &mut self.host;
-        for (group_id, mut damage) in std::mem::take(&mut host.damage.own) {
+        let context = &mut self.context;
+        for (group_id, mut damage) in std::mem::take(&mut context.damage.own) {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
-            let first_offset = host.storage.get_first_damaged_offset(group_id);
-            if first_offset.is_none() || host.now.monotonic >= damage.next_report_at {
-                damage.next_report_at = host.now.monotonic + REPORT_INTERVAL;
-                if host.get_format_version() >= FormatVersion::V2 {
+            let first_offset = context.storage.get_first_damaged_offset(group_id);
+            if first_offset.is_none() || context.now.monotonic >= damage.next_report_at {
+                damage.next_report_at = context.now.monotonic + REPORT_INTERVAL;
+                if context.get_format_version() >= FormatVersion::V2 {
                     for replica_id in group.list_related_replicas() {
-                        host.peers.send_to_replica(replica_id, &Item::DamageReport { group_id, first_offset });
+                        context.peers.send_to_replica(replica_id, &Item::DamageReport { group_id, first_offset });
                     }
                 }
-                group.request_reconcile(host);
+                group.request_reconcile(context);
             }
             if first_offset.is_some() {
-                host.damage.own.insert(group_id, damage);
+                context.damage.own.insert(group_id, damage);
             }
         }
     }
 
     fn expire_peer_damage(&mut self) {
-        let host = &mut self.host;
-        for ((group_id, node_id), mut damage) in std::mem::take(&mut host.damage.peers) {
+        let context = &mut self.context;
+        for ((group_id, node_id), mut damage) in std::mem::take(&mut context.damage.peers) {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
-            if host.peers.get_healthy_replica(node_id).is_none() {
+            if context.peers.get_healthy_replica(node_id).is_none() {
                 // Damage does not end because its node is unreachable.
-                damage.expires_at = host.now.monotonic + REPORT_LIFETIME;
+                damage.expires_at = context.now.monotonic + REPORT_LIFETIME;
             }
             let is_related = group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id);
-            if is_related && host.now.monotonic < damage.expires_at {
-                host.damage.peers.insert((group_id, node_id), damage);
+            if is_related && context.now.monotonic < damage.expires_at {
+                context.damage.peers.insert((group_id, node_id), damage);
             } else {
-                group.request_reconcile(host);
+                group.request_reconcile(context);
             }
         }
     }
 
     /// A leader has every committed record of its group, so the files cannot hold the only copy of one.
     fn delete_obsolete_orphans(&mut self) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let has_leader = |group_id| self.groups.get(group_id).is_some_and(|group| group.replica.get_leader().is_some());
-        let mut group_ids = (0..host.metadata.groups.len() as u32).map(GroupId);
-        if !host.storage.has_orphaned_files() || !group_ids.all(|id| !host.is_placed_here(id) || has_leader(id)) {
-            host.damage.all_led_since = None;
+        let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
+        if !context.storage.has_orphaned_files() || !group_ids.all(|id| !context.is_placed_here(id) || has_leader(id)) {
+            context.damage.all_led_since = None;
             return;
         }
-        let since = *host.damage.all_led_since.get_or_insert(host.now.monotonic);
-        if host.now.monotonic >= since + ORPHAN_DELETION_DELAY {
+        let since = *context.damage.all_led_since.get_or_insert(context.now.monotonic);
+        if context.now.monotonic >= since + ORPHAN_DELETION_DELAY {
             tracing::info!("deleting the orphaned files of the data directory, because every group has a leader");
-            host.damage.all_led_since = None;
-            host.storage.delete_orphaned_files();
+            context.damage.all_led_since = None;
+            context.storage.delete_orphaned_files();
         }
     }
 }
 
 impl Group {
     /// Returns the lowest offset that this replica or its peer is known to be unable to read.
-    pub fn find_first_damaged_offset(&self, host: &Host) -> Option<u64> {
-        let own_offset = host.storage.get_first_damaged_offset(self.id);
-        own_offset.into_iter().chain(self.get_peer_damage(host).map(|damage| damage.first_offset)).min()
+    pub fn find_first_damaged_offset(&self, context: &ShardContext) -> Option<u64> {
+        let own_offset = context.storage.get_first_damaged_offset(self.id);
+        own_offset.into_iter().chain(self.get_peer_damage(context).map(|damage| damage.first_offset)).min()
     }
 
     /// Returns whether this replica should lead instead of its peer, or `None` if damage does not decide that.
-    pub fn compare_damage(&self, host: &Host) -> Option<bool> {
-        match (host.damage.own.get(&self.id), self.get_peer_damage(host)) {
+    pub fn compare_damage(&self, context: &ShardContext) -> Option<bool> {
+        match (context.damage.own.get(&self.id), self.get_peer_damage(context)) {
             (None, Some(_)) => Some(true),
             // At version 1 the peer would not learn of the damage, and would hand the leadership back.
             (Some(damage), None)
-                if host.get_format_version() >= FormatVersion::V2
-                    && host.now.monotonic >= damage.found_at + REPORT_INTERVAL =>
+                if context.get_format_version() >= FormatVersion::V2
+                    && context.now.monotonic >= damage.found_at + REPORT_INTERVAL =>
             {
                 Some(false)
             }
@@ -156,7 +157,7 @@ impl Group {
         }
     }
 
-    fn get_peer_damage<'a>(&self, host: &'a Host) -> Option<&'a PeerDamage> {
-        host.damage.peers.get(&(self.id, self.replica.get_peer()?.node_id))
+    fn get_peer_damage<'a>(&self, context: &'a ShardContext) -> Option<&'a PeerDamage> {
+        context.damage.peers.get(&(self.id, self.replica.get_peer()?.node_id))
     }
 }

@@ -28,9 +28,9 @@ impl Shard {
     /// Has the driver record the generations that the metadata lacks, and makes a solo leader of an outdated generation
     /// read its register, which stops it. Nothing else would, if an operator has wrongly attested that it is gone.
     pub(crate) fn check_generations(&mut self) {
-        let (host, check) = (&mut self.host, &mut self.generation_check);
-        let now = host.now.monotonic;
-        if now < check.next_check_at || host.get_format_version() < FormatVersion::V2 {
+        let (context, check) = (&mut self.context, &mut self.generation_check);
+        let now = context.now.monotonic;
+        if now < check.next_check_at || context.get_format_version() < FormatVersion::V2 {
             return;
         }
         check.next_check_at = now + CHECK_INTERVAL;
@@ -38,19 +38,20 @@ impl Shard {
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
             has_solo_leader |= commit_mode == CommitMode::Solo;
-            let (generation, recorded) = (group.replica.get_generation().0, host.metadata.get_generation(group.id.0));
+            let (generation, recorded) =
+                (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
             if generation > recorded {
                 unrecorded_generations.insert(group.id.0, generation);
             } else if generation < recorded {
-                group.step_replica(host, |replica, context| replica.recheck_fence(context));
+                group.step_replica(context, |replica, step_context| replica.recheck_fence(step_context));
             }
         });
-        if !unrecorded_generations.is_empty() && self.node_record.get_keeper().get_store_loss().is_none() {
-            host.outputs.push(Output::RecordGenerations(unrecorded_generations));
+        if !unrecorded_generations.is_empty() && self.node_record.get_writer().get_store_loss().is_none() {
+            context.outputs.push(Output::RecordGenerations(unrecorded_generations));
         }
         if has_solo_leader && now >= check.next_refresh_at {
-            check.next_refresh_at = now + self.node_record.get_period(host);
-            host.outputs.push(Output::RefreshMetadata);
+            check.next_refresh_at = now + self.node_record.get_period(context);
+            context.outputs.push(Output::RefreshMetadata);
         }
     }
 }

@@ -10,9 +10,9 @@ use twinlog_proto::v1 as api;
 use twinlog_witness::Priority;
 
 use crate::calls::{GroupCalls, LogTail};
+use crate::context::{ReplicaHandle, ShardContext, UnflushedWrite};
 use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
-use crate::host::{Host, ReplicaHandle, UnflushedWrite};
 use crate::peers::frame::Item;
 use crate::reconcile::{FullPeerFence, ReconcileState};
 use crate::replication::{CommitMonitor, Streams};
@@ -37,9 +37,13 @@ pub(crate) struct Group {
 
 impl Group {
     /// Creates a group from one of the constructors of [`Replica`]. Storage must already have its log.
-    pub fn new(host: &mut Host, handle: ReplicaHandle, create_replica: impl FnOnce(&mut Context) -> Replica) -> Self {
+    pub fn new(
+        context: &mut ShardContext,
+        handle: ReplicaHandle,
+        create_replica: impl FnOnce(&mut Context) -> Replica,
+    ) -> Self {
         let mut outputs = Vec::new();
-        let replica = create_replica(&mut create_context(host, &mut outputs));
+        let replica = create_replica(&mut create_context(context, &mut outputs));
         let mut group = Self {
             id: handle.group_id,
             incarnation: handle.incarnation,
@@ -54,9 +58,9 @@ impl Group {
             clock: GroupClock::default(),
             is_ready: false,
         };
-        group.perform_outputs(host, &mut outputs);
-        group.record_status_events(host);
-        group.request_reconcile(host);
+        group.perform_outputs(context, &mut outputs);
+        group.record_status_events(context);
+        group.request_reconcile(context);
         group
     }
 
@@ -65,63 +69,70 @@ impl Group {
     }
 
     /// Makes one call on the replica, and performs its outputs.
-    pub fn step_replica<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
-        let mut outputs = mem::take(&mut host.replica_outputs);
-        let result = call(&mut self.replica, &mut create_context(host, &mut outputs));
-        self.perform_outputs(host, &mut outputs);
-        host.replica_outputs = outputs;
+    pub fn step_replica<T>(
+        &mut self,
+        context: &mut ShardContext,
+        call: impl FnOnce(&mut Replica, &mut Context) -> T,
+    ) -> T {
+        let mut outputs = mem::take(&mut context.replica_outputs);
+        let result = call(&mut self.replica, &mut create_context(context, &mut outputs));
+        self.perform_outputs(context, &mut outputs);
+        context.replica_outputs = outputs;
         if self.tail.is_some() {
-            self.mark_ready(host);
+            self.mark_ready(context);
         }
         result
     }
 
     /// Schedules [`Self::process_changes`] for the end of the loop iteration, so that its work is batched.
-    pub fn mark_ready(&mut self, host: &mut Host) {
+    pub fn mark_ready(&mut self, context: &mut ShardContext) {
         if !mem::replace(&mut self.is_ready, true) {
-            host.ready_groups.push_back(self.id);
+            context.ready_groups.push_back(self.id);
         }
     }
 
     /// Acts on everything that has changed since the last call.
-    pub fn process_changes(&mut self, host: &mut Host) {
-        if !self.reconcile.is_settled {
-            self.reconcile_replica(host);
+    pub fn process_changes(&mut self, context: &mut ShardContext) {
+        if !self.reconcile.is_converged {
+            self.reconcile_replica(context);
         }
-        self.resume_calls(host);
-        self.replicate_log(host);
-        self.observe_commits(host.now.monotonic);
+        self.resume_calls(context);
+        self.replicate_log(context);
+        self.observe_commits(context.now.monotonic);
         self.is_ready = false;
         // A status change during this call may allow the next step.
         if self.reconcile.has_status_changed {
-            self.mark_ready(host);
+            self.mark_ready(context);
         }
     }
 
     /// Halts the replica unless its state is consistent, in itself and with storage.
-    pub fn check_invariants(&mut self, host: &mut Host) {
-        let log = host.get_log(self.id);
+    pub fn check_invariants(&mut self, context: &mut ShardContext) {
+        let log = context.get_log(self.id);
         let is_log_stored = log.get_last_index() == self.replica.get_log().get_last_index();
         let is_commit_applied = log.get_applied_index() == self.replica.get_commit_index();
         // A snapshot replaces the stored log only when its installation is durable.
         let is_consistent = self.replica.has_pending_writes() || (is_log_stored && is_commit_applied);
-        self.step_replica(host, |replica, context| {
-            replica.check_invariants(context);
+        self.step_replica(context, |replica, step_context| {
+            replica.check_invariants(step_context);
             if !is_consistent {
-                replica.halt(context, Defect::BrokenInvariant("storage has the replica's last index and commit index"));
+                replica.halt(
+                    step_context,
+                    Defect::BrokenInvariant("storage has the replica's last index and commit index"),
+                );
             }
         });
     }
 
     /// Returns the header of this replica's replies.
-    pub fn create_header(&self, host: &Host) -> api::ReplyHeader {
+    pub fn create_header(&self, context: &ShardContext) -> api::ReplyHeader {
         let epoch = self.replica.get_epoch();
         api::ReplyHeader {
             group: self.id.0,
             generation: self.replica.get_generation().0,
             term: epoch.term.0,
             subterm: epoch.subterm.0,
-            leader_node_id: self.replica.get_leader().map_or(host.get_node_id(), |leader| leader.node_id).0,
+            leader_node_id: self.replica.get_leader().map_or(context.get_node_id(), |leader| leader.node_id).0,
         }
     }
 
@@ -131,80 +142,80 @@ impl Group {
     }
 
     /// Performs and removes `outputs`. It makes no call that could produce further ones.
-    fn perform_outputs(&mut self, host: &mut Host, outputs: &mut Vec<consensus::Output>) {
+    fn perform_outputs(&mut self, context: &mut ShardContext, outputs: &mut Vec<consensus::Output>) {
         use consensus::Output;
         for output in outputs.drain(..) {
             match output {
-                Output::Write { write_id, write } => self.perform_write(host, write_id, write),
+                Output::Write { write_id, write } => self.perform_write(context, write_id, write),
                 Output::Send { recipient, message } => {
-                    host.peers.send_to_replica(recipient, &Item::Consensus { group_id: self.id, message });
+                    context.peers.send_to_replica(recipient, &Item::Consensus { group_id: self.id, message });
                 }
                 Output::CallRegister { tag, request, is_background } => {
                     let priority = if is_background { Priority::Background } else { self.get_register_priority() };
-                    host.register_tags.entry(self.id).or_default().push_back((self.get_handle(), tag));
-                    host.registers.submit(self.id, request, priority);
+                    context.register_tags.entry(self.id).or_default().push_back((self.get_handle(), tag));
+                    context.registers.submit(self.id, request, priority);
                 }
-                Output::ExpediteRegisterCall => host.registers.raise_priority(self.id, self.get_register_priority()),
+                Output::ExpediteRegisterCall => context.registers.raise_priority(self.id, self.get_register_priority()),
                 Output::SetDeadline(deadline) => {
-                    host.replica_deadlines.insert((deadline, self.id));
+                    context.replica_deadlines.insert((deadline, self.id));
                 }
                 Output::Committed { commit_index, two_copy_index } => {
-                    self.apply_commit(host, commit_index, two_copy_index)
+                    self.apply_commit(context, commit_index, two_copy_index)
                 }
                 Output::BecameLeader => {
-                    host.counters.elections_won += 1;
-                    self.tail = Some(LogTail::new(host.get_log(self.id)));
-                    self.request_reconcile(host);
+                    context.counters.elections_won += 1;
+                    self.tail = Some(LogTail::new(context.get_log(self.id)));
+                    self.request_reconcile(context);
                 }
-                Output::SteppedDown => self.end_leadership(host),
-                Output::InputWasStale(StaleInput::Message) => host.counters.stale_messages += 1,
-                Output::InputWasStale(StaleInput::RegisterReply) => host.counters.stale_register_replies += 1,
+                Output::SteppedDown => self.end_leadership(context),
+                Output::InputWasStale(StaleInput::Message) => context.counters.stale_messages += 1,
+                Output::InputWasStale(StaleInput::RegisterReply) => context.counters.stale_register_replies += 1,
                 Output::ReadsConfirmed => self.calls.has_new_proof = true,
                 Output::StatusChanged => {
                     self.calls.has_new_proof = true;
-                    self.record_status_events(host);
-                    self.request_reconcile(host);
+                    self.record_status_events(context);
+                    self.request_reconcile(context);
                 }
             }
         }
     }
 
-    fn perform_write(&mut self, host: &mut Host, write_id: WriteId, write: DiskWrite) {
+    fn perform_write(&mut self, context: &mut ShardContext, write_id: WriteId, write: DiskWrite) {
         let result = match write {
-            DiskWrite::AppendEntries(entries) => host.storage.append_entries(self.id, &entries),
-            DiskWrite::Truncate { last_kept_index } => host.storage.truncate_log(self.id, last_kept_index),
-            DiskWrite::SaveHardState(state) => host.storage.save_hard_state(self.id, encode_hard_state(&state)),
-            DiskWrite::InstallSnapshot => host.storage.install_snapshot(self.id),
+            DiskWrite::AppendEntries(entries) => context.storage.append_entries(self.id, &entries),
+            DiskWrite::Truncate { last_kept_index } => context.storage.truncate_log(self.id, last_kept_index),
+            DiskWrite::SaveHardState(state) => context.storage.save_hard_state(self.id, encode_hard_state(&state)),
+            DiskWrite::InstallSnapshot => context.storage.install_snapshot(self.id),
         };
-        if let Some(sequence) = host.require_success(self.id, result) {
-            host.unflushed_writes.push_back(UnflushedWrite { sequence, handle: self.get_handle(), write_id });
+        if let Some(sequence) = context.require_success(self.id, result) {
+            context.unflushed_writes.push_back(UnflushedWrite { sequence, handle: self.get_handle(), write_id });
         }
     }
 
-    fn apply_commit(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
-        let result = host.storage.commit(self.id, commit_index);
-        host.require_success(self.id, result);
+    fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, two_copy_index: LogIndex) {
+        let result = context.storage.commit(self.id, commit_index);
+        context.require_success(self.id, result);
         if let Some(tail) = &mut self.tail {
             tail.handle_commit(commit_index);
-            self.release_committed_replies(host, commit_index, two_copy_index);
+            self.release_committed_replies(context, commit_index, two_copy_index);
         }
     }
 
     /// Drops the leader's state. This happens before any later commit, which may be of another leader's entries.
-    pub fn end_leadership(&mut self, host: &mut Host) {
+    pub fn end_leadership(&mut self, context: &mut ShardContext) {
         self.tail = None;
-        self.stop_streams(host);
-        self.abandon_leader_calls(host);
-        self.reconcile.handle_step_down(host.now.monotonic + host.config.fence_timeout);
-        self.request_reconcile(host);
+        self.stop_streams(context);
+        self.abandon_leader_calls(context);
+        self.reconcile.handle_step_down(context.now.monotonic + context.config.fence_timeout);
+        self.request_reconcile(context);
     }
 }
 
-fn create_context<'a>(host: &mut Host, outputs: &'a mut Vec<consensus::Output>) -> Context<'a> {
+fn create_context<'a>(context: &mut ShardContext, outputs: &'a mut Vec<consensus::Output>) -> Context<'a> {
     Context {
-        now: host.now.monotonic,
-        witness_round_trip: host.registers.get_round_trip(),
-        random: host.random.next_u64(),
+        now: context.now.monotonic,
+        witness_round_trip: context.registers.get_round_trip(),
+        random: context.random.next_u64(),
         outputs,
     }
 }

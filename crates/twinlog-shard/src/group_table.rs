@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use twinlog_consensus::GroupId;
 
+use crate::context::ReplicaHandle;
 use crate::group::Group;
-use crate::host::ReplicaHandle;
 
 /// Finds a group with one array access, and iterates in the order of group IDs.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::{BootId, MonotonicTime, NodeId, RecordReading, RecordRequest, RecordTicket, StorageId};
+use twinlog_consensus::{BootId, CounterCallId, MonotonicTime, NodeId, RecordReading, RecordRequest, StorageId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Job, JobResult};
 use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
@@ -29,9 +29,9 @@ pub struct ClientId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// Each node pair has one connection per lane, so that bulk data never delays a commit.
+/// Each node pair has one connection per kind, so that bulk data never delays a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
+pub enum ConnectionKind {
     Replication,
     Bulk,
 }
@@ -43,11 +43,11 @@ pub enum Input {
         client_id: ClientId,
         calls: Vec<api::Call>,
     },
-    /// A connection completed its handshake. It replaces any earlier one of that node and lane.
+    /// A connection completed its handshake. It replaces any earlier one of that node and kind.
     LinkEstablished {
         link_id: LinkId,
         node_id: NodeId,
-        lane: Lane,
+        kind: ConnectionKind,
         storage_id: StorageId,
         boot_id: BootId,
     },
@@ -71,12 +71,12 @@ pub enum Input {
     /// `reading` is `None` if the record could not be read.
     RegisterBatchCompleted {
         result: BatchResult,
-        ticket: RecordTicket,
+        call_id: CounterCallId,
         reading: Option<RecordReading>,
     },
     /// `reading` is `None` if the call has failed.
     RecordCallCompleted {
-        ticket: RecordTicket,
+        call_id: CounterCallId,
         reading: Option<RecordReading>,
     },
     ProbeCompleted {
@@ -100,7 +100,7 @@ pub enum Output {
         client_id: ClientId,
         replies: Vec<api::CallReply>,
     },
-    /// The driver keeps connections of both lanes to these nodes, and accepts them from any node.
+    /// The driver keeps connections of both kinds to these nodes, and accepts them from any node.
     SetPeers(Vec<NodeId>),
     /// The shard bounds the bytes in flight. The driver drops a frame whose link has ended.
     SendFrame {
@@ -112,13 +112,13 @@ pub enum Output {
         link_id: LinkId,
     },
     StorageJob(Job),
-    /// The driver reads the record that `ticket` names in the same request (R17).
+    /// The driver reads the record that `call_id` names in the same request (R17).
     RegisterBatch {
         batch: RegisterBatch,
-        ticket: RecordTicket,
+        call_id: CounterCallId,
     },
     RecordCall {
-        ticket: RecordTicket,
+        call_id: CounterCallId,
         request: RecordRequest,
     },
     Probe(ProbeId),

@@ -6,6 +6,7 @@
 mod admin;
 mod calls;
 mod config;
+mod context;
 mod counters;
 mod damage;
 mod event_log;
@@ -13,7 +14,6 @@ mod generations;
 mod group;
 mod group_table;
 mod hard_state;
-mod host;
 mod interface;
 mod maintenance;
 mod membership;

@@ -27,10 +27,10 @@ impl Shard {
         if status.role == Role::Leader
             && status.group_state == GroupState::Paired
             && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
-            && !self.host.storage.may_need_replica(group_id, node_id)
-            && group.find_first_damaged_offset(&self.host).is_none()
+            && !self.context.storage.may_need_replica(group_id, node_id)
+            && group.find_first_damaged_offset(&self.context).is_none()
         {
-            self.host.peers.send_to_node(
+            self.context.peers.send_to_node(
                 node_id,
                 &Item::RemovalApproval { group_id, generation: status.generation, epoch: status.epoch },
             );
@@ -42,7 +42,7 @@ impl Shard {
         let is_removable = self.groups.get(group_id).is_some_and(|group| {
             (group.replica.get_generation(), group.replica.get_log().get_last_position().epoch) <= (generation, epoch)
         });
-        if is_removable && !self.host.is_placed_here(group_id) {
+        if is_removable && !self.context.is_placed_here(group_id) {
             self.remove_replica(group_id, generation);
         }
     }
@@ -50,31 +50,35 @@ impl Shard {
     /// Creates an empty replica that receives the log from a leader of `generation` (R11).
     pub(crate) fn create_learner(&mut self, group_id: GroupId, generation: Generation) {
         // A crash before the learner's first hard state leaves this empty one, which restores as an old replica.
-        let result = self.host.storage.create_replica(group_id, Bytes::new());
-        if self.host.require_success(group_id, result).is_some() {
-            let (config, handle) = (self.host.get_replica_config(), self.groups.create_handle(group_id));
-            let nonce = self.host.random.next_u64();
-            let group =
-                Group::new(&mut self.host, handle, |context| Replica::new_learner(context, config, generation, nonce));
+        let result = self.context.storage.create_replica(group_id, Bytes::new());
+        if self.context.require_success(group_id, result).is_some() {
+            let (config, handle) = (self.context.get_replica_config(), self.groups.create_handle(group_id));
+            let nonce = self.context.random.next_u64();
+            let group = Group::new(&mut self.context, handle, |step_context| {
+                Replica::new_learner(step_context, config, generation, nonce)
+            });
             self.groups.insert(group);
         }
     }
 
     /// Removes the node's replica of a group that is now in `current_generation`. The data of an older generation
-    /// may hold the only copy of acknowledged writes, so it is archived (R12).
+    /// may hold the only copy of acknowledged writes, so it is quarantined (R12).
     pub(crate) fn remove_replica(&mut self, group_id: GroupId, current_generation: Generation) {
         let Some(mut group) = self.groups.remove(group_id) else { return };
         // Storage would answer them from a later replica of the group, which may be behind or of another generation.
         self.refuse_disk_reads(|read_group_id, _| read_group_id == group_id);
-        let host = &mut self.host;
-        group.end_leadership(host);
-        group.refuse_parked_calls(host);
-        let is_archived =
+        let context = &mut self.context;
+        group.end_leadership(context);
+        group.refuse_parked_calls(context);
+        let is_quarantined =
             group.replica.get_generation() < current_generation && group.replica.get_log().get_last_index().0 > 0;
-        tracing::info!(group = group_id.0, is_archived, "removing replica");
-        let result =
-            if is_archived { host.storage.archive_replica(group_id) } else { host.storage.remove_replica(group_id) };
-        host.require_success(group_id, result);
-        host.peers.is_outdated = true;
+        tracing::info!(group = group_id.0, is_quarantined, "removing replica");
+        let result = if is_quarantined {
+            context.storage.quarantine_replica(group_id)
+        } else {
+            context.storage.remove_replica(group_id)
+        };
+        context.require_success(group_id, result);
+        context.peers.is_outdated = true;
     }
 }

@@ -56,7 +56,7 @@ impl Shard {
     fn prefetch_groups<T>(&self, items: impl Iterator<Item = (GroupId, T)>) -> GroupBatch<'_, T> {
         let batch: GroupBatch<T> = items
             .filter_map(|(group_id, item)| {
-                Some((self.groups.get(group_id)?, self.host.storage.get_log(group_id)?, item))
+                Some((self.groups.get(group_id)?, self.context.storage.get_log(group_id)?, item))
             })
             .collect();
         for (group, log, _) in &batch {

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use twinlog_consensus::{GroupId, MonotonicTime, ProcessId, RecordKeeper, RegisterReply, Replica, ReplicaId, StoreId};
+use twinlog_consensus::{CounterWriter, GroupId, MonotonicTime, ProcessId, RegisterReply, Replica, ReplicaId, StoreId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Event, Storage, WriteSequence};
 
+use crate::context::ShardContext;
 use crate::generations::GenerationCheck;
 use crate::group_table::GroupTable;
-use crate::host::Host;
 use crate::maintenance::MaintenanceState;
 use crate::node_record::NodeRecordDriver;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
@@ -23,7 +23,7 @@ use crate::{Input, MAX_FRAME_BYTES, Now, Output};
 /// [`Self::poll_outputs`] once, performs the outputs, and sleeps until the next input or [`Self::get_next_deadline`].
 /// Whatever arrives within one iteration shares a WAL flush and a frame per peer.
 pub struct Shard {
-    pub(crate) host: Host,
+    pub(crate) context: ShardContext,
     pub(crate) groups: GroupTable,
     pub(crate) next_tick_at: MonotonicTime,
     /// The next tick or the next deadline of a failure detector, as of the last loop iteration.
@@ -38,28 +38,28 @@ pub struct Shard {
 impl Shard {
     /// Applies `input` at time `now`.
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        if self.host.lifecycle == Lifecycle::Failed {
+        if self.context.lifecycle == Lifecycle::Failed {
             return;
         }
         self.advance_clock(now);
         match input {
             Input::Calls { client_id, calls } => self.handle_calls(client_id, calls),
-            Input::LinkEstablished { link_id, node_id, lane, storage_id, boot_id } => {
+            Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id } => {
                 let remote = ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id };
-                self.handle_link_established(link_id, lane, remote);
+                self.handle_link_established(link_id, kind, remote);
             }
             Input::LinkClosed { link_id } => self.handle_link_closed(link_id),
             Input::ConnectionRefused { node_id } => self.handle_connection_refused(node_id),
             Input::Frame { link_id, frame } => self.handle_frame(link_id, frame),
             Input::StorageJobCompleted(result) => {
-                self.host.storage.complete_job(result);
+                self.context.storage.complete_job(result);
                 self.handle_storage_events();
             }
-            Input::DiskStall(duration) => self.host.peers.record_disk_stall(duration),
-            Input::RegisterBatchCompleted { result, ticket, reading } => {
-                self.handle_register_batch(result, ticket, reading)
+            Input::DiskStall(duration) => self.context.peers.record_disk_stall(duration),
+            Input::RegisterBatchCompleted { result, call_id, reading } => {
+                self.handle_register_batch(result, call_id, reading)
             }
-            Input::RecordCallCompleted { ticket, reading } => self.handle_record_reply(ticket, reading),
+            Input::RecordCallCompleted { call_id, reading } => self.handle_record_reply(call_id, reading),
             Input::ProbeCompleted { probe_id, is_answered } => self.handle_probe_result(probe_id, is_answered),
             Input::Metadata(metadata) => self.handle_metadata(metadata),
             Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),
@@ -69,25 +69,25 @@ impl Shard {
 
     /// Fires the timers that are due, and appends what the driver must do to `outputs`.
     pub fn poll_outputs(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        if self.host.lifecycle != Lifecycle::Failed {
+        if self.context.lifecycle != Lifecycle::Failed {
             self.advance_clock(now);
             self.run_iteration();
         }
-        if self.host.lifecycle == Lifecycle::Failed {
-            self.host.outputs.retain(|output| matches!(output, Output::Fatal(_)));
+        if self.context.lifecycle == Lifecycle::Failed {
+            self.context.outputs.retain(|output| matches!(output, Output::Fatal(_)));
         }
-        outputs.append(&mut self.host.outputs);
+        outputs.append(&mut self.context.outputs);
     }
 
     /// Returns when [`Self::poll_outputs`] must be called next if no input arrives. It may be in the past.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        let host = &self.host;
+        let context = &self.context;
         let deadlines = [
-            (!host.ready_groups.is_empty()).then_some(host.now.monotonic),
-            host.replica_deadlines.first().map(|(deadline, _)| *deadline),
-            host.storage.get_next_deadline(),
-            if self.get_record_keeper().may_call_registers() { host.registers.get_next_deadline() } else { None },
-            host.probes.get_next_deadline(),
+            (!context.ready_groups.is_empty()).then_some(context.now.monotonic),
+            context.replica_deadlines.first().map(|(deadline, _)| *deadline),
+            context.storage.get_next_deadline(),
+            if self.get_counter_writer().may_call_registers() { context.registers.get_next_deadline() } else { None },
+            context.probes.get_next_deadline(),
             Some(self.detection_deadline),
             self.get_next_catch_up_deadline(),
         ];
@@ -96,12 +96,12 @@ impl Shard {
 
     /// Returns the node's storage, for checkers.
     pub fn get_storage(&self) -> &Storage {
-        &self.host.storage
+        &self.context.storage
     }
 
     /// Returns the state of R17.
-    pub fn get_record_keeper(&self) -> &RecordKeeper {
-        self.node_record.get_keeper()
+    pub fn get_counter_writer(&self) -> &CounterWriter {
+        self.node_record.get_writer()
     }
 
     /// Returns the node's replica of a group, for checkers.
@@ -115,28 +115,28 @@ impl Shard {
     }
 
     fn advance_clock(&mut self, now: Now) {
-        let elapsed = now.monotonic.duration_since(self.host.now.monotonic);
-        self.host.now = now;
+        let elapsed = now.monotonic.duration_since(self.context.now.monotonic);
+        self.context.now = now;
         let delay = now.monotonic.duration_since(self.detection_deadline).min(elapsed);
         if !delay.is_zero() {
             self.handle_late_iteration(delay);
         }
         // A running process polls at least once per heartbeat interval.
-        if elapsed > self.host.config.heartbeat_interval * 3 / 2 {
-            self.handle_own_pause(elapsed - self.host.config.heartbeat_interval);
+        if elapsed > self.context.config.heartbeat_interval * 3 / 2 {
+            self.handle_own_pause(elapsed - self.context.config.heartbeat_interval);
             self.node_record.handle_pause(now.monotonic, elapsed);
         }
     }
 
     fn run_iteration(&mut self) {
-        let now = self.host.now.monotonic;
+        let now = self.context.now.monotonic;
         self.handle_storage_events();
         self.update_suspicions();
         self.handle_register_replies();
         self.handle_replica_deadlines();
         let is_tick = now >= self.next_tick_at;
         if is_tick {
-            self.next_tick_at = now + self.host.config.heartbeat_interval;
+            self.next_tick_at = now + self.context.config.heartbeat_interval;
             self.handle_tick();
         }
         self.resume_blocked_streams();
@@ -146,17 +146,17 @@ impl Shard {
         self.release_replies_after_probes();
         self.advance_shutdown();
         self.advance_node_record();
-        if self.host.peers.is_outdated {
-            self.update_needed_peers(self.host.config.startup_grace);
+        if self.context.peers.is_outdated {
+            self.update_needed_peers(self.context.config.startup_grace);
         }
 
         // The WAL job comes first, because the flush takes longer than any send.
         let mut jobs = Vec::new();
-        self.host.storage.poll_jobs(now, &mut jobs);
-        self.host.outputs.extend(jobs.into_iter().map(Output::StorageJob));
+        self.context.storage.poll_jobs(now, &mut jobs);
+        self.context.outputs.extend(jobs.into_iter().map(Output::StorageJob));
         self.output_frames(is_tick);
         self.output_witness_calls();
-        self.host.calls.output_replies(&mut self.host.outputs);
+        self.context.calls.output_replies(&mut self.context.outputs);
         self.detection_deadline =
             self.get_next_suspicion_deadline().unwrap_or(self.next_tick_at).min(self.next_tick_at);
     }
@@ -165,110 +165,116 @@ impl Shard {
         self.check_links();
         self.expire_calls();
         self.advance_damage_tracking();
-        self.reconcile_unsettled_groups();
+        self.reconcile_unconverged_groups();
         self.check_generations();
         self.run_maintenance();
-        if self.host.lifecycle.is_serving() {
-            self.host.event_log.write_due_events(self.host.now.monotonic);
+        if self.context.lifecycle.is_serving() {
+            self.context.event_log.write_due_events(self.context.now.monotonic);
         } else {
-            self.host.event_log.write_events(self.host.now.monotonic);
+            self.context.event_log.write_events(self.context.now.monotonic);
         }
     }
 
     fn advance_ready_groups(&mut self) {
-        while !self.host.ready_groups.is_empty() {
-            let batch_size = self.host.ready_groups.len().min(PREFETCH_BATCH_SIZE);
-            self.prefetch_replicas(self.host.ready_groups.range(..batch_size).copied());
+        while !self.context.ready_groups.is_empty() {
+            let batch_size = self.context.ready_groups.len().min(PREFETCH_BATCH_SIZE);
+            self.prefetch_replicas(self.context.ready_groups.range(..batch_size).copied());
             for _ in 0..batch_size {
-                if let Some(group) = self.host.ready_groups.pop_front().and_then(|id| self.groups.get_mut(id)) {
-                    group.process_changes(&mut self.host);
+                if let Some(group) = self.context.ready_groups.pop_front().and_then(|id| self.groups.get_mut(id)) {
+                    group.process_changes(&mut self.context);
                 }
             }
         }
     }
 
     fn handle_replica_deadlines(&mut self) {
-        let host = &mut self.host;
-        while let Some(&(_, group_id)) = host.replica_deadlines.first().filter(|first| first.0 <= host.now.monotonic) {
-            host.replica_deadlines.pop_first();
+        let context = &mut self.context;
+        while let Some(&(_, group_id)) =
+            context.replica_deadlines.first().filter(|first| first.0 <= context.now.monotonic)
+        {
+            context.replica_deadlines.pop_first();
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.step_replica(host, |replica, context| replica.handle_deadline(context));
+                group.step_replica(context, |replica, step_context| replica.handle_deadline(step_context));
             }
         }
     }
 
     fn handle_register_replies(&mut self) {
-        self.host.registers.handle_timeouts(self.host.now.monotonic);
-        while let Some((group_id, reply)) = self.host.registers.poll_reply() {
+        self.context.registers.handle_timeouts(self.context.now.monotonic);
+        while let Some((group_id, reply)) = self.context.registers.poll_reply() {
             self.handle_register_reply(group_id, reply);
         }
     }
 
     fn handle_register_reply(&mut self, group_id: GroupId, reply: RegisterReply) {
-        let tags = self.host.register_tags.get_mut(&group_id);
+        let tags = self.context.register_tags.get_mut(&group_id);
         let tags = tags.expect("the scheduler answers only submitted calls");
         let (handle, tag) = tags.pop_front().expect("an empty queue of tags is removed");
         if tags.is_empty() {
-            self.host.register_tags.remove(&group_id);
+            self.context.register_tags.remove(&group_id);
         }
         if let Some(group) = self.groups.get_by_handle(handle) {
-            group.step_replica(&mut self.host, |replica, context| replica.handle_register_reply(context, tag, reply));
+            group.step_replica(&mut self.context, |replica, step_context| {
+                replica.handle_register_reply(step_context, tag, reply)
+            });
         }
     }
 
     fn output_witness_calls(&mut self) {
-        let host = &mut self.host;
-        while let Some(probe_id) = host.probes.poll_probe(host.now.monotonic) {
-            host.counters.witness_probes += 1;
-            host.outputs.push(Output::Probe(probe_id));
+        let context = &mut self.context;
+        while let Some(probe_id) = context.probes.poll_probe(context.now.monotonic) {
+            context.counters.witness_probes += 1;
+            context.outputs.push(Output::Probe(probe_id));
         }
-        let keeper = self.node_record.get_keeper();
-        while keeper.may_call_registers()
-            && let Some(batch) = host.registers.poll_batch(host.now.monotonic)
+        let writer = self.node_record.get_writer();
+        while writer.may_call_registers()
+            && let Some(batch) = context.registers.poll_batch(context.now.monotonic)
         {
-            host.outputs.push(Output::RegisterBatch { batch, ticket: keeper.create_ticket(host.now.monotonic) });
+            context
+                .outputs
+                .push(Output::RegisterBatch { batch, call_id: writer.create_call_id(context.now.monotonic) });
         }
     }
 
     fn handle_storage_events(&mut self) {
-        while let Some(event) = self.host.storage.poll_event() {
+        while let Some(event) = self.context.storage.poll_event() {
             match event {
                 Event::Durable(sequence) => self.handle_writes_durable(sequence),
-                Event::KeysRead { ticket, result } => self.handle_keys_read(ticket, result),
-                Event::IndexRead { ticket, result } => self.handle_index_read(ticket, result),
-                Event::RecordsRead { ticket, result } => self.handle_records_read(ticket, result),
-                Event::KeysScanned { ticket, result } => self.handle_keys_scanned(ticket, result),
-                Event::EntriesRead { ticket, result } => self.handle_entries_read(ticket, result),
+                Event::KeysRead { read_id, result } => self.handle_keys_read(read_id, result),
+                Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
+                Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
+                Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),
+                Event::EntriesRead { read_id, result } => self.handle_entries_read(read_id, result),
                 Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {
                     // The peer would close the connection, and with it the transfers of other groups.
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
                 }
                 Event::SendTransferMessage { peer, message } => {
-                    if let Some(link_id) = self.host.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
-                        self.host.outputs.push(Output::SendFrame { link_id, frame: message });
+                    if let Some(link_id) = self.context.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
+                        self.context.outputs.push(Output::SendFrame { link_id, frame: message });
                     }
                 }
-                Event::SnapshotStaged { group_id, peer, summary, context } => {
-                    self.handle_snapshot_staged(group_id, peer, summary, &context);
+                Event::SnapshotStaged { group_id, peer, summary, context: snapshot_context } => {
+                    self.handle_snapshot_staged(group_id, peer, summary, &snapshot_context);
                 }
                 Event::TransferEnded { group_id, peer, outcome } => self.handle_transfer_ended(group_id, peer, outcome),
                 Event::RepairNeeded { group_id } => self.handle_repair_request(group_id),
-                Event::Failed { cause } => return self.host.fail_node(cause),
+                Event::Failed { cause } => return self.context.fail_node(cause),
             }
         }
     }
 
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
-        let durable_count = self.host.unflushed_writes.partition_point(|write| write.sequence <= sequence);
+        let durable_count = self.context.unflushed_writes.partition_point(|write| write.sequence <= sequence);
         for position in 0..durable_count {
             if position % PREFETCH_BATCH_SIZE == 0 {
-                let batch = self.host.unflushed_writes.range(..PREFETCH_BATCH_SIZE.min(durable_count - position));
+                let batch = self.context.unflushed_writes.range(..PREFETCH_BATCH_SIZE.min(durable_count - position));
                 self.prefetch_replicas(batch.map(|write| write.handle.group_id));
             }
-            let Some(write) = self.host.unflushed_writes.pop_front() else { break };
+            let Some(write) = self.context.unflushed_writes.pop_front() else { break };
             if let Some(group) = self.groups.get_by_handle(write.handle) {
-                group.step_replica(&mut self.host, |replica, context| {
-                    replica.handle_writes_durable(context, write.write_id)
+                group.step_replica(&mut self.context, |replica, step_context| {
+                    replica.handle_writes_durable(step_context, write.write_id)
                 });
             }
         }
@@ -276,23 +282,23 @@ impl Shard {
     }
 
     fn handle_metadata(&mut self, metadata: Arc<api::ClusterMetadata>) {
-        if metadata.version <= self.host.metadata.version {
+        if metadata.version <= self.context.metadata.version {
             return;
         }
-        let previous = mem::replace(&mut self.host.metadata, metadata);
-        let host = &mut self.host;
-        host.adopt_metadata_format_version();
-        self.node_record.update_config(host);
+        let previous = mem::replace(&mut self.context.metadata, metadata);
+        let context = &mut self.context;
+        context.adopt_metadata_format_version();
+        self.node_record.update_config(context);
         self.generation_check.request_check();
-        host.log_retention_change(&previous);
-        host.probes.set_node_count(host.metadata.nodes.len());
-        host.peers.is_outdated = true;
-        let store_id = StoreId(host.metadata.store_id);
+        context.log_retention_change(&previous);
+        context.probes.set_node_count(context.metadata.nodes.len());
+        context.peers.is_outdated = true;
+        let store_id = StoreId(context.metadata.store_id);
         self.groups.for_each_group(|group| {
             if store_id.0 != previous.store_id {
-                group.step_replica(host, |replica, context| replica.set_store_id(context, store_id));
+                group.step_replica(context, |replica, step_context| replica.set_store_id(step_context, store_id));
             }
-            group.request_reconcile(host);
+            group.request_reconcile(context);
         });
         self.report_to_peers();
     }

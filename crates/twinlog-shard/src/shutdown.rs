@@ -37,31 +37,32 @@ impl Lifecycle {
 
 impl Shard {
     pub(crate) fn begin_shutdown(&mut self) {
-        let host = &mut self.host;
-        if host.lifecycle == Lifecycle::Running {
-            host.lifecycle = Lifecycle::Stopping { deadline: host.now.monotonic + host.config.shutdown_timeout };
-            self.groups.for_each_group(|group| group.request_reconcile(host));
+        let context = &mut self.context;
+        if context.lifecycle == Lifecycle::Running {
+            context.lifecycle =
+                Lifecycle::Stopping { deadline: context.now.monotonic + context.config.shutdown_timeout };
+            self.groups.for_each_group(|group| group.request_reconcile(context));
             self.report_to_peers();
         }
     }
 
     pub(crate) fn advance_shutdown(&mut self) {
-        let now = self.host.now.monotonic;
-        match self.host.lifecycle {
+        let now = self.context.now.monotonic;
+        match self.context.lifecycle {
             Lifecycle::Stopping { deadline } if now >= deadline || !self.is_handover_in_progress() => {
                 self.log_groups_without_successor();
-                self.host.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
+                self.context.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
                 self.node_record.begin_stop();
-                let host = &mut self.host;
-                self.groups.for_each_group(|group| group.refuse_parked_calls(host));
+                let context = &mut self.context;
+                self.groups.for_each_group(|group| group.refuse_parked_calls(context));
                 self.report_to_peers();
             }
             Lifecycle::Redirecting { deadline }
                 if now >= deadline + LAST_RECORD_TIMEOUT
                     || (now >= deadline && self.node_record.is_stop_recorded()) =>
             {
-                self.host.lifecycle = Lifecycle::Stopped;
-                self.host.outputs.push(Output::ShutdownCompleted);
+                self.context.lifecycle = Lifecycle::Stopped;
+                self.context.outputs.push(Output::ShutdownCompleted);
             }
             _ => {}
         }
@@ -70,7 +71,7 @@ impl Shard {
     /// Returns whether waiting can still give some group another leader, or bring its register up to date.
     fn is_handover_in_progress(&self) -> bool {
         self.groups.list_groups().any(|group| {
-            let peer_node = group.replica.get_peer().and_then(|peer| self.host.peers.nodes.get(&peer.node_id));
+            let peer_node = group.replica.get_peer().and_then(|peer| self.context.peers.nodes.get(&peer.node_id));
             let is_peer_stopping = peer_node.is_some_and(|peer| peer.detector.get_report().is_stopping);
             // A leader that has stepped down must still vote for its successor.
             let needs_successor = group.replica.is_leader()

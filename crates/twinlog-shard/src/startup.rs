@@ -12,9 +12,9 @@ use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
 use twinlog_witness::{ProbeConfig, ProbeScheduler, RecordSchedule, RegisterScheduler, SchedulerConfig};
 
+use crate::context::ShardContext;
 use crate::group::Group;
 use crate::hard_state::{decode_hard_state, encode_hard_state};
-use crate::host::Host;
 use crate::node_record::NodeRecordDriver;
 use crate::shutdown::Lifecycle;
 use crate::time::{NodeClock, find_stored_timestamp_ms};
@@ -38,7 +38,7 @@ pub struct ShardSetup {
     pub storage: Storage,
     /// The replicas that [`Storage::open`] recovered.
     pub replicas: Vec<RecoveredReplica>,
-    /// The status that [`Storage::open`] reported for the node, or `Old` if the operator says so (R10.1).
+    /// The status that [`Storage::open`] reported for the node, or `RolledBack` if the operator says so (R10.1).
     pub disk_status: DiskStatus,
 }
 
@@ -47,7 +47,7 @@ impl Shard {
     pub fn new(setup: ShardSetup, now: Now) -> Self {
         let mut random = SmallRng::seed_from_u64(setup.random_seed);
         let stored_timestamp_ms = find_stored_timestamp_ms(&setup.storage, &setup.replicas);
-        let mut host = Host {
+        let mut context = ShardContext {
             clock: NodeClock::new(now, setup.config.max_clock_offset, stored_timestamp_ms),
             registers: RegisterScheduler::new(setup.scheduler_config, random.next_u64()),
             probes: ProbeScheduler::new(setup.probe_config, setup.metadata.nodes.len()),
@@ -68,16 +68,16 @@ impl Shard {
             calls: Default::default(),
             register_tags: Default::default(),
             ready_groups: Default::default(),
-            unsettled_groups: Default::default(),
+            unconverged_groups: Default::default(),
             commit_notice_groups: Default::default(),
             replica_deadlines: Default::default(),
             leadership_transfer_budget: 0,
             replica_outputs: Default::default(),
         };
-        host.adopt_metadata_format_version();
+        context.adopt_metadata_format_version();
         let mut shard = Self {
-            node_record: NodeRecordDriver::new(&mut host, setup.record_schedule, setup.disk_status),
-            host,
+            node_record: NodeRecordDriver::new(&mut context, setup.record_schedule, setup.disk_status),
+            context,
             groups: Default::default(),
             next_tick_at: now.monotonic,
             detection_deadline: now.monotonic,
@@ -91,7 +91,7 @@ impl Shard {
             shard.restore_replica(replica);
         }
         shard.create_initial_replicas(setup.disk_status);
-        shard.update_needed_peers(shard.host.config.startup_grace.saturating_mul(grace_factor));
+        shard.update_needed_peers(shard.context.config.startup_grace.saturating_mul(grace_factor));
         shard
     }
 
@@ -100,7 +100,7 @@ impl Shard {
         let hard_state = match decode_hard_state(&recovered.hard_state, &recovered.summary) {
             Ok(hard_state) => hard_state,
             Err(cause) => {
-                return self.host.fail_node(format!("group {group_id}: the hard state is unreadable: {cause}"));
+                return self.context.fail_node(format!("group {group_id}: the hard state is unreadable: {cause}"));
             }
         };
         let state = RecoveredState {
@@ -110,35 +110,37 @@ impl Shard {
             disk_verification: match recovered.disk_status {
                 DiskStatus::Intact => Verification::Verified,
                 DiskStatus::Unverified => Verification::Unverified,
-                DiskStatus::Old => Verification::Old,
+                DiskStatus::RolledBack => Verification::RolledBack,
             },
         };
-        let (config, handle) = (self.host.get_replica_config(), self.groups.create_handle(group_id));
-        self.groups.insert(Group::new(&mut self.host, handle, |context| Replica::recover(context, config, state)));
+        let (config, handle) = (self.context.get_replica_config(), self.groups.create_handle(group_id));
+        self.groups.insert(Group::new(&mut self.context, handle, |step_context| {
+            Replica::recover(step_context, config, state)
+        }));
     }
 
     /// Creates the missing replicas that the initial registers name. Any other replica starts as a learner.
     fn create_initial_replicas(&mut self, disk_status: DiskStatus) {
-        let metadata = Arc::clone(&self.host.metadata);
+        let metadata = Arc::clone(&self.context.metadata);
         let get_initial_replica = |node_id| {
             let storage_id = StorageId(metadata.find_node(node_id)?.initial_storage_id);
             Some(ReplicaId { node_id: NodeId(node_id), storage_id })
         };
         for (placement, group_id) in metadata.groups.iter().zip((0..).map(GroupId)) {
-            if placement.moved || !self.host.is_placed_here(group_id) || self.groups.get(group_id).is_some() {
+            if placement.moved || !self.context.is_placed_here(group_id) || self.groups.get(group_id).is_some() {
                 continue;
             }
             let members =
                 get_initial_replica(placement.primary_node_id).zip(get_initial_replica(placement.secondary_node_id));
             let pair = members.map(|(primary, secondary)| Pair::new(primary, secondary));
-            let Some(pair) = pair.filter(|pair| pair.contains(self.host.process_id.replica_id)) else { continue };
+            let Some(pair) = pair.filter(|pair| pair.contains(self.context.process_id.replica_id)) else { continue };
             let mut hard_state = HardState::new_member(pair);
-            if disk_status == DiskStatus::Old {
-                hard_state.verification = Verification::Old;
+            if disk_status == DiskStatus::RolledBack {
+                hard_state.verification = Verification::RolledBack;
             }
             let hard_state = encode_hard_state(&hard_state);
-            let result = self.host.storage.create_replica(group_id, hard_state.clone());
-            if self.host.require_success(group_id, result).is_some() {
+            let result = self.context.storage.create_replica(group_id, hard_state.clone());
+            if self.context.require_success(group_id, result).is_some() {
                 let (summary, applied_index) = (LogSummary::default(), LogIndex(0));
                 self.restore_replica(RecoveredReplica { group_id, hard_state, summary, applied_index, disk_status });
             }

@@ -7,12 +7,12 @@ use crate::Storage;
 /// The number of threads with which no background job waits for a long one.
 pub const BACKGROUND_THREAD_COUNT: usize = 8;
 
-/// The most jobs of [`Lane::Lookup`] at a time.
+/// The most jobs of [`JobClass::Lookup`] at a time.
 pub const LOOKUP_THREAD_COUNT: usize = 32;
 
-/// The kind of thread that runs a job. Storage bounds the number of jobs in flight in each lane.
+/// The kind of thread that runs a job. Storage bounds the number of jobs in flight in each class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum JobClass {
     /// At most one job at a time. It is on the commit path, so give it a thread of its own.
     Wal,
     /// Lookups of keys, most of which read one page. Use [`LOOKUP_THREAD_COUNT`] threads, so that they overlap.
@@ -25,15 +25,15 @@ pub enum Lane {
 
 /// Blocking file I/O, which can run on any thread.
 pub struct Job {
-    pub(crate) lane: Lane,
+    pub(crate) class: JobClass,
     pub(crate) name: &'static str,
     pub(crate) work: Box<dyn FnOnce() -> JobResult + Send>,
 }
 
 impl Job {
     /// Returns the kind of thread that must run the job.
-    pub fn get_lane(&self) -> Lane {
-        self.lane
+    pub fn get_class(&self) -> JobClass {
+        self.class
     }
 
     /// Returns what the job does, for logs and traces.

@@ -28,7 +28,7 @@ pub use file_system::{
     DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
     SimulatedFileSystem,
 };
-pub use job::{BACKGROUND_THREAD_COUNT, Job, JobResult, LOOKUP_THREAD_COUNT, Lane};
+pub use job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::{ScanPage, ScanPosition, ScanQuery, Storage};

@@ -35,7 +35,7 @@ impl OfflineReader {
 
     /// Returns whether the replica has lost writes that its peer has not restored yet, as far as the disk shows.
     pub fn has_lost_writes(&self, group_id: GroupId) -> bool {
-        self.get_log(group_id).is_ok_and(|log| log.disk_status == DiskStatus::Old)
+        self.get_log(group_id).is_ok_and(|log| log.disk_status == DiskStatus::RolledBack)
     }
 
     /// Visits a replica's entries from `first_index`. Below [`GroupLog::get_first_index`] they hold
@@ -51,14 +51,14 @@ impl OfflineReader {
         visit_log(&self.directory.disk, group_id, &log.stored.layout, later_entries, first_index, visit)
     }
 
-    /// Visits the entries of the group's most recently archived replica (R12) from `first_index`.
-    pub fn visit_archived_entries(
+    /// Visits the entries of the group's most recently quarantined replica (R12) from `first_index`.
+    pub fn visit_quarantined_entries(
         &self,
         group_id: GroupId,
         first_index: LogIndex,
         visit: impl FnMut(&Entry) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        let replica = self.directory.replicas.archived.iter().rfind(|replica| replica.group_id == group_id);
+        let replica = self.directory.replicas.quarantined.iter().rfind(|replica| replica.group_id == group_id);
         let replica = replica.ok_or(StorageError::UnknownGroup(group_id))?;
         visit_log(&self.directory.disk, group_id, &replica.layout, replica.entries.iter(), first_index, visit)
     }

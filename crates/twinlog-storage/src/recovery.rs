@@ -57,7 +57,7 @@ pub(crate) fn recover_directory(
     let manifest = manifest.unwrap_or_default();
     let key_hasher = KeyHasher::new(identity.key_hash_secret);
     let mut replay = Replay::new(key_hasher);
-    replay.replicas.archived = manifest.archived_replicas;
+    replay.replicas.quarantined = manifest.quarantined_replicas;
     replay.replicas.node_state = manifest.node_state;
     for replica in manifest.replicas {
         replay.replicas.insert_replica(replica).map_err(describe_damage)?;
@@ -83,7 +83,7 @@ pub(crate) fn recover_directory(
     let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
     for group_id in damaged_group_ids {
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
-        let _ = replicas.raise_disk_status(group_id, DiskStatus::Old);
+        let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
     }
 
     // A file that is referred to but missing keeps its ID, so that no new file is mistaken for it.
@@ -213,8 +213,8 @@ impl Replay {
                 self.replicas.remove_replica(group_id)?;
                 self.damaged_group_ids.remove(&group_id);
             }
-            WalRecord::Archive => {
-                self.replicas.archive_replica(group_id, sequence)?;
+            WalRecord::Quarantine => {
+                self.replicas.quarantine_replica(group_id, sequence)?;
                 self.damaged_group_ids.remove(&group_id);
             }
         }

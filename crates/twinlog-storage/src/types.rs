@@ -13,14 +13,14 @@ pub struct WriteSequence(pub u64);
 
 /// Identifies a read that waits for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct ReadId(pub u64);
 
 /// The result of a read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
     Ready(T),
-    /// Exactly one later [`Event`] with this ticket carries the result.
-    Pending(Ticket),
+    /// Exactly one later [`Event`] with this read_id carries the result.
+    Pending(ReadId),
 }
 
 /// What a key lookup returns.
@@ -57,24 +57,24 @@ pub enum Event {
     Durable(WriteSequence),
     /// Exact as of the applied index at the time of [`crate::Storage::poll_event`].
     KeysRead {
-        ticket: Ticket,
+        read_id: ReadId,
         result: Result<Vec<Option<LatestRecord>>, StorageError>,
     },
     /// The result of [`crate::Storage::read_index`], exact in the same way.
     IndexRead {
-        ticket: Ticket,
+        read_id: ReadId,
         result: Result<Vec<Option<IndexValue>>, StorageError>,
     },
     RecordsRead {
-        ticket: Ticket,
+        read_id: ReadId,
         result: Result<Vec<Record>, StorageError>,
     },
     KeysScanned {
-        ticket: Ticket,
+        read_id: ReadId,
         result: Result<ScanPage, StorageError>,
     },
     EntriesRead {
-        ticket: Ticket,
+        read_id: ReadId,
         result: Result<Vec<Entry>, StorageError>,
     },
     /// Deliver `message` to [`crate::Storage::handle_transfer_message`] on `peer`. It may be lost.
@@ -132,7 +132,7 @@ pub enum DiskStatus {
     /// There is no restart marker, as after a reboot.
     Unverified,
     /// The disk is behind the marker, or durable writes were lost to corruption.
-    Old,
+    RolledBack,
 }
 
 /// What [`crate::Storage::open`] found.
@@ -149,7 +149,7 @@ pub struct Recovery {
 #[derive(Clone, Debug)]
 pub struct RecoveredReplica {
     pub group_id: GroupId,
-    /// Empty if corruption destroyed every hard state of the replica, which is then `Old`.
+    /// Empty if corruption destroyed every hard state of the replica, which is then `RolledBack`.
     pub hard_state: Bytes,
     pub summary: LogSummary,
     /// A lower bound of the commit index before the restart.

@@ -24,7 +24,7 @@ pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use metadata::{MetadataSummary, StoredMetadata};
 pub use node_record::RecordSchedule;
 pub use scheduler::{
-    BatchId, BatchResult, Priority, ProbeConfig, ProbeId, ProbeScheduler, ProbeTicket, RegisterBatch,
+    BatchId, BatchResult, Priority, ProbeConfig, ProbeId, ProbeScheduler, ProbeSequence, RegisterBatch,
     RegisterScheduler, SchedulerConfig, SchedulerStatistics,
 };
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};

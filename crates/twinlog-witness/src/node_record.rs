@@ -90,7 +90,7 @@ pub(crate) fn convert_record_outcomes(
     outcomes: Vec<Outcome>,
 ) -> Result<RecordReading, StoreError> {
     let [record_outcome, identity_outcome] = outcomes.try_into().map_err(|_| StoreError::new_mismatch())?;
-    // The keeper caches the version, and a slice would keep the buffer of the whole reply alive.
+    // The writer caches the version, and a slice would keep the buffer of the whole reply alive.
     let copy_version = |version: ValueVersion| RegisterVersion(version.0.to_vec().into());
     let stored = match (record_outcome, request) {
         (Outcome::Found(stored), _) => match decode_value(&get_record_key(key), &stored.value) {

@@ -4,32 +4,32 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::MonotonicTime;
-use twinlog_witness::{ProbeConfig, ProbeScheduler, ProbeTicket};
+use twinlog_witness::{ProbeConfig, ProbeScheduler, ProbeSequence};
 
 fn convert_milliseconds(milliseconds: u64) -> MonotonicTime {
     MonotonicTime(milliseconds * 1_000_000)
 }
 
-fn start_write(scheduler: &mut ProbeScheduler) -> ProbeTicket {
-    let ticket = scheduler.take_ticket();
-    scheduler.request_contact(ticket);
-    ticket
+fn start_write(scheduler: &mut ProbeScheduler) -> ProbeSequence {
+    let sequence = scheduler.take_sequence();
+    scheduler.request_contact(sequence);
+    sequence
 }
 
 #[test]
 fn earlier_probe_does_not_cover_a_later_write() {
     let mut scheduler = ProbeScheduler::new(ProbeConfig::default(), 8);
-    scheduler.take_ticket();
+    scheduler.take_sequence();
     assert_eq!(scheduler.get_next_deadline(), None, "a paired write causes no probe");
-    let first_ticket = start_write(&mut scheduler);
+    let first_sequence = start_write(&mut scheduler);
     let first_probe = scheduler.poll_probe(convert_milliseconds(0)).unwrap();
-    let second_ticket = start_write(&mut scheduler);
+    let second_sequence = start_write(&mut scheduler);
     let second_probe = scheduler.poll_probe(convert_milliseconds(1)).expect("probes are pipelined");
     let now = convert_milliseconds(2);
     scheduler.complete_probe(now, first_probe, true);
-    assert!((first_ticket..second_ticket).contains(&scheduler.get_proven_ticket(now)));
+    assert!((first_sequence..second_sequence).contains(&scheduler.get_proven_sequence(now)));
     scheduler.complete_probe(now, second_probe, true);
-    assert!(scheduler.get_proven_ticket(now) >= second_ticket);
+    assert!(scheduler.get_proven_sequence(now) >= second_sequence);
     assert_eq!(scheduler.get_next_deadline(), None);
 }
 
@@ -37,12 +37,12 @@ fn earlier_probe_does_not_cover_a_later_write() {
 fn unanswered_probes_are_repeated_slowly_until_no_write_waits() {
     for is_failure_reported in [false, true] {
         let mut scheduler = ProbeScheduler::new(ProbeConfig::default(), 8);
-        let ticket = start_write(&mut scheduler);
+        let sequence = start_write(&mut scheduler);
         let mut probe_count = 0;
         for now in (0..10_000).map(convert_milliseconds) {
             // A steady stream of writes must not keep the probe rate up.
             start_write(&mut scheduler);
-            assert!(scheduler.get_proven_ticket(now) < ticket);
+            assert!(scheduler.get_proven_sequence(now) < sequence);
             if let Some(id) = scheduler.poll_probe(now) {
                 probe_count += 1;
                 if is_failure_reported {
@@ -77,8 +77,8 @@ fn run_writes(config: ProbeConfig, node_count: usize, round_trip: Duration, loss
         if step < 20_000 {
             writes.push((start_write(&mut scheduler), step, now));
         }
-        let proven_ticket = scheduler.get_proven_ticket(now);
-        for (_, arrival_step, arrival_time) in writes.extract_if(.., |(ticket, _, _)| *ticket <= proven_ticket) {
+        let proven_sequence = scheduler.get_proven_sequence(now);
+        for (_, arrival_step, arrival_time) in writes.extract_if(.., |(sequence, _, _)| *sequence <= proven_sequence) {
             let (sent_step, reply_time) = last_answer.expect("a write was released without any reply");
             assert!(sent_step >= arrival_step || now.duration_since(reply_time) < config.contact_grace);
             if arrival_step >= 2000 {
@@ -127,7 +127,7 @@ fn contact_grace_removes_the_wait_and_expires() {
     let id = scheduler.poll_probe(convert_milliseconds(0)).unwrap();
     scheduler.complete_probe(convert_milliseconds(1), id, true);
     for (milliseconds, expected_release) in [(500, true), (501, false)] {
-        let ticket = start_write(&mut scheduler);
-        assert_eq!(scheduler.get_proven_ticket(convert_milliseconds(milliseconds)) >= ticket, expected_release);
+        let sequence = start_write(&mut scheduler);
+        assert_eq!(scheduler.get_proven_sequence(convert_milliseconds(milliseconds)) >= sequence, expected_release);
     }
 }

@@ -8,7 +8,7 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, HashRangeMap};
 
 use crate::{
-    checker::Verdict,
+    checker::CheckResult,
     fleet::LoadPlacement,
     history::{ClusterSettings, History},
     load::{LoadPlan, Submitter, run_clients},
@@ -49,7 +49,7 @@ pub async fn run_comparison<S: Submitter>(
     streams.extend(fleet.collect_streams().await?);
     let history =
         History { workload, settings: ClusterSettings::default(), faults: Vec::new(), streams, groups: Vec::new() };
-    let report = Report::build_report(&history, &Measurements::default(), Verdict::default());
+    let report = Report::build_report(&history, &Measurements::default(), CheckResult::default());
     Ok(ComparisonReport {
         system: system.to_owned(),
         offered_rate: report.offered_rate,

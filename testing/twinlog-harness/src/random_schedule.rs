@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     bench::{BenchOptions, run_on_new_cluster},
-    checker::Verdict,
+    checker::CheckResult,
     local::{ClusterOptions, ClusterSetup},
     workload::{ClusterShape, FaultKind, FaultSpec, Load, Mix, Target, WITNESS_PROCESS_COUNT, Workload},
 };
@@ -97,7 +97,7 @@ impl RandomSchedule {
 
     /// Runs the schedule in `directory` with both checkers. Unless it passes, `directory` keeps the workload, the
     /// history, the report and the cluster's logs and data.
-    pub async fn run_schedule(&self, program: PathBuf, directory: &Path) -> Result<Verdict> {
+    pub async fn run_schedule(&self, program: PathBuf, directory: &Path) -> Result<CheckResult> {
         fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let workload_text = format!("# Cluster: {:?}\n{}", self.setup, toml::to_string(&self.workload)?);
         fs::write(directory.join("workload.toml"), workload_text)?;

@@ -1,6 +1,6 @@
 //! The steps of a [`World`](crate::World), and the budgets that bound them.
 
-use twinlog_consensus::{DiskVerdict, PeerHealth};
+use twinlog_consensus::{DiskCheckResult, PeerHealth};
 
 /// An index into the world's nodes. Nodes 0 and 1 form the initial pair.
 pub type NodeIndex = usize;
@@ -57,7 +57,7 @@ pub enum Action {
         kept_write_count: usize,
     },
     /// Tells the running replica that its node's record was written by another copy of the disk (R17).
-    DistrustDisk(NodeIndex, DiskVerdict),
+    InvalidateDisk(NodeIndex, DiskCheckResult),
     BackUpDisk(NodeIndex),
     /// Restarts the node on an empty disk, with a new storage ID.
     Wipe(NodeIndex),
@@ -109,7 +109,7 @@ pub enum Budget {
     Reorder,
     Crash,
     Reboot,
-    DistrustDisk,
+    InvalidateDisk,
     DiskBackup,
     OldDisk,
     DetectedOldDisk,
@@ -149,7 +149,7 @@ impl Action {
             Self::Read(_) => Budget::Read,
             Self::Transfer(_) => Budget::Transfer,
             Self::RecheckFence(_) => Budget::RecheckFence,
-            Self::DistrustDisk(..) => Budget::DistrustDisk,
+            Self::InvalidateDisk(..) => Budget::InvalidateDisk,
             Self::Compact(_) => Budget::Compact,
             Self::SendSnapshot { .. } => Budget::Snapshot,
             Self::TimeOutCall(_) => Budget::CallTimeout,

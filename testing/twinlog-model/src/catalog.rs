@@ -64,7 +64,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]).with_liveness(),
         Scenario::new("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]).with_liveness(),
-        Scenario::new("distrust", SOLO, &[(DistrustDisk, 1), (RecheckFence, 1), (Pair, 1)]).with_liveness(),
+        Scenario::new("invalidate", SOLO, &[(InvalidateDisk, 1), (RecheckFence, 1), (Pair, 1)]).with_liveness(),
         Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
     ]
 }
@@ -112,7 +112,7 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
             PAIRED,
             &[(Fence, 1), (Pair, 1), (Append, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)],
         ),
-        Scenario::new("distrust-paired", PAIRED, &[(DistrustDisk, 1), (Fence, 1), (Campaign, 1), (Append, 1)])
+        Scenario::new("invalidate-paired", PAIRED, &[(InvalidateDisk, 1), (Fence, 1), (Campaign, 1), (Append, 1)])
             .with_liveness(),
         Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
         Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, DiskVerdict, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role,
+    BlockedReason, CommitMode, DiskCheckResult, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role,
     Verification,
 };
 
@@ -85,7 +85,10 @@ impl World {
         let node = &self.nodes[index];
         actions.extend(node.call.is_some().then_some(Action::TimeOutCall(index)));
         actions.extend([Action::BackUpDisk(index), Action::Wipe(index)]);
-        actions.extend([DiskVerdict::Displaced, DiskVerdict::Old].map(|verdict| Action::DistrustDisk(index, verdict)));
+        actions.extend(
+            [DiskCheckResult::Displaced, DiskCheckResult::RolledBack]
+                .map(|verdict| Action::InvalidateDisk(index, verdict)),
+        );
         for kept_write_count in 0..=node.pending_disks.len() {
             let kinds = [RestartKind::Crash, RestartKind::Reboot];
             actions.extend(kinds.map(|kind| Action::Restart { node: index, kind, kept_write_count }));
@@ -155,8 +158,8 @@ impl World {
     pub(crate) fn is_electable(&self, index: NodeIndex) -> bool {
         let get_voter_status = |node: NodeIndex| {
             let status = self.nodes[node].replica.as_ref()?.get_status();
-            let is_voter =
-                !matches!(status.role, Role::Learner | Role::Stopped) && status.verification != Verification::Old;
+            let is_voter = !matches!(status.role, Role::Learner | Role::Stopped)
+                && status.verification != Verification::RolledBack;
             is_voter.then_some(status)
         };
         let Some(status) = get_voter_status(index) else { return false };

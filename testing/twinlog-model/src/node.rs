@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use twinlog_consensus::{
-    BootId, DiskWrite, Entry, HardState, LogIndex, LogPosition, LogSummary, NodeId, ProcessId, ReadTicket,
+    BootId, DiskWrite, Entry, HardState, LogIndex, LogPosition, LogSummary, NodeId, ProcessId, ReadRound,
     RegisterCallTag, Replica, ReplicaConfig, ReplicaId, StorageId, StoreId, WriteId,
 };
 
@@ -51,7 +51,7 @@ pub struct Node {
     pub(crate) call_tag: Unhashed<Option<RegisterCallTag>>,
     pub(crate) applied_index: LogIndex,
     /// Each waiting read, with the length of the commit order when it arrived.
-    pub(crate) reads: Vec<(ReadTicket, LogIndex)>,
+    pub(crate) reads: Vec<(ReadRound, LogIndex)>,
     pub(crate) backup: Option<Disk>,
     /// The node has lost acknowledged state, and has not been verified since.
     pub(crate) is_rolled_back: bool,

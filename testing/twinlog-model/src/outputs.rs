@@ -107,8 +107,8 @@ impl World {
             }
         }
         let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
-        if node.reads.iter().any(|(ticket, _)| replica.get_read_status(*ticket) != ReadStatus::Pending) {
-            return Err("interface: a read ticket changed its status without an output".into());
+        if node.reads.iter().any(|(read_round, _)| replica.get_read_status(*read_round) != ReadStatus::Pending) {
+            return Err("interface: a read round changed its status without an output".into());
         }
         if *replica.get_log() != node.get_cached_disk().summary {
             return Err("interface: the replica's log summary differs from its writes".into());
@@ -186,11 +186,11 @@ impl World {
 
     /// Checks promise 3: a read sees every entry that was committed anywhere before it arrived.
     pub(crate) fn serve_reads(&mut self, index: NodeIndex) -> Result<(), String> {
-        for (ticket, required_index) in std::mem::take(&mut self.get_node_mut(index).reads) {
+        for (read_round, required_index) in std::mem::take(&mut self.get_node_mut(index).reads) {
             let replica = self.get_replica(index)?;
             let commit_index = replica.get_commit_index();
-            match replica.get_read_status(ticket) {
-                ReadStatus::Pending => self.get_node_mut(index).reads.push((ticket, required_index)),
+            match replica.get_read_status(read_round) {
+                ReadStatus::Pending => self.get_node_mut(index).reads.push((read_round, required_index)),
                 ReadStatus::Void => {}
                 ReadStatus::Confirmed if commit_index >= required_index => self.served_read_count.0 += 1,
                 ReadStatus::Confirmed => {

@@ -32,7 +32,7 @@ fn draw_weights(random: &mut StdRng) -> [f64; Budget::COUNT] {
     draw(&[Budget::Duplicate], 0.5, 3.0);
     draw(&[Budget::Crash], 0.5, 2.0);
     draw(&[Budget::Reboot], 0.4, 2.0);
-    draw(&[Budget::DistrustDisk], 0.15, 1.0);
+    draw(&[Budget::InvalidateDisk], 0.15, 1.0);
     draw(&[Budget::RecheckFence], 0.3, 10.0);
     draw(&[Budget::DiskBackup, Budget::OldDisk], 0.5, 6.0);
     draw(&[Budget::DetectedOldDisk], 0.2, 2.0);

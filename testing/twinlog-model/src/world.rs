@@ -153,9 +153,9 @@ impl World {
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
             Action::RecheckFence(node) => self.call_replica(node, Replica::recheck_fence),
-            Action::DistrustDisk(node, verdict) => {
+            Action::InvalidateDisk(node, verdict) => {
                 self.get_history_mut().has_lost_storage = true;
-                self.call_replica(node, |replica, context| replica.distrust_disk(context, verdict))
+                self.call_replica(node, |replica, context| replica.invalidate_disk(context, verdict))
             }
             Action::Compact(node) => self.compact_log(node),
             Action::Restart { node, kind, kept_write_count } => self.restart_node(node, kind, kept_write_count),
@@ -298,8 +298,8 @@ impl World {
     fn start_read(&mut self, index: NodeIndex) -> Result<(), String> {
         let required_index = self.history.get_commit_index();
         let node = self.get_node_mut(index);
-        if let Some(Ok(ticket)) = node.replica.as_mut().map(Replica::start_read) {
-            node.reads.push((ticket, required_index));
+        if let Some(Ok(read_round)) = node.replica.as_mut().map(Replica::start_read) {
+            node.reads.push((read_round, required_index));
         }
         self.serve_reads(index)?;
         self.send_appends(index)
@@ -365,7 +365,7 @@ impl World {
         let disk_verification = match kind {
             RestartKind::Crash => Verification::Verified,
             RestartKind::Reboot | RestartKind::OldDisk => Verification::Unverified,
-            RestartKind::DetectedOldDisk => Verification::Old,
+            RestartKind::DetectedOldDisk => Verification::RolledBack,
         };
         self.recover_replica(index, disk_verification)
     }

@@ -134,7 +134,7 @@ impl Simulation {
     /// Enlarges a disk that would be full after any trim, to the size that would not be.
     pub(crate) fn enlarge_undersized_disk(&mut self, node_id: u32) {
         let Some(capacity_bytes) = self.nodes[node_id as usize].disk_capacity_bytes else { return };
-        // A forced recovery archives a replica of any size for good.
+        // A forced recovery quarantines a replica of any size for good.
         if !self.operator.recovering_groups.is_empty() {
             self.set_disk_capacity(node_id, None);
             return;

@@ -46,12 +46,12 @@ impl Simulation {
             self.set_request_rate(0.0);
             self.run_for(LOAD_DRAIN_DELAY)?;
         }
-        self.wait_until_settled()?;
+        self.wait_until_converged()?;
         self.set_request_rate(0.0);
         (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
         if self.has_limited_disk() {
             // Those requests may have filled a disk again.
-            self.wait_until_settled()?;
+            self.wait_until_converged()?;
         }
         self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
@@ -67,17 +67,17 @@ impl Simulation {
     }
 
     /// Runs until every group is paired on its placement, and the status says so.
-    fn wait_until_settled(&mut self) -> Result<(), Violation> {
+    fn wait_until_converged(&mut self) -> Result<(), Violation> {
         let timeout = if self.is_catch_up_throttled() { 2 * CONVERGENCE_TIMEOUT } else { CONVERGENCE_TIMEOUT };
         let mut deadline = self.now + timeout;
         let mut attempts = BTreeSet::new();
-        let is_settled = |simulation: &mut Self| {
+        let is_converged = |simulation: &mut Self| {
             let is_paired =
-                simulation.find_unsettled_group().is_none() && simulation.get_cluster_status()?.is_fully_paired();
+                simulation.find_unconverged_group().is_none() && simulation.get_cluster_status()?.is_fully_paired();
             Ok(is_paired && !simulation.has_full_disk()?)
         };
         let mut has_freed_disks = false;
-        while !self.try_run_until(RECOVERY_DELAY, is_settled)? {
+        while !self.try_run_until(RECOVERY_DELAY, is_converged)? {
             if self.free_full_disks()? && !std::mem::replace(&mut has_freed_disks, true) {
                 deadline = self.now + timeout;
             }
@@ -91,7 +91,7 @@ impl Simulation {
                 }
             }
             if self.now >= deadline {
-                let description = match self.find_unsettled_group() {
+                let description = match self.find_unconverged_group() {
                     Some(group) => format!("group {group}: {}", self.describe_group(group)),
                     None => format!("{:?}", self.get_cluster_status()?),
                 };
@@ -133,16 +133,16 @@ impl Simulation {
         self.get_register(group).is_some_and(|register| register.store_id == StoreId(self.get_metadata().store_id))
     }
 
-    fn find_unsettled_group(&self) -> Option<u32> {
+    fn find_unconverged_group(&self) -> Option<u32> {
         (0..self.config.group_count).find(|&group| {
             let placement = self.get_metadata().groups[group as usize];
-            let is_settled = |pair: [u32; 2]| {
+            let is_converged = |pair: [u32; 2]| {
                 placement.list_node_ids().all(|node_id| pair.contains(&node_id))
                     && self
                         .list_replicas(group)
                         .all(|(id, replica)| pair.contains(&id) || replica.get_status().role == Role::Stopped)
             };
-            !(self.find_pair(group).is_some_and(is_settled) && self.has_valid_register(group))
+            !(self.find_pair(group).is_some_and(is_converged) && self.has_valid_register(group))
         })
     }
 

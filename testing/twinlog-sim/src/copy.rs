@@ -60,7 +60,7 @@ impl Simulation {
     /// The operator stops the copy, and restarts the node if it was the one that yielded.
     pub(crate) fn end_copy(&mut self, fault_id: FaultId, node_id: u32) {
         self.copies.remove(&fault_id);
-        let reason = self.get_record_keeper(node_id).and_then(|keeper| keeper.get_inactive_reason());
+        let reason = self.get_counter_writer(node_id).and_then(|writer| writer.get_inactive_reason());
         if matches!(reason, Some(InactiveReason::Duplicate)) {
             self.exit_process(node_id);
         }
@@ -77,13 +77,13 @@ impl Simulation {
         for output in outputs {
             match output {
                 Output::StorageJob(job) => copy.inputs.push(Input::StorageJobCompleted(job.run())),
-                Output::RecordCall { ticket, request } => {
-                    copy.inputs.push(self.execute_store_call(StoreCall::Record(ticket, request)));
+                Output::RecordCall { call_id, request } => {
+                    copy.inputs.push(self.execute_store_call(StoreCall::Record(call_id, request)));
                 }
-                Output::RegisterBatch { batch, ticket } => {
+                Output::RegisterBatch { batch, call_id } => {
                     let is_read_only = batch.calls.iter().all(|(_, request)| *request == RegisterRequest::Read);
                     require!(is_read_only, CommitOrder, "an old copy of node {node_id} writes a register");
-                    copy.inputs.push(self.execute_store_call(StoreCall::Batch(batch, ticket)));
+                    copy.inputs.push(self.execute_store_call(StoreCall::Batch(batch, call_id)));
                 }
                 Output::SetPeers(peer_ids) => copy.has_dialed |= !peer_ids.is_empty(),
                 Output::Fatal(cause) => return Err(violation!(Stability, "a copy of node {node_id} exits: {cause}")),

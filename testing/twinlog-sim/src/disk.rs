@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_shard::Input;
-use twinlog_storage::{Job, Lane};
+use twinlog_storage::{Job, JobClass};
 
 use crate::{
     Fault, Simulation,
@@ -14,14 +14,14 @@ impl Simulation {
     pub(crate) fn start_job(&mut self, key: ProcessKey, job: Job) {
         let get_flush_delay = |fault: &Fault| match *fault {
             Fault::SlowDisk { node_id, delay }
-                if node_id == key.node_id && matches!(job.get_lane(), Lane::Wal | Lane::Background) =>
+                if node_id == key.node_id && matches!(job.get_class(), JobClass::Wal | JobClass::Background) =>
             {
                 delay
             }
             _ => Duration::ZERO,
         };
         let flush_delay: Duration = self.faults.values().map(get_flush_delay).sum();
-        let latency = self.draw_latency(self.config.disk_latency) + self.draw_job_delay(key, job.get_lane());
+        let latency = self.draw_latency(self.config.disk_latency) + self.draw_job_delay(key, job.get_class());
         self.schedule(flush_delay + latency, Event::RunJob(key, job));
     }
 
@@ -32,7 +32,7 @@ impl Simulation {
         }
         self.statistics.add_count("storage_jobs", 1);
         self.statistics.add_count(job.get_name(), 1);
-        let latency = self.draw_latency(self.config.disk_latency / 4) + self.draw_job_delay(key, job.get_lane());
+        let latency = self.draw_latency(self.config.disk_latency / 4) + self.draw_job_delay(key, job.get_class());
         let result = job.run();
         if self.nodes[key.node_id as usize].file_system.is_operation_limit_reached() {
             return self.complete_crash(key.node_id);
@@ -40,9 +40,9 @@ impl Simulation {
         self.schedule(latency, Event::DeliverInput(key, Input::StorageJobCompleted(result)));
     }
 
-    fn draw_job_delay(&mut self, key: ProcessKey, lane: Lane) -> Duration {
+    fn draw_job_delay(&mut self, key: ProcessKey, class: JobClass) -> Duration {
         let limit = self.faults.values().find_map(|fault| match *fault {
-            Fault::SlowJobs { node_id, delay } if node_id == key.node_id && lane != Lane::Wal => Some(delay),
+            Fault::SlowJobs { node_id, delay } if node_id == key.node_id && class != JobClass::Wal => Some(delay),
             _ => None,
         });
         limit.map_or(Duration::ZERO, |limit| self.draw_duration(limit / 2))

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use twinlog_proto::v1::call_reply::Result as CallResult;
-use twinlog_shard::{Input, Lane};
+use twinlog_shard::{ConnectionKind, Input};
 use twinlog_storage::Job;
 
 use crate::{FaultId, checker::OperationId, library_client::LibraryEvent, link::ConnectionId, store::StoreRequest};
@@ -34,7 +34,7 @@ pub(crate) enum Event {
     Dial {
         process: ProcessKey,
         peer_id: u32,
-        lane: Lane,
+        kind: ConnectionKind,
     },
     DeliverPacket {
         connection_id: ConnectionId,

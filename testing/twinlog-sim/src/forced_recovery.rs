@@ -182,6 +182,7 @@ impl Simulation {
         let replica = self.find_member(member, group).filter(|replica| !is_superseded(replica));
         let verification = replica.map(get_verification);
         !self.has_storage(member)
-            || (self.is_damaged(member.node_id.0, group) && matches!(verification, None | Some(Verification::Old)))
+            || (self.is_damaged(member.node_id.0, group)
+                && matches!(verification, None | Some(Verification::RolledBack)))
     }
 }

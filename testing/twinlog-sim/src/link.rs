@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use rand::Rng;
 use twinlog_consensus::NodeId;
-use twinlog_shard::{Input, Lane, LinkId};
+use twinlog_shard::{ConnectionKind, Input, LinkId};
 
 use crate::{
     Simulation, Target,
@@ -29,7 +29,7 @@ pub(crate) struct Links {
 }
 
 struct Connection {
-    lane: Lane,
+    kind: ConnectionKind,
     sides: [Side; 2],
 }
 
@@ -54,18 +54,18 @@ impl Connection {
 
 impl Simulation {
     /// Starts to connect `process` with `peer_id`, unless an attempt is under way.
-    pub(crate) fn schedule_dial(&mut self, process: ProcessKey, peer_id: u32, lane: Lane, delay: Duration) {
-        if self.find_process(process).is_some_and(|running| running.pending_dials.insert((peer_id, lane))) {
+    pub(crate) fn schedule_dial(&mut self, process: ProcessKey, peer_id: u32, kind: ConnectionKind, delay: Duration) {
+        if self.find_process(process).is_some_and(|running| running.pending_dials.insert((peer_id, kind))) {
             let (host, peer) = (Target::Node(process.node_id), Target::Node(peer_id));
             let round_trip = self.draw_network_latency(host, peer) + self.draw_network_latency(peer, host);
-            self.schedule(delay + round_trip, Event::Dial { process, peer_id, lane });
+            self.schedule(delay + round_trip, Event::Dial { process, peer_id, kind });
         }
     }
 
-    pub(crate) fn dial_peer(&mut self, process: ProcessKey, peer_id: u32, lane: Lane) {
+    pub(crate) fn dial_peer(&mut self, process: ProcessKey, peer_id: u32, kind: ConnectionKind) {
         let Some(dialer) = self.find_process(process) else { return };
-        dialer.pending_dials.remove(&(peer_id, lane));
-        if !dialer.peer_ids.contains(&NodeId(peer_id)) || dialer.connection_ids.contains_key(&(peer_id, lane)) {
+        dialer.pending_dials.remove(&(peer_id, kind));
+        if !dialer.peer_ids.contains(&NodeId(peer_id)) || dialer.connection_ids.contains_key(&(peer_id, kind)) {
             return;
         }
         let peer = &self.nodes[peer_id as usize];
@@ -74,29 +74,29 @@ impl Simulation {
             && self.is_connected(Target::Node(process.node_id), Target::Node(peer_id));
         match peer.process.as_ref().map(|running| running.key) {
             Some(peer_process) if is_reachable && !self.is_paused(peer_id) => {
-                return self.establish_connection([process, peer_process], lane);
+                return self.establish_connection([process, peer_process], kind);
             }
             None if is_reachable => self.deliver_input(process, Input::ConnectionRefused { node_id: NodeId(peer_id) }),
             _ => {}
         }
-        self.schedule_dial(process, peer_id, lane, REDIAL_DELAY);
+        self.schedule_dial(process, peer_id, kind, REDIAL_DELAY);
     }
 
-    fn establish_connection(&mut self, processes: [ProcessKey; 2], lane: Lane) {
+    fn establish_connection(&mut self, processes: [ProcessKey; 2], kind: ConnectionKind) {
         self.links.connection_count += 1;
         let link_id = LinkId(self.links.connection_count);
         let sides = processes.map(|process| Side { process, is_open: true, incoming_packets: VecDeque::new() });
-        self.links.connections.insert(link_id, Connection { lane, sides });
+        self.links.connections.insert(link_id, Connection { kind, sides });
         for [process, peer] in [processes, [processes[1], processes[0]]] {
             let Some(remote) = self.find_process(peer).map(|running| running.process_id) else { continue };
             let Some(running) = self.find_process(process) else { continue };
-            if let Some(replaced_id) = running.connection_ids.insert((peer.node_id, lane), link_id) {
+            if let Some(replaced_id) = running.connection_ids.insert((peer.node_id, kind), link_id) {
                 self.close_connection(process.node_id, replaced_id);
             }
             let (node_id, storage_id) = (remote.replica_id.node_id, remote.replica_id.storage_id);
             self.deliver_input(
                 process,
-                Input::LinkEstablished { link_id, node_id, lane, storage_id, boot_id: remote.boot_id },
+                Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id: remote.boot_id },
             );
         }
     }
@@ -160,7 +160,7 @@ impl Simulation {
     /// Closes the side of `node_id`, which loses any suffix of its unsent frames, and dials again.
     pub(crate) fn close_connection(&mut self, node_id: u32, connection_id: ConnectionId) {
         let Some(connection) = self.links.connections.get_mut(&connection_id) else { return };
-        let (side, lane) = (connection.get_side_index(node_id), connection.lane);
+        let (side, kind) = (connection.get_side_index(node_id), connection.kind);
         if !std::mem::replace(&mut connection.sides[side].is_open, false) {
             return;
         }
@@ -173,10 +173,10 @@ impl Simulation {
             self.send_packet(connection_id, 1 - side, None);
         }
         if let Some(running) = self.find_process(process)
-            && running.connection_ids.get(&(peer_id, lane)) == Some(&connection_id)
+            && running.connection_ids.get(&(peer_id, kind)) == Some(&connection_id)
         {
-            running.connection_ids.remove(&(peer_id, lane));
-            self.schedule_dial(process, peer_id, lane, Duration::ZERO);
+            running.connection_ids.remove(&(peer_id, kind));
+            self.schedule_dial(process, peer_id, kind, Duration::ZERO);
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 use rand::Rng;
 use twinlog_consensus::{BootId, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
-use twinlog_shard::{Input, Lane, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
+use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
@@ -94,8 +94,8 @@ pub(crate) struct Process {
     pub process_id: ProcessId,
     pub shard: Shard,
     pub peer_ids: Vec<NodeId>,
-    pub connection_ids: BTreeMap<(u32, Lane), ConnectionId>,
-    pub pending_dials: BTreeSet<(u32, Lane)>,
+    pub connection_ids: BTreeMap<(u32, ConnectionKind), ConnectionId>,
+    pub pending_dials: BTreeSet<(u32, ConnectionKind)>,
     pub contact: Contact,
     /// The calls that are in the inbox, by call ID.
     pub queued_calls: BTreeMap<u64, OperationId>,
@@ -193,7 +193,7 @@ impl Simulation {
         };
         let node = &mut self.nodes[node_id as usize];
         if node.is_undetectably_old && disk_status == DiskStatus::Unverified {
-            disk_status = DiskStatus::Old;
+            disk_status = DiskStatus::RolledBack;
         }
         tracing::info!(time = ?self.now, node_id, ?disk_status, metadata_version, "a process starts");
         node.start_count += 1;
@@ -360,7 +360,7 @@ impl Simulation {
             }
         }
         self.update_damaged_groups(key.node_id);
-        self.observe_record_keeper(key.node_id)
+        self.observe_counter_writer(key.node_id)
     }
 
     fn perform_output(&mut self, key: ProcessKey, output: Output) -> Result<(), Violation> {
@@ -370,8 +370,10 @@ impl Simulation {
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
             Output::SetPeers(peer_ids) => {
                 process.peer_ids.clone_from(&peer_ids);
-                for (peer_id, lane) in peer_ids.iter().flat_map(|id| [(id.0, Lane::Replication), (id.0, Lane::Bulk)]) {
-                    self.schedule_dial(key, peer_id, lane, Duration::ZERO);
+                for (peer_id, kind) in
+                    peer_ids.iter().flat_map(|id| [(id.0, ConnectionKind::Replication), (id.0, ConnectionKind::Bulk)])
+                {
+                    self.schedule_dial(key, peer_id, kind, Duration::ZERO);
                 }
             }
             Output::SendFrame { link_id, frame } => {
@@ -385,8 +387,8 @@ impl Simulation {
             }
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
             Output::StorageJob(job) => self.start_job(key, job),
-            Output::RegisterBatch { batch, ticket } => self.send_store_call(key, StoreCall::Batch(batch, ticket)),
-            Output::RecordCall { ticket, request } => self.send_store_call(key, StoreCall::Record(ticket, request)),
+            Output::RegisterBatch { batch, call_id } => self.send_store_call(key, StoreCall::Batch(batch, call_id)),
+            Output::RecordCall { call_id, request } => self.send_store_call(key, StoreCall::Record(call_id, request)),
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
             Output::RefreshMetadata => self.refresh_metadata(node_id),
             Output::RecordGenerations(generations) => self.record_generations(node_id, &generations),

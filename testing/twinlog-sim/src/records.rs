@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_consensus::{
-    InactiveReason, NodeId, RecordKeeper, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId, StoreId,
-    VersionedRecord,
+    CounterWriter, InactiveReason, NodeId, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId,
+    StoreId, VersionedRecord,
 };
 use twinlog_storage::DiskImage;
 
@@ -77,8 +77,8 @@ impl RecordProgress {
 
 impl Simulation {
     /// Returns the state of R17 on a node whose process runs.
-    pub fn get_record_keeper(&self, node_id: u32) -> Option<&RecordKeeper> {
-        Some(self.get_process(node_id)?.shard.get_record_keeper())
+    pub fn get_counter_writer(&self, node_id: u32) -> Option<&CounterWriter> {
+        Some(self.get_process(node_id)?.shard.get_counter_writer())
     }
 
     /// Returns whether the node has a backup, and the store a record that shows that backup to be old.
@@ -94,20 +94,20 @@ impl Simulation {
     }
 
     /// Tracks the record of the node's process, and requires that it raises no false alarm.
-    pub(crate) fn observe_record_keeper(&mut self, node_id: u32) -> Result<(), Violation> {
+    pub(crate) fn observe_counter_writer(&mut self, node_id: u32) -> Result<(), Violation> {
         let node = &mut self.nodes[node_id as usize];
         let Some(shard) = node.process.as_ref().map(|process| &process.shard) else { return Ok(()) };
-        let (keeper, storage) = (shard.get_record_keeper(), shard.get_storage());
+        let (writer, storage) = (shard.get_counter_writer(), shard.get_storage());
         let progress = &mut node.record_progress;
-        progress.highest_counter = progress.highest_counter.max(keeper.get_highest_counter());
+        progress.highest_counter = progress.highest_counter.max(writer.get_highest_counter());
         if storage.get_durable_sequence() == storage.get_last_sequence() {
-            progress.confirmed = Some((keeper.get_key(), keeper.get_confirmed_counter()));
+            progress.confirmed = Some((writer.get_key(), writer.get_confirmed_counter()));
         }
-        if let Some(loss) = keeper.get_store_loss() {
+        if let Some(loss) = writer.get_store_loss() {
             require!(self.store.loss_count > 0, Stability, "node {node_id} raises a false alarm: {loss}");
         }
         if let Some(reason @ (InactiveReason::Superseded { .. } | InactiveReason::Duplicate)) =
-            keeper.get_inactive_reason()
+            writer.get_inactive_reason()
         {
             let has_cause = node.backup.is_some() || node.is_corrupted;
             require!(has_cause, Stability, "node {node_id} raises a false alarm: {reason}");

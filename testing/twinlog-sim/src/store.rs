@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinlog_consensus::{
-    Generation, NodeId, RecordRequest, RecordTicket, Register, RegisterReply, RegisterRequest, RegisterVersion,
+    CounterCallId, Generation, NodeId, RecordRequest, Register, RegisterReply, RegisterRequest, RegisterVersion,
     ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
@@ -55,18 +55,20 @@ pub(crate) struct StoreRequest {
 }
 
 pub(crate) enum StoreCall {
-    Batch(RegisterBatch, RecordTicket),
-    Record(RecordTicket, RecordRequest),
+    Batch(RegisterBatch, CounterCallId),
+    Record(CounterCallId, RecordRequest),
     Probe(ProbeId),
 }
 
 impl StoreCall {
     fn create_failure(&self) -> Input {
         match *self {
-            Self::Batch(RegisterBatch { id, .. }, ticket) => {
-                Input::RegisterBatchCompleted { result: BatchResult { id, replies: Vec::new() }, ticket, reading: None }
-            }
-            Self::Record(ticket, _) => Input::RecordCallCompleted { ticket, reading: None },
+            Self::Batch(RegisterBatch { id, .. }, call_id) => Input::RegisterBatchCompleted {
+                result: BatchResult { id, replies: Vec::new() },
+                call_id,
+                reading: None,
+            },
+            Self::Record(call_id, _) => Input::RecordCallCompleted { call_id, reading: None },
             Self::Probe(probe_id) => Input::ProbeCompleted { probe_id, is_answered: false },
         }
     }
@@ -185,19 +187,20 @@ impl Simulation {
                 self.statistics.add_count("witness_probes", 1);
                 Input::ProbeCompleted { probe_id, is_answered: true }
             }
-            StoreCall::Batch(RegisterBatch { id, calls }, ticket) => {
+            StoreCall::Batch(RegisterBatch { id, calls }, call_id) => {
                 let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {
                     self.execute_register_request(group_id.0 as usize, request)
                 };
                 let result = BatchResult { id, replies: calls.into_iter().map(execute_call).collect() };
-                let reading = Some(self.store.contents.records.read_record(ticket.key));
-                Input::RegisterBatchCompleted { result, ticket, reading }
+                let reading = Some(self.store.contents.records.read_record(call_id.key));
+                Input::RegisterBatchCompleted { result, call_id, reading }
             }
-            StoreCall::Record(ticket, request) => {
+            StoreCall::Record(call_id, request) => {
                 self.statistics.add_count("witness_record_calls", 1);
                 let records = &mut self.store.contents.records;
-                let is_answered = records.execute_request(ticket.key, request) || self.config.returns_conflicting_value;
-                Input::RecordCallCompleted { ticket, reading: is_answered.then(|| records.read_record(ticket.key)) }
+                let is_answered =
+                    records.execute_request(call_id.key, request) || self.config.returns_conflicting_value;
+                Input::RecordCallCompleted { call_id, reading: is_answered.then(|| records.read_record(call_id.key)) }
             }
         }
     }

@@ -76,7 +76,7 @@ impl RestartMarker {
         }
         let is_same_service = contents.service_id.is_some() && contents.service_id == self.service_id.get().copied();
         if is_same_service && self.version.write_count < contents.version.write_count {
-            return DirectoryState::Old;
+            return DirectoryState::RolledBack;
         }
         DirectoryState::Unverified
     }

@@ -13,7 +13,7 @@ mod rule;
 
 pub use marker::{DirectoryVersion, MarkerContents, RestartMarker};
 pub use monitor::PeerMonitor;
-pub use rule::{Admission, Obstacle};
+pub use rule::{Admission, BlockedReason};
 
 use crate::{
     PROCESS_COUNT,
@@ -26,7 +26,7 @@ pub enum DirectoryState {
     /// It has never been admitted with this directory.
     Empty,
     /// The restart marker names a later write.
-    Old,
+    RolledBack,
     /// The restart marker proves nothing: the machine has rebooted, or `addresses` has changed.
     Unverified,
     /// The restart marker names the directory's last write.

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    Admission, DirectoryState, Obstacle, ProcessDetails, ProcessReport,
+    Admission, BlockedReason, DirectoryState, ProcessDetails, ProcessReport,
     rule::{Reports, check_directories, check_same_service, decide_admission},
 };
 use crate::{
@@ -155,7 +155,7 @@ impl PeerMonitor {
     }
 
     /// Returns what keeps this process from being admitted, or else what keeps the others from it.
-    pub fn find_obstacle(&self) -> Option<Obstacle> {
+    pub fn find_blocked_reason(&self) -> Option<BlockedReason> {
         let (own, reports) = self.collect_reports();
         if own.get_directory_state() == DirectoryState::Admitted {
             return check_directories(&reports).err();
@@ -192,7 +192,7 @@ impl PeerMonitor {
         let report = self.state.borrow().last_reports[index];
         if report.and_then(|report| report.get_boot_id()) != sender_boot_id {
             self.poll_requests[index].notify_one();
-            return Err(Obstacle::NotRecognized { index, observer_index: self.index }.to_string());
+            return Err(BlockedReason::NotRecognized { index, observer_index: self.index }.to_string());
         }
         let Some(report) = report else { return Ok(()) };
         check_same_service((self.index, &self.get_own_report()), (index, &report)).map_err(|error| error.to_string())

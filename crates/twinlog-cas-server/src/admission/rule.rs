@@ -31,7 +31,7 @@ pub struct Admission {
 
 /// Why a process is not admitted. Each message is complete, because clients see it too.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Obstacle {
+pub enum BlockedReason {
     #[error(
         "the store is lost, and refuses to serve: {}, so acknowledged writes may be missing. Start these processes \
          on their latest directories, or else start all three on empty directories and run \
@@ -63,7 +63,7 @@ fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
     let describe_directory = |(index, state): &(usize, DirectoryState)| {
         let description = match state {
             DirectoryState::Empty => "has an empty data directory",
-            DirectoryState::Old => "has an old copy of its data directory",
+            DirectoryState::RolledBack => "has an old copy of its data directory",
             DirectoryState::Unverified => "has no restart marker for its data directory and addresses",
             DirectoryState::Current | DirectoryState::Admitted => "has its current data directory",
         };
@@ -73,7 +73,7 @@ fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
 }
 
 /// Decides on the process `index`, whose own report is `reports[index]`.
-pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) -> Result<Admission, Obstacle> {
+pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) -> Result<Admission, BlockedReason> {
     let other_indexes = (0..PROCESS_COUNT).filter(|other_index| *other_index != index);
     let checks = other_indexes.map(|other_index| check_peer(index, own, other_index, reports));
     let directory = own.get_directory_state();
@@ -83,8 +83,8 @@ pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) ->
         // The directory needs no confirmation, but a copy of the whole machine would say the same.
         let checks: Vec<_> = checks.collect();
         sources.extend(checks.iter().flatten());
-        if let [Err(obstacle), Err(_)] = &checks[..] {
-            return Err(obstacle.clone());
+        if let [Err(blocked_reason), Err(_)] = &checks[..] {
+            return Err(blocked_reason.clone());
         }
     } else {
         check_directories(reports)?;
@@ -108,14 +108,14 @@ pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) ->
 }
 
 /// Fails if the directories of the processes that answer cannot belong to one intact service.
-pub fn check_directories(reports: &Reports) -> Result<(), Obstacle> {
+pub fn check_directories(reports: &Reports) -> Result<(), BlockedReason> {
     let list_reports = || reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?)));
     let lost_directories: Vec<_> = list_reports()
         .map(|(index, report)| (index, report.get_directory_state()))
-        .filter(|(_, state)| matches!(state, DirectoryState::Empty | DirectoryState::Old))
+        .filter(|(_, state)| matches!(state, DirectoryState::Empty | DirectoryState::RolledBack))
         .collect();
     if lost_directories.len() >= 2 && list_reports().any(|(_, report)| has_had_leader(report)) {
-        return Err(Obstacle::LostDirectories(lost_directories));
+        return Err(BlockedReason::LostDirectories(lost_directories));
     }
     for (index, report) in list_reports() {
         list_reports().try_for_each(|other| check_same_service((index, report), other))?;
@@ -123,10 +123,13 @@ pub fn check_directories(reports: &Reports) -> Result<(), Obstacle> {
     Ok(())
 }
 
-pub fn check_same_service(first: (usize, &ProcessReport), second: (usize, &ProcessReport)) -> Result<(), Obstacle> {
+pub fn check_same_service(
+    first: (usize, &ProcessReport),
+    second: (usize, &ProcessReport),
+) -> Result<(), BlockedReason> {
     match (first.1.get_service_id(), second.1.get_service_id()) {
         (Some(first_id), Some(second_id)) if first_id != second_id => {
-            Err(Obstacle::DifferentServices { indexes: [first.0, second.0], service_ids: [first_id, second_id] })
+            Err(BlockedReason::DifferentServices { indexes: [first.0, second.0], service_ids: [first_id, second_id] })
         }
         _ => Ok(()),
     }
@@ -143,8 +146,8 @@ fn check_peer(
     own: &ProcessReport,
     other_index: usize,
     reports: &Reports,
-) -> Result<ProcessReport, Obstacle> {
-    let report = reports[other_index].clone().map_err(|cause| Obstacle::NoReport {
+) -> Result<ProcessReport, BlockedReason> {
+    let report = reports[other_index].clone().map_err(|cause| BlockedReason::NoReport {
         index,
         directory: own.get_directory_state(),
         other_index,
@@ -152,19 +155,19 @@ fn check_peer(
     })?;
     check_same_service((index, own), (other_index, &report))?;
     if report.details.is_some_and(|details| details.known_boot_ids[index] != own.get_boot_id()) {
-        return Err(Obstacle::NotRecognized { index, observer_index: other_index });
+        return Err(BlockedReason::NotRecognized { index, observer_index: other_index });
     }
     Ok(report)
 }
 
 /// Fails if two processes take different processes for one member. Each could form a majority with its own.
-fn check_admitted_processes(reports: &Reports) -> Result<(), Obstacle> {
+fn check_admitted_processes(reports: &Reports) -> Result<(), BlockedReason> {
     let list_details =
         || reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?.details?)));
     for (index, details) in list_details().filter(|(_, details)| details.directory == DirectoryState::Admitted) {
         for (observer_index, observer) in list_details() {
             if observer.known_boot_ids[index].is_some_and(|boot_id| boot_id != details.boot_id) {
-                return Err(Obstacle::NotRecognized { index, observer_index });
+                return Err(BlockedReason::NotRecognized { index, observer_index });
             }
         }
     }
@@ -202,7 +205,7 @@ mod tests {
         reports[index].as_mut().unwrap().details.as_mut().unwrap()
     }
 
-    fn decide_on_first(reports: &Reports) -> Result<Admission, Obstacle> {
+    fn decide_on_first(reports: &Reports) -> Result<Admission, BlockedReason> {
         decide_admission(0, reports[0].as_ref().unwrap(), reports)
     }
 
@@ -223,7 +226,7 @@ mod tests {
         let decide =
             |last_index| decide_on_first(&create_reports([(Empty, None), (Empty, None), (Admitted, Some(last_index))]));
         assert!(decide(0).unwrap().is_new_service);
-        assert_eq!(decide(1), Err(Obstacle::LostDirectories(vec![(0, Empty), (1, Empty)])));
+        assert_eq!(decide(1), Err(BlockedReason::LostDirectories(vec![(0, Empty), (1, Empty)])));
     }
 
     #[test]
@@ -232,6 +235,6 @@ mod tests {
         let mut reports = create_reports([(Unverified, Some(3)), (Admitted, Some(3)), (Admitted, Some(3))]);
         assert!(decide_on_first(&reports).is_ok());
         get_details(&mut reports, 1).known_boot_ids[2] = Some(7);
-        assert_eq!(decide_on_first(&reports), Err(Obstacle::NotRecognized { index: 2, observer_index: 1 }));
+        assert_eq!(decide_on_first(&reports), Err(BlockedReason::NotRecognized { index: 2, observer_index: 1 }));
     }
 }

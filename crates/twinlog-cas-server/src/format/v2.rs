@@ -88,7 +88,7 @@ impl Versioned for ProcessDetails {
 #[derive(Serialize, Deserialize)]
 pub enum DirectoryStateV2 {
     Empty,
-    Old,
+    RolledBack,
     Unverified,
     Current,
     Admitted,
@@ -100,7 +100,7 @@ impl Versioned for DirectoryState {
     fn to_encoded(&self) -> DirectoryStateV2 {
         match self {
             Self::Empty => DirectoryStateV2::Empty,
-            Self::Old => DirectoryStateV2::Old,
+            Self::RolledBack => DirectoryStateV2::RolledBack,
             Self::Unverified => DirectoryStateV2::Unverified,
             Self::Current => DirectoryStateV2::Current,
             Self::Admitted => DirectoryStateV2::Admitted,
@@ -110,7 +110,7 @@ impl Versioned for DirectoryState {
     fn from_encoded(encoded: DirectoryStateV2) -> Self {
         match encoded {
             DirectoryStateV2::Empty => Self::Empty,
-            DirectoryStateV2::Old => Self::Old,
+            DirectoryStateV2::RolledBack => Self::RolledBack,
             DirectoryStateV2::Unverified => Self::Unverified,
             DirectoryStateV2::Current => Self::Current,
             DirectoryStateV2::Admitted => Self::Admitted,

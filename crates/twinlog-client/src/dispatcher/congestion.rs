@@ -77,7 +77,7 @@ impl Congestion {
         self.progress_time_ms.saturating_sub(self.backlog_start_ms)
     }
 
-    fn has_room(&self) -> bool {
+    fn has_capacity(&self) -> bool {
         self.scaled_window.is_none_or(|window| self.outstanding_count < window / SUCCESSES_PER_GROWTH)
     }
 }
@@ -88,7 +88,7 @@ impl Dispatcher {
         let state = &mut self.groups[group as usize];
         let node_id = state.target_node_id;
         let congestion = &mut self.links.entry(node_id).or_default().congestion;
-        if congestion.has_room() && (has_turn || congestion.blocked_groups.is_empty()) {
+        if congestion.has_capacity() && (has_turn || congestion.blocked_groups.is_empty()) {
             return true;
         }
         if state.blocking_node_id.replace(node_id) != Some(node_id) {
@@ -105,7 +105,7 @@ impl Dispatcher {
 
     /// Gives turns to the groups that wait for `node_id`, while its window has room.
     pub(super) fn resume_blocked_groups(&mut self, node_id: u32) {
-        while let Some(link) = self.links.get_mut(&node_id).filter(|link| link.congestion.has_room())
+        while let Some(link) = self.links.get_mut(&node_id).filter(|link| link.congestion.has_capacity())
             && let Some(group) = link.congestion.blocked_groups.pop_front()
         {
             if self.groups[group as usize].blocking_node_id.take_if(|id| *id == node_id).is_some() {

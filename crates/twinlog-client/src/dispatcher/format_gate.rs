@@ -21,7 +21,7 @@ pub(super) struct HeldCall {
 
 /// Identifies the calls that were held before a refresh of the metadata began.
 #[derive(Clone, Copy)]
-pub struct RefreshTicket(Option<CallId>);
+pub struct RefreshId(Option<CallId>);
 
 impl Dispatcher {
     /// Like [`Self::submit`], for a driver that calls [`Self::begin_refresh`] and [`Self::finish_refresh`].
@@ -40,15 +40,15 @@ impl Dispatcher {
         }
     }
 
-    pub fn begin_refresh(&self) -> RefreshTicket {
-        RefreshTicket(self.held_calls.back().map(|call| call.id))
+    pub fn begin_refresh(&self) -> RefreshId {
+        RefreshId(self.held_calls.back().map(|call| call.id))
     }
 
-    /// Ends the wait of the calls of `ticket`, whether or not the refresh has succeeded.
-    pub fn finish_refresh(&mut self, ticket: RefreshTicket) {
+    /// Ends the wait of the calls of `refresh_id`, whether or not the refresh has succeeded.
+    pub fn finish_refresh(&mut self, refresh_id: RefreshId) {
         while let Some(call) = self.held_calls.pop_front() {
             let unsupported_field = self.find_unsupported_field(&call.submission);
-            if unsupported_field.is_some() && Some(call.id) > ticket.0 {
+            if unsupported_field.is_some() && Some(call.id) > refresh_id.0 {
                 self.held_calls.push_front(call);
                 return;
             }
@@ -66,7 +66,7 @@ impl Dispatcher {
 
     /// Ends the wait of the call `id`, and of those before it.
     pub(super) fn expire_held_call(&mut self, id: CallId) {
-        self.finish_refresh(RefreshTicket(Some(id)));
+        self.finish_refresh(RefreshId(Some(id)));
     }
 
     fn find_unsupported_field(&self, submission: &Submission) -> Option<&'static str> {

@@ -67,7 +67,7 @@ async fn request_metadata(network: &Network, address: &str) -> Result<ClusterMet
 pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
     loop {
         driver.metadata_requested.notified().await;
-        let ticket = driver.update_dispatcher(|dispatcher| dispatcher.begin_refresh());
+        let refresh_id = driver.update_dispatcher(|dispatcher| dispatcher.begin_refresh());
         let (metadata, source_node_id) =
             driver.update_dispatcher(|dispatcher| (dispatcher.get_metadata(), dispatcher.take_metadata_source()));
         let mut addresses: Vec<&String> = metadata.nodes.iter().map(|node| &node.client_address).collect();
@@ -79,7 +79,7 @@ pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
             Ok(metadata) => driver.update_dispatcher(|dispatcher| dispatcher.update_metadata(Arc::new(metadata))),
             Err(error) => tracing::debug!(%error, "cannot refresh the cluster metadata"),
         }
-        driver.update_dispatcher(|dispatcher| dispatcher.finish_refresh(ticket));
+        driver.update_dispatcher(|dispatcher| dispatcher.finish_refresh(refresh_id));
         tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
     }
 }

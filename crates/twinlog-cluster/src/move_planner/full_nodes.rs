@@ -32,7 +32,7 @@ impl Planner<'_> {
     }
 
     /// Moves groups off `node_id`, which is short of space, until it has enough for the others.
-    pub(super) fn relieve_node(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
+    pub(super) fn plan_moves_from_node(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
         let mut groups = self.list_largest_groups_first(node_id);
         // The groups that have lost their second copy regain it soonest by moving.
         groups

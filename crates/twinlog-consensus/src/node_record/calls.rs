@@ -1,10 +1,10 @@
-//! When a [`RecordKeeper`] saves a stamp, and when it reads, writes and revokes.
+//! When a [`CounterWriter`] saves a stamp, and when it reads, writes and revokes.
 
 use std::time::Duration;
 
 use super::{
-    NodeRecord, RecordContext, RecordKeeper, RecordOutput, RecordReading, RecordRequest, RecordStamp, RecordTicket,
-    keeper::{MAX_FAILED_CLAIMS, PendingCall, Proposal, Standing},
+    CounterCallId, CounterWriter, NodeRecord, RecordContext, RecordOutput, RecordReading, RecordRequest, RecordStamp,
+    writer::{MAX_FAILED_CLAIMS, PendingCall, Proposal, Standing},
 };
 use crate::MonotonicTime;
 
@@ -17,7 +17,7 @@ const MAX_DOUBLING_COUNT: u8 = 2;
 const MAX_PROPOSED_STAMPS: usize = 64;
 const MAX_DISPLACED_STAMPS: usize = 4;
 
-impl RecordKeeper {
+impl CounterWriter {
     /// Saves the next stamp or makes the next call, if one is due.
     pub fn start_due_work(&mut self, context: &mut RecordContext) {
         if self.call.is_some() {
@@ -41,12 +41,17 @@ impl RecordKeeper {
     }
 
     /// Handles the reply to a [`RecordOutput::Call`], or `None` for its failure. Replies may come late or never.
-    pub fn handle_reply(&mut self, context: &mut RecordContext, ticket: RecordTicket, reading: Option<RecordReading>) {
-        let is_awaited = ticket.key == self.get_key() && self.call.is_some_and(|call| call.sent_at == ticket.sent_at);
+    pub fn handle_reply(
+        &mut self,
+        context: &mut RecordContext,
+        call_id: CounterCallId,
+        reading: Option<RecordReading>,
+    ) {
+        let is_awaited = call_id.key == self.get_key() && self.call.is_some_and(|call| call.sent_at == call_id.sent_at);
         match reading {
             Some(reading) => {
                 self.call.take_if(|_| is_awaited);
-                self.handle_reading(context, ticket, reading);
+                self.handle_reading(context, call_id, reading);
             }
             None if is_awaited => self.fail_call(context.now),
             None => {}
@@ -109,7 +114,7 @@ impl RecordKeeper {
     fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
         let deadline = context.now + MIN_CALL_TIMEOUT * (1 << self.failure_count.min(MAX_DOUBLING_COUNT));
         self.call = Some(PendingCall { sent_at: context.now, deadline, is_read: request == RecordRequest::Read });
-        context.outputs.push(RecordOutput::Call { ticket: self.create_ticket(context.now), request });
+        context.outputs.push(RecordOutput::Call { call_id: self.create_call_id(context.now), request });
     }
 
     fn fail_call(&mut self, now: MonotonicTime) {

@@ -1,16 +1,16 @@
 //! The record of a node's disk in the witness store (R17), and the calls that a node makes on it.
 //!
 //! The record shows a disk that is older than it looks, a second process that runs as the node, and a store that
-//! has gone back in time. [`RecordKeeper`] is the rule.
+//! has gone back in time. [`CounterWriter`] is the rule.
 
 mod calls;
 mod format;
-mod keeper;
 mod verdict;
+mod writer;
 
 use std::time::Duration;
 
-pub use self::keeper::RecordKeeper;
+pub use self::writer::CounterWriter;
 use crate::{BootId, MonotonicTime, ProcessId, RegisterVersion, ReplicaId, StoreId};
 
 /// Identifies one write of a record. The counter orders the writes, and the nonce tells those of two copies apart.
@@ -55,7 +55,7 @@ pub struct RecordKey {
 
 /// What the node knew when it sent a request. The caller returns it unchanged with the reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RecordTicket {
+pub struct CounterCallId {
     pub key: RecordKey,
     /// The newest stamp that the store had shown.
     newest_stamp: RecordStamp,
@@ -102,11 +102,11 @@ pub enum RegisterTrust {
 
 /// What a record that this disk did not write says about the disk, in increasing order of severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum DiskVerdict {
+pub enum DiskCheckResult {
     /// The disk was current until an outdated copy of it took over.
     Displaced,
     /// A newer copy of the disk has run.
-    Old,
+    RolledBack,
 }
 
 /// Why the node treats the store as lost (R13).
@@ -141,7 +141,7 @@ pub enum InactiveReason {
     Duplicate,
 }
 
-/// The settings of a [`RecordKeeper`]. No safety rule depends on a period, but the periods bound what goes undetected.
+/// The settings of a [`CounterWriter`]. No safety rule depends on a period, but the periods bound what goes undetected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecordConfig {
     pub process_id: ProcessId,
@@ -154,7 +154,7 @@ pub struct RecordConfig {
     pub single_copy_period: Duration,
 }
 
-/// The clocks and the entropy for one call of a [`RecordKeeper`], and its outputs.
+/// The clocks and the entropy for one call of a [`CounterWriter`], and its outputs.
 pub struct RecordContext<'a> {
     pub now: MonotonicTime,
     pub unix_ms: u64,
@@ -166,12 +166,12 @@ pub struct RecordContext<'a> {
 /// What the caller must do, in this order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RecordOutput {
-    /// Append the state to the WAL, and call [`RecordKeeper::handle_saves_durable`] once every save is durable.
+    /// Append the state to the WAL, and call [`CounterWriter::handle_saves_durable`] once every save is durable.
     Save(RecordState),
     Call {
-        ticket: RecordTicket,
+        call_id: CounterCallId,
         request: RecordRequest,
     },
-    /// Pass the verdict to [`crate::Replica::distrust_disk`] of every replica. Their writes precede later saves.
-    DistrustDisk(DiskVerdict),
+    /// Pass the verdict to [`crate::Replica::invalidate_disk`] of every replica. Their writes precede later saves.
+    InvalidateDisk(DiskCheckResult),
 }

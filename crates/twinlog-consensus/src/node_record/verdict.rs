@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    DiskVerdict, NodeRecord, RecordContext, RecordKeeper, RecordOutput, RecordReading, RecordStamp, RecordTicket,
-    RegisterTrust, StoreLoss, VersionedRecord, keeper::Standing,
+    CounterCallId, CounterWriter, DiskCheckResult, NodeRecord, RecordContext, RecordOutput, RecordReading, RecordStamp,
+    RegisterTrust, StoreLoss, VersionedRecord, writer::Standing,
 };
 use crate::MonotonicTime;
 
@@ -17,24 +17,24 @@ const TAKEOVER_PERIOD_COUNT: u32 = 3;
 /// One change of another copy's record can be a late write of a process that has ended. Two cannot.
 const LIVE_CHANGE_COUNT: u8 = 2;
 
-impl RecordKeeper {
+impl CounterWriter {
     /// Handles a reading, and returns how to treat the register replies that came with it.
     pub fn handle_reading(
         &mut self,
         context: &mut RecordContext,
-        ticket: RecordTicket,
+        call_id: CounterCallId,
         reading: RecordReading,
     ) -> RegisterTrust {
-        if ticket.key != self.get_key() {
+        if call_id.key != self.get_key() {
             return RegisterTrust::Unknown;
         }
-        self.resumed_at.take_if(|resumed_at| ticket.sent_at >= *resumed_at);
+        self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
         let (stamp, previous_counter) = match &reading.stored {
             Some(stored) => (stored.record.stamp, stored.record.previous_counter),
             None => (RecordStamp::default(), 0),
         };
         if !reading.has_identity {
-            self.store_loss = Some(StoreLoss::IdentityMissing { store_id: ticket.key.store_id });
+            self.store_loss = Some(StoreLoss::IdentityMissing { store_id: call_id.key.store_id });
             self.next_read_at = context.now + self.config.period;
             return RegisterTrust::StoreLost;
         }
@@ -42,7 +42,7 @@ impl RecordKeeper {
         if self.is_revocation_due() {
             return RegisterTrust::StoreLost;
         }
-        if let Some(expected_counter) = self.find_lost_counter(ticket, stamp, previous_counter) {
+        if let Some(expected_counter) = self.find_lost_counter(call_id, stamp, previous_counter) {
             self.store_loss = Some(StoreLoss::RolledBack { stored_counter: stamp.counter, expected_counter });
             self.next_read_at = context.now;
             return RegisterTrust::StoreLost;
@@ -54,7 +54,7 @@ impl RecordKeeper {
         }
         let is_trusted = match self.standing {
             Standing::Claimed { first_counter } if is_overtaken => {
-                stamp == ticket.newest_stamp && stamp.counter >= first_counter
+                stamp == call_id.newest_stamp && stamp.counter >= first_counter
             }
             _ => self.is_claim_settled() && !is_overtaken,
         };
@@ -66,9 +66,9 @@ impl RecordKeeper {
     }
 
     /// Returns a counter that the store has shown, and that is not in the history of its value with `stamp`.
-    fn find_lost_counter(&self, ticket: RecordTicket, stamp: RecordStamp, previous_counter: u64) -> Option<u64> {
-        if stamp.counter < ticket.newest_stamp.counter {
-            return Some(ticket.newest_stamp.counter);
+    fn find_lost_counter(&self, call_id: CounterCallId, stamp: RecordStamp, previous_counter: u64) -> Option<u64> {
+        if stamp.counter < call_id.newest_stamp.counter {
+            return Some(call_id.newest_stamp.counter);
         }
         // A late write can land on the restored value. It has then skipped the lost counter, or has used it again.
         let newest = self.get_newest_stamp();
@@ -128,7 +128,7 @@ impl RecordKeeper {
 
     fn handle_foreign_record(&mut self, context: &mut RecordContext, record: &NodeRecord, has_changed: bool) {
         let is_displaced = record.displaced_stamps.iter().any(|stamp| self.is_own_stamp(*stamp));
-        let verdict = if is_displaced { DiskVerdict::Displaced } else { DiskVerdict::Old };
+        let verdict = if is_displaced { DiskCheckResult::Displaced } else { DiskCheckResult::RolledBack };
         let (previous_verdict, change_count) = match self.standing {
             Standing::Duplicate => return,
             Standing::Superseded { .. } if !has_changed => return,
@@ -136,14 +136,14 @@ impl RecordKeeper {
             _ => (None, 0),
         };
         if Some(verdict) > previous_verdict {
-            context.outputs.push(RecordOutput::DistrustDisk(verdict));
+            context.outputs.push(RecordOutput::InvalidateDisk(verdict));
         }
         let verdict = verdict.max(previous_verdict.unwrap_or(verdict));
         self.proposal = None;
         // A full disk has ended the periodic writes, and a takeover needs one.
         self.next_write_at = self.next_write_at.min(context.now + self.config.period);
         // A displaced disk may hold the only copy of some writes, so it returns by itself once the other copy ends.
-        self.standing = if verdict == DiskVerdict::Old && change_count >= LIVE_CHANGE_COUNT {
+        self.standing = if verdict == DiskCheckResult::RolledBack && change_count >= LIVE_CHANGE_COUNT {
             Standing::Duplicate
         } else {
             let takeover_at = if record.is_stopped { context.now } else { self.get_takeover_time(context) };

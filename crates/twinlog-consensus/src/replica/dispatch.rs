@@ -7,7 +7,7 @@ impl Replica {
     /// Handles a message. `sender` is the process at the other end of the link.
     pub fn handle_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
         let is_current = message.term == self.hard_state.term && message.generation == self.hard_state.generation;
-        let is_routine = is_current && self.is_settled();
+        let is_routine = is_current && self.is_converged();
         match message.body {
             MessageBody::Acknowledge(acknowledgement) if is_routine => {
                 self.handle_acknowledgement(context, sender, acknowledgement);

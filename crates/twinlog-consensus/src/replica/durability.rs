@@ -112,7 +112,7 @@ impl Replica {
                 replica.send_acknowledgement(context);
             }
         };
-        if self.is_settled() { handler(self, context) } else { self.process_input(context, handler) }
+        if self.is_converged() { handler(self, context) } else { self.process_input(context, handler) }
     }
 
     /// Returns whether some write has not been reported durable.

@@ -7,7 +7,7 @@ use crate::{
     Ballot, BootId, Context, MessageBody, Register, ReplicaId, ReplicationSet, Term, Verification, Vote, VoteDecision,
 };
 
-/// A rival needs a vote, a flush and a fence before the register shows that it has won.
+/// A competitor needs a vote, a flush and a fence before the register shows that it has won.
 const RIVAL_ROUND_TRIP_COUNT: u32 = 3;
 const MIN_RIVAL_DELAY: Duration = Duration::from_millis(50);
 /// A peer that answers needs no store to win. If it does vote there, the next read prolongs the wait.
@@ -104,7 +104,7 @@ impl Replica {
         !self.is_leader()
             && !self.is_suspended()
             && self.is_member()
-            && self.hard_state.verification != Verification::Old
+            && self.hard_state.verification != Verification::RolledBack
     }
 
     /// Lets a campaign go on at the witness, starting with a read.
@@ -184,23 +184,25 @@ impl Replica {
     fn handle_refusal(&mut self, context: &mut Context, decision: VoteDecision) {
         match decision {
             VoteDecision::Leading => {}
-            VoteDecision::Contested => self.yield_to_rival(context, get_rival_delay(context).min(MAX_PEER_RIVAL_DELAY)),
+            VoteDecision::Contested => {
+                self.yield_to_competitor(context, get_competitor_delay(context).min(MAX_PEER_RIVAL_DELAY))
+            }
             // A granted vote gets here if R10.3 forbids its use.
             VoteDecision::Unable | VoteDecision::Granted => self.enable_witness_vote(),
         }
     }
 
-    fn yield_to_rival(&mut self, context: &mut Context, rival_delay: Duration) {
+    fn yield_to_competitor(&mut self, context: &mut Context, competitor_delay: Duration) {
         let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.phase != Phase::Contested) else {
             return;
         };
         campaign.phase = Phase::Contested;
-        let delay = rival_delay.max(MIN_RIVAL_DELAY * (1 << campaign.contest_count));
+        let delay = competitor_delay.max(MIN_RIVAL_DELAY * (1 << campaign.contest_count));
         campaign.contest_count = MAX_CONTEST_DOUBLINGS.min(campaign.contest_count + 1);
         self.back_off(context, delay);
     }
 
-    /// The rival has not won by the deadline, so the campaign asks both the peer and the witness.
+    /// The competitor has not won by the deadline, so the campaign asks both the peer and the witness.
     pub(super) fn retry_contested_campaign(&mut self, context: &mut Context) {
         if let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.phase == Phase::Contested) {
             campaign.phase = Phase::PreVote;
@@ -210,12 +212,12 @@ impl Replica {
     }
 
     /// Backs off once for each witness vote of another replica whose entries have not arrived yet (R6).
-    pub(super) fn back_off_for_rival(&mut self, context: &mut Context, register: &Register) {
-        let is_rival_vote = register.voted_for.is_some_and(|vote| vote.replica_id != self.get_replica_id());
-        let known_term = self.witness.rival_term.max(self.log.get_last_position().epoch.term);
-        if is_rival_vote && register.term > known_term && self.may_take_witness_vote(register) {
-            self.witness.rival_term = register.term;
-            self.back_off(context, get_rival_delay(context));
+    pub(super) fn back_off_for_competitor(&mut self, context: &mut Context, register: &Register) {
+        let is_competitor_vote = register.voted_for.is_some_and(|vote| vote.replica_id != self.get_replica_id());
+        let known_term = self.witness.competitor_term.max(self.log.get_last_position().epoch.term);
+        if is_competitor_vote && register.term > known_term && self.may_take_witness_vote(register) {
+            self.witness.competitor_term = register.term;
+            self.back_off(context, get_competitor_delay(context));
         }
     }
 
@@ -260,7 +262,7 @@ impl Replica {
         } else if phase != Phase::Vote {
             self.start_election(context);
         } else if register.term == self.hard_state.term && register.voted_for.is_some() {
-            self.yield_to_rival(context, get_rival_delay(context));
+            self.yield_to_competitor(context, get_competitor_delay(context));
         } else if self.disk.is_hard_state_durable() {
             let voted = Register { term: self.hard_state.term, voted_for: Some(self.get_own_vote()), ..*register };
             self.write_register(context, voted, false);
@@ -304,6 +306,6 @@ impl Replica {
     }
 }
 
-fn get_rival_delay(context: &Context) -> Duration {
+fn get_competitor_delay(context: &Context) -> Duration {
     context.witness_round_trip.saturating_mul(RIVAL_ROUND_TRIP_COUNT).max(MIN_RIVAL_DELAY)
 }

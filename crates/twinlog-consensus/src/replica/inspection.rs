@@ -140,7 +140,7 @@ impl Replica {
                 Some(BlockedReason::InvalidRegister(error))
             }
             _ if self.must_read_register() => Some(BlockedReason::RegisterNotRead),
-            _ if self.hard_state.verification == Verification::Old => Some(BlockedReason::Old),
+            _ if self.hard_state.verification == Verification::RolledBack => Some(BlockedReason::RolledBack),
             (_, Some(register)) if is_refused && !register.admits_candidate(self.get_replica_id(), last_epoch) => {
                 Some(BlockedReason::Fenced { last_epoch: register.last_epoch })
             }

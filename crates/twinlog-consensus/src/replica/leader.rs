@@ -75,7 +75,7 @@ impl Leadership {
     }
 
     /// Returns whether no register call or transfer waits for a flush or an acknowledgement.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_converged(&self) -> bool {
         (self.is_register_paired || self.mode == CommitMode::Solo) && self.transfer.is_none()
     }
 

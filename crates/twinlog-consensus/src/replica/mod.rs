@@ -116,9 +116,9 @@ impl Replica {
     }
 
     /// Returns whether flushes and replication messages can only move indexes, so that they may skip `process_input`.
-    fn is_settled(&self) -> bool {
+    fn is_converged(&self) -> bool {
         match &self.leadership {
-            Some(leadership) => leadership.is_settled(),
+            Some(leadership) => leadership.is_converged(),
             None => {
                 self.campaign.is_none()
                     && self.following.leader.is_some()

@@ -1,7 +1,7 @@
 //! The proofs of leadership that reads need (R8).
 
 use super::Replica;
-use crate::{CommitMode, ReadStatus, ReadTicket, RequestError};
+use crate::{CommitMode, ReadRound, ReadStatus, RequestError};
 
 /// A leader's rounds of read confirmation. `confirmed <= started <= requested <= started + 1`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -41,21 +41,21 @@ impl ReadRounds {
 }
 
 impl Replica {
-    /// Registers a read that has just arrived (R8). Check the ticket at once and after each
+    /// Registers a read that has just arrived (R8). Check the round at once and after each
     /// [`crate::Output::ReadsConfirmed`]. All reads before the next `build_append` share one round.
-    pub fn start_read(&mut self) -> Result<ReadTicket, RequestError> {
+    pub fn start_read(&mut self) -> Result<ReadRound, RequestError> {
         let reads = &mut self.leadership.as_mut().ok_or(RequestError::NotLeader)?.reads;
         reads.requested = reads.started + 1;
-        Ok(ReadTicket { term: self.hard_state.term, round: reads.requested })
+        Ok(ReadRound { term: self.hard_state.term, round: reads.requested })
     }
 
-    /// Returns whether the read of `ticket` may be served.
-    pub fn get_read_status(&self, ticket: ReadTicket) -> ReadStatus {
-        let Some(leadership) = self.leadership.as_ref().filter(|_| ticket.term == self.hard_state.term) else {
+    /// Returns whether the read of `read_round` may be served.
+    pub fn get_read_status(&self, read_round: ReadRound) -> ReadStatus {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| read_round.term == self.hard_state.term) else {
             return ReadStatus::Void;
         };
         let has_proof = match leadership.mode {
-            CommitMode::Paired => leadership.reads.confirmed >= ticket.round,
+            CommitMode::Paired => leadership.reads.confirmed >= read_round.round,
             CommitMode::Solo => true,
             CommitMode::Fencing | CommitMode::Moving => false,
         };

@@ -31,7 +31,7 @@ pub(super) struct WitnessState {
     /// The last replica whose message was refused because the register had not been read.
     pub deferred_sender: Option<ReplicaId>,
     /// The highest term of another replica's witness vote for which this one has backed off (R6).
-    pub rival_term: Term,
+    pub competitor_term: Term,
     call: Option<PendingCall>,
     last_sequence: CallSequence,
     failure_count: u32,
@@ -176,7 +176,7 @@ impl Replica {
                 self.adopt_term(context, register.term);
                 self.record_newest_register(context, &register);
                 self.apply_restart_rules(context, &register);
-                self.back_off_for_rival(context, &register);
+                self.back_off_for_competitor(context, &register);
             }
         }
     }

@@ -11,7 +11,7 @@ impl Replica {
     /// this is safe also if the log or the current pair already names its replica ID.
     pub fn new_learner(context: &mut Context, config: ReplicaConfig, generation: Generation, nonce: u64) -> Self {
         let mut replica =
-            Self::new(config, nonce, HardState::new(generation, Verification::Old), LogSummary::default());
+            Self::new(config, nonce, HardState::new(generation, Verification::RolledBack), LogSummary::default());
         replica.save_hard_state(context);
         replica.run_enabled_actions(context);
         replica

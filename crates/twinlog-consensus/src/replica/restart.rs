@@ -2,8 +2,8 @@
 
 use super::Replica;
 use crate::{
-    Ballot, Context, DiskVerdict, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output, ProcessId,
-    Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
+    Ballot, Context, DiskCheckResult, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output,
+    ProcessId, Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
 };
 
 /// Invalidates the verification targets in flight (R10.4). It is large, so that the sum is no other process's boot ID
@@ -17,7 +17,7 @@ pub struct RecoveredState {
     pub log: LogSummary,
     /// Any index that is known to be committed, such as the applied index.
     pub commit_index: LogIndex,
-    /// `Verified` if the restart marker matched the disk. `Old` if the marker was ahead of the disk, the operator
+    /// `Verified` if the restart marker matched the disk. `RolledBack` if the marker was ahead of the disk, the operator
     /// said so, or entries were lost to corruption. Otherwise `Unverified`.
     pub disk_verification: Verification,
 }
@@ -51,12 +51,12 @@ impl Replica {
     ///
     /// A displaced disk lacks only what an old copy of it did, and that copy cannot have continued a solo epoch. So a
     /// replica whose log ends in one is merely unverified, and a lone survivor returns by R10.2.
-    pub fn distrust_disk(&mut self, context: &mut Context, verdict: DiskVerdict) {
+    pub fn invalidate_disk(&mut self, context: &mut Context, verdict: DiskCheckResult) {
         self.process_input(context, |replica, context| {
             let ends_solo = replica.log.get_last_epoch_start().is_some_and(|start| start.is_solo);
             let verification = match verdict {
-                DiskVerdict::Displaced if ends_solo => Verification::Unverified,
-                DiskVerdict::Displaced | DiskVerdict::Old => Verification::Old,
+                DiskCheckResult::Displaced if ends_solo => Verification::Unverified,
+                DiskCheckResult::Displaced | DiskCheckResult::RolledBack => Verification::RolledBack,
             };
             replica.suspend(context);
             replica.nonce = replica.nonce.wrapping_add(DISTRUST_NONCE_STEP);
@@ -79,7 +79,7 @@ impl Replica {
         let has_lost_solo_epoch = register.replication_set == ReplicationSet::Alone(self.get_replica_id())
             && self.log.get_last_position().epoch < register.last_epoch;
         if has_lost_solo_epoch && self.hard_state.verification == Verification::Unverified {
-            self.hard_state.verification = Verification::Old;
+            self.hard_state.verification = Verification::RolledBack;
             self.campaign = None;
             self.save_hard_state(context);
         }

@@ -10,8 +10,8 @@ impl Replica {
         let mut decision = self.decide_vote(candidate, last_position);
         let is_tied = decision == VoteDecision::Granted && last_position == self.log.get_last_position();
         let has_priority = |phase| phase == Phase::Vote || self.get_replica_id() < candidate;
-        let is_rival = self.campaign.as_ref().is_some_and(|campaign| has_priority(campaign.phase));
-        if is_tied && is_rival && self.is_qualified_for_peer_vote() {
+        let is_competitor = self.campaign.as_ref().is_some_and(|campaign| has_priority(campaign.phase));
+        if is_tied && is_competitor && self.is_qualified_for_peer_vote() {
             decision = VoteDecision::Contested;
         }
         self.send_message(context, candidate, MessageBody::PreVoteReply { decision });
@@ -51,7 +51,7 @@ impl Replica {
 
     /// Applies Raft's comparison of logs, and the restrictions of R10 and R11.
     fn decide_vote(&self, candidate: ReplicaId, last_position: LogPosition) -> VoteDecision {
-        if self.get_peer() != Some(candidate) || self.hard_state.verification == Verification::Old {
+        if self.get_peer() != Some(candidate) || self.hard_state.verification == Verification::RolledBack {
             VoteDecision::Unable
         } else if self.is_leader() {
             VoteDecision::Leading

@@ -16,9 +16,9 @@ use twinlog_shard::ClientId;
 
 use super::{
     Caller,
+    call_batches::{CallBatch, read_call_batches},
     decoding::{decode_call, estimate_call_bytes},
     framing::{MessageReader, encode_message},
-    turns::{Turn, read_turns},
 };
 use crate::{
     budget::Charge,
@@ -50,7 +50,7 @@ pub(super) struct BatchSession {
     pending_calls: Slab<PendingCall>,
     /// The sum of the `charged_bytes` of `pending_calls`.
     pending_bytes: usize,
-    /// Follows `pending_bytes` after each turn or batch of replies, which spares each call the atomic operations.
+    /// Follows `pending_bytes` after each call_batch or batch of replies, which spares each call the atomic operations.
     pending_charge: Charge,
     forwarded_calls: FuturesUnordered<BoxFuture<'static, (usize, call_reply::Result)>>,
     unsent: BatchReply,
@@ -80,7 +80,7 @@ impl BatchSession {
     pub async fn run(mut self, reader: MessageReader) {
         let (replies, mut shard_replies) = mpsc::unbounded_channel();
         self.context.events.send_event(Event::OpenStream { client_id: self.client_id, replies });
-        let mut turns = pin!(read_turns(reader, self.context.clone()));
+        let mut call_batches = pin!(read_call_batches(reader, self.context.clone()));
         let mut draining = pin!(self.context.draining.clone().cancelled_owned());
         let mut end_status = None;
         while end_status.is_none() || !self.pending_calls.is_empty() {
@@ -91,8 +91,8 @@ impl BatchSession {
                     None => return drop(self.output.send(Err(create_stopped_error()))),
                 },
                 Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result, Instant::now()),
-                turn = turns.next(), if end_status.is_none() => end_status = match turn {
-                    Some(Ok(turn)) => self.submit_calls(turn).err().map(Err),
+                call_batch = call_batches.next(), if end_status.is_none() => end_status = match call_batch {
+                    Some(Ok(call_batch)) => self.submit_calls(call_batch).err().map(Err),
                     Some(Err(error)) => Some(Err(error)),
                     None => Some(Ok(())),
                 },
@@ -111,13 +111,13 @@ impl BatchSession {
         self.context.events.send_event(Event::CloseStream { client_id: self.client_id });
     }
 
-    fn submit_calls(&mut self, turn: Turn) -> Result<(), Error> {
-        let _permit = match turn.permit {
+    fn submit_calls(&mut self, call_batch: CallBatch) -> Result<(), Error> {
+        let _permit = match call_batch.permit {
             Ok(permit) => permit,
-            Err(error) => return self.refuse_calls(turn.encoded_calls, &error),
+            Err(error) => return self.refuse_calls(call_batch.encoded_calls, &error),
         };
-        let mut calls = Vec::with_capacity(turn.encoded_calls.len());
-        let result = self.admit_calls(turn.encoded_calls, turn.arrival_time, &mut calls);
+        let mut calls = Vec::with_capacity(call_batch.encoded_calls.len());
+        let result = self.admit_calls(call_batch.encoded_calls, call_batch.arrival_time, &mut calls);
         self.context.events.send_event(Event::StreamCalls { client_id: self.client_id, calls, _permit });
         result
     }

@@ -2,13 +2,13 @@
 
 mod admin_service;
 mod batch;
+mod call_batches;
 mod caller;
 mod decoding;
 mod framing;
 mod log_service;
 mod response;
 mod subscription;
-mod turns;
 
 use std::sync::Arc;
 

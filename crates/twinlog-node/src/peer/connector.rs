@@ -14,7 +14,7 @@ use tokio::{
 use twinlog_consensus::NodeId;
 use twinlog_net::{Connection, Listener, Network, Permission, ServerIdentity};
 use twinlog_proto::format::FormatVersion;
-use twinlog_shard::Lane;
+use twinlog_shard::ConnectionKind;
 
 use super::{
     PeerEvent,
@@ -52,19 +52,19 @@ pub(super) struct Connector {
 
 impl Connector {
     /// Waits for `delay`, then dials `address` until a handshake with `node_id` succeeds.
-    pub async fn dial_peer(self, node_id: NodeId, lane: Lane, address: String, delay: Duration) {
+    pub async fn dial_peer(self, node_id: NodeId, kind: ConnectionKind, address: String, delay: Duration) {
         if !delay.is_zero() {
             sleep(delay).await;
         }
         let mut redial_delay = MIN_REDIAL_DELAY;
         let mut last_message = String::new();
         loop {
-            let error = match self.connect_once(node_id, lane, &address).await {
+            let error = match self.connect_once(node_id, kind, &address).await {
                 Ok(connection) => return self.report_connection(connection),
                 Err(error) => error,
             };
-            // Both lanes fail alike, so one of them reports.
-            if lane == Lane::Replication {
+            // Both kinds fail alike, so one of them reports.
+            if kind == ConnectionKind::Replication {
                 if matches!(&error, HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused) {
                     self.events.send_event(Event::Peer(PeerEvent::ConnectionRefused { node_id }));
                 }
@@ -78,11 +78,16 @@ impl Connector {
         }
     }
 
-    async fn connect_once(&self, node_id: NodeId, lane: Lane, address: &str) -> Result<PeerConnection, HandshakeError> {
+    async fn connect_once(
+        &self,
+        node_id: NodeId,
+        kind: ConnectionKind,
+        address: &str,
+    ) -> Result<PeerConnection, HandshakeError> {
         let handshake_start_time = Instant::now();
         let connect = self.network.connect(address, ServerIdentity::Node);
         let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
-        let hello = Hello { identity: self.identity, lane, format_version: (self.get_format_version)() };
+        let hello = Hello { identity: self.identity, kind, format_version: (self.get_format_version)() };
         let handshake = initiate_handshake(&mut connection, hello, node_id);
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
         Ok(PeerConnection { connection, peer, handshake_start_time })

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use twinlog_consensus::{BootId, NodeId, StorageId};
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
-use twinlog_shard::Lane;
+use twinlog_shard::ConnectionKind;
 
 const MAGIC: [u8; 8] = *b"TWINPEER";
 /// The version of the handshake and of the length prefix.
@@ -38,7 +38,7 @@ pub(crate) struct PeerIdentity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Hello {
     pub identity: PeerIdentity,
-    pub lane: Lane,
+    pub kind: ConnectionKind,
     /// The oldest version that the sender can still use.
     pub format_version: FormatVersion,
 }
@@ -72,7 +72,7 @@ impl Hello {
         bytes.put_u32(self.identity.node_id.0);
         bytes.put_u64(self.identity.storage_id.0);
         bytes.put_u64(self.identity.boot_id.0);
-        bytes.put_u8(u8::from(self.lane == Lane::Bulk));
+        bytes.put_u8(u8::from(self.kind == ConnectionKind::Bulk));
         send_bytes(stream, &bytes).await
     }
 
@@ -101,8 +101,8 @@ impl Hello {
             return Err(HandshakeError::DuplicateNodeId(own.node_id));
         }
         match body.get_u8() {
-            0 => Ok(Self { identity, lane: Lane::Replication, format_version }),
-            1 => Ok(Self { identity, lane: Lane::Bulk, format_version }),
+            0 => Ok(Self { identity, kind: ConnectionKind::Replication, format_version }),
+            1 => Ok(Self { identity, kind: ConnectionKind::Bulk, format_version }),
             byte => Err(HandshakeError::InvalidByte(byte)),
         }
     }
@@ -121,7 +121,7 @@ pub(crate) async fn initiate_handshake(
         return Err(HandshakeError::WrongNode { actual: identity.node_id, expected: expected_node_id });
     }
     confirm_connection(stream, own.identity, identity).await?;
-    Ok(Hello { lane: own.lane, ..peer })
+    Ok(Hello { kind: own.kind, ..peer })
 }
 
 /// Runs the acceptor's side, up to the arbiter's decision, and returns the peer's hello.
@@ -131,7 +131,7 @@ pub(crate) async fn accept_handshake(
     format_version: FormatVersion,
 ) -> Result<Hello, HandshakeError> {
     let peer = Hello::receive_from(stream, own).await?;
-    Hello { identity: own, lane: peer.lane, format_version }.send_to(stream).await?;
+    Hello { identity: own, kind: peer.kind, format_version }.send_to(stream).await?;
     confirm_connection(stream, own, peer.identity).await?;
     Ok(peer)
 }

@@ -10,7 +10,7 @@ use tokio::{
 };
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use twinlog_net::Connection;
-use twinlog_shard::{Input, Lane, LinkId, MAX_FRAME_BYTES};
+use twinlog_shard::{ConnectionKind, Input, LinkId, MAX_FRAME_BYTES};
 
 use super::{PeerEvent, handshake::announce_adoption};
 use crate::event::{Event, EventSender};
@@ -20,7 +20,7 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// The state of the task that reads and writes one connection.
 pub(super) struct LinkTask {
     pub link_id: LinkId,
-    pub lane: Lane,
+    pub kind: ConnectionKind,
     pub is_arbiter: bool,
     /// Bounded by the shard, which limits the bytes in flight on each link.
     pub outgoing_frames: mpsc::UnboundedReceiver<Bytes>,
@@ -34,7 +34,7 @@ impl LinkTask {
         let result = tokio::select! {
             biased;
             result = write_frames(writer, &mut self.outgoing_frames, self.is_arbiter) => result,
-            result = read_frames(reader, self.link_id, self.lane, &self.events) => result,
+            result = read_frames(reader, self.link_id, self.kind, &self.events) => result,
         };
         let reason = result.map_or_else(|error| error.to_string(), |()| "the peer closed the connection".into());
         self.events.send_event(Event::Peer(PeerEvent::LinkEnded { link_id: self.link_id, reason }));
@@ -44,14 +44,14 @@ impl LinkTask {
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
     link_id: LinkId,
-    lane: Lane,
+    kind: ConnectionKind,
     events: &EventSender,
 ) -> io::Result<()> {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let mut frames = FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES);
     while let Some(frame) = frames.next().await {
         events.send_event(Event::Input(Input::Frame { link_id, frame: frame?.freeze() }));
-        if lane == Lane::Bulk {
+        if kind == ConnectionKind::Bulk {
             // A backlog of bulk frames must not keep the thread from the commit path.
             tokio::task::yield_now().await;
         }

@@ -1,4 +1,4 @@
-//! The peer transport: one connection per peer node and lane, replaced whenever it ends.
+//! The peer transport: one connection per peer node and kind, replaced whenever it ends.
 
 mod connector;
 mod handshake;
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::NodeId;
 use twinlog_net::{Listener, Network};
-use twinlog_shard::{Input, Lane, LinkId};
+use twinlog_shard::{ConnectionKind, Input, LinkId};
 
 pub(crate) use self::handshake::PeerIdentity;
 use self::{
@@ -38,8 +38,8 @@ pub(crate) enum PeerEvent {
     LinkEnded { link_id: LinkId, reason: String },
 }
 
-/// A peer node and a lane. Each has at most one link.
-type Route = (NodeId, Lane);
+/// A peer node and a kind. Each has at most one link.
+type Route = (NodeId, ConnectionKind);
 
 struct Link {
     route: Route,
@@ -81,14 +81,14 @@ impl PeerTransport {
         }
     }
 
-    /// Sets the nodes to which both lanes are kept connected. Links to other nodes stay until they end, because
+    /// Sets the nodes to which both kinds are kept connected. Links to other nodes stay until they end, because
     /// those nodes may need them.
     pub fn set_peers(&mut self, peer_addresses: BTreeMap<NodeId, String>) {
         self.dial_tasks.retain(|(node_id, _), _| peer_addresses.get(node_id) == self.peer_addresses.get(node_id));
         self.peer_addresses = peer_addresses;
         for node_id in self.peer_addresses.keys().copied().collect::<Vec<_>>() {
-            self.start_dialing((node_id, Lane::Replication), Duration::ZERO);
-            self.start_dialing((node_id, Lane::Bulk), Duration::ZERO);
+            self.start_dialing((node_id, ConnectionKind::Replication), Duration::ZERO);
+            self.start_dialing((node_id, ConnectionKind::Bulk), Duration::ZERO);
         }
     }
 
@@ -102,7 +102,7 @@ impl PeerTransport {
     /// Closes a link and dials its replacement. Returns false if it was already closed.
     pub fn close_link(&mut self, link_id: LinkId, reason: &str) -> bool {
         let Some(Link { route, adoption_time, .. }) = self.links.remove(&link_id) else { return false };
-        if route.1 == Lane::Replication {
+        if route.1 == ConnectionKind::Replication {
             tracing::info!(peer = route.0.0, reason, "the peer link ended");
         }
         self.link_ids.remove(&route);
@@ -116,7 +116,7 @@ impl PeerTransport {
         match event {
             PeerEvent::Connected(connection) => self.adopt_connection(*connection),
             PeerEvent::ConnectionRefused { node_id } => {
-                let is_current = !self.link_ids.contains_key(&(node_id, Lane::Replication));
+                let is_current = !self.link_ids.contains_key(&(node_id, ConnectionKind::Replication));
                 is_current.then_some(Input::ConnectionRefused { node_id })
             }
             PeerEvent::LinkEnded { link_id, reason } => {
@@ -141,8 +141,8 @@ impl PeerTransport {
 
     fn adopt_connection(&mut self, candidate: PeerConnection) -> Option<Input> {
         let PeerIdentity { node_id, storage_id, boot_id, .. } = candidate.peer.identity;
-        let lane = candidate.peer.lane;
-        let route = (node_id, lane);
+        let kind = candidate.peer.kind;
+        let route = (node_id, kind);
         let is_arbiter = is_arbiter(self.connector.identity.node_id, node_id);
         if let Some(current_id) = self.link_ids.get(&route) {
             // Both nodes dialed at once, and the first connection wins. A later dial means that the peer lost it.
@@ -156,13 +156,13 @@ impl PeerTransport {
         let link_id = LinkId(self.next_link_id);
         self.next_link_id += 1;
         let (sender, outgoing_frames) = mpsc::unbounded_channel();
-        let task = LinkTask { link_id, lane, is_arbiter, outgoing_frames, events: self.connector.events.clone() };
+        let task = LinkTask { link_id, kind, is_arbiter, outgoing_frames, events: self.connector.events.clone() };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run(candidate.connection)));
         self.links.insert(link_id, Link { route, adoption_time: Instant::now(), outgoing_frames: sender, _task: task });
         self.link_ids.insert(route, link_id);
-        if lane == Lane::Replication {
+        if kind == ConnectionKind::Replication {
             tracing::info!(peer = node_id.0, "the peer link is established");
         }
-        Some(Input::LinkEstablished { link_id, node_id, lane, storage_id, boot_id })
+        Some(Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id })
     }
 }

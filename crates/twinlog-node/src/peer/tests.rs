@@ -23,7 +23,7 @@ fn create_identity(node_id: u32) -> PeerIdentity {
 }
 
 fn create_hello(node_id: u32) -> Hello {
-    Hello { identity: create_identity(node_id), lane: Lane::Replication, format_version: FormatVersion::V1 }
+    Hello { identity: create_identity(node_id), kind: ConnectionKind::Replication, format_version: FormatVersion::V1 }
 }
 
 struct TestPeer {
@@ -75,7 +75,7 @@ impl TestPeer {
     }
 }
 
-/// Runs both peers until each has sent a frame on both lanes and the other has received it on its current link.
+/// Runs both peers until each has sent a frame on both kinds and the other has received it on its current link.
 async fn exchange_frames(peers: &mut [TestPeer; 2]) {
     let mut receiving_links = [Vec::new(), Vec::new()];
     let is_complete = |peers: &[TestPeer; 2], receiving_links: &[Vec<LinkId>; 2]| {
@@ -160,7 +160,7 @@ async fn stopped_peer_is_reported_as_refused() {
     let [first, mut second] = peers;
     drop(first);
     while !matches!(second.receive_input().await, Input::ConnectionRefused { node_id: NodeId(1) }) {}
-    assert!(!second.transport.link_ids.contains_key(&(NodeId(1), Lane::Replication)));
+    assert!(!second.transport.link_ids.contains_key(&(NodeId(1), ConnectionKind::Replication)));
 }
 
 #[tokio::test]

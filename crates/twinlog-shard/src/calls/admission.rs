@@ -33,36 +33,36 @@ fn estimate_call_bytes(request: &Request) -> usize {
 
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
-        self.host.counters.calls += calls.len() as u64;
+        self.context.counters.calls += calls.len() as u64;
         let mut calls = calls.into_iter();
         while calls.len() > 0 {
             self.prefetch_for_calls(&calls.as_slice()[..calls.len().min(PREFETCH_BATCH_SIZE)]);
             for call in calls.by_ref().take(PREFETCH_BATCH_SIZE) {
-                let caller = self.host.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
+                let caller = self.context.create_caller(Some(client_id), call.id, call.get_effective_timeout_ms());
                 if let Err(error) = self.admit_call(caller, call.request) {
-                    self.host.refuse_call(caller, error);
+                    self.context.refuse_call(caller, error);
                 }
             }
         }
     }
 
     fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
-        let group_id = GroupId(request.validate_and_resolve_group(&host.metadata)?);
+        let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
         if let Request::Append(append) = &request {
-            host.check_append_format(append)?;
+            context.check_append_format(append)?;
         }
-        let group = self.groups.get_mut(group_id).ok_or_else(|| host.create_no_replica_error(group_id))?;
-        if host.calls.pending_bytes >= host.config.max_pending_call_bytes {
-            host.counters.overloaded_calls += 1;
-            let limit = host.config.max_pending_call_bytes;
+        let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+        if context.calls.pending_bytes >= context.config.max_pending_call_bytes {
+            context.counters.overloaded_calls += 1;
+            let limit = context.config.max_pending_call_bytes;
             let message = format!("the unanswered calls of the node have reached the limit of {limit} bytes");
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
         caller.charged_bytes = estimate_call_bytes(&request);
-        host.calls.pending_bytes += caller.charged_bytes;
-        group.accept_call(host, Call { caller, request });
+        context.calls.pending_bytes += caller.charged_bytes;
+        group.accept_call(context, Call { caller, request });
         Ok(())
     }
 }

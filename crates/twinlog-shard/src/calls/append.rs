@@ -10,8 +10,8 @@ use super::decision::{AppendReads, EarlyExit};
 use super::release::ReplyBasis;
 use super::{Call, DiskRead};
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// An append that waits for a disk read.
 pub(super) struct WaitingAppend {
@@ -22,20 +22,20 @@ pub(super) struct WaitingAppend {
 impl Shard {
     /// Continues an append whose disk read has ended. Its `reads` hold the result, unless that is an error.
     pub(super) fn resume_append(&mut self, group_id: GroupId, append: WaitingAppend, result: Result<(), api::Error>) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else {
-            return host.refuse_call(append.call.caller, host.create_no_replica_error(group_id));
+            return context.refuse_call(append.call.caller, context.create_no_replica_error(group_id));
         };
         group.calls.append_disk_read_count = group.calls.append_disk_read_count.saturating_sub(1);
         match result {
-            Ok(()) if group.can_serve_calls(host) => group.continue_append(host, append),
+            Ok(()) if group.can_serve_calls(context) => group.continue_append(context, append),
             Ok(()) => group.calls.parked.push_front(append.call.into()),
-            Err(error) => host.refuse_call(append.call.caller, error),
+            Err(error) => context.refuse_call(append.call.caller, error),
         }
         for call in mem::take(&mut group.calls.awaiting_predecessor) {
-            group.accept_call(host, call);
+            group.accept_call(context, call);
         }
-        group.track_waiting_calls(host);
+        group.track_waiting_calls(context);
     }
 }
 
@@ -46,59 +46,68 @@ impl From<Call<api::AppendRequest>> for Call {
 }
 
 impl Group {
-    pub(super) fn start_append(&mut self, host: &mut Host, call: Call<api::AppendRequest>) {
-        self.continue_append(host, WaitingAppend { call, reads: AppendReads::default() });
+    pub(super) fn start_append(&mut self, context: &mut ShardContext, call: Call<api::AppendRequest>) {
+        self.continue_append(context, WaitingAppend { call, reads: AppendReads::default() });
     }
 
-    pub(super) fn start_trim(&mut self, host: &mut Host, Call { caller, request }: Call<api::TrimRequest>) {
-        if let Err(error) = self.check_generation(host, Some(request.generation.max(1))) {
-            return host.refuse_call(caller, error);
+    pub(super) fn start_trim(&mut self, context: &mut ShardContext, Call { caller, request }: Call<api::TrimRequest>) {
+        if let Err(error) = self.check_generation(context, Some(request.generation.max(1))) {
+            return context.refuse_call(caller, error);
         }
         let Some(state) = self.tail.as_ref().map(|tail| &tail.state) else { return };
         let (before_offset, next_offset) = (request.before_offset, state.get_next_offset());
-        let header = self.create_header(host);
+        let header = self.create_header(context);
         let start_offset = state.get_start_offset().max(before_offset);
         let reply = Reply::Trim(api::TrimReply { header: Some(header), start_offset });
         if before_offset > next_offset {
             let message = format!("before_offset {before_offset} is beyond the next offset {next_offset}");
             let error = api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header);
-            self.queue_reply(host, caller, Reply::Error(error), ReplyBasis::ExistingEntries(LogIndex(0)), 1);
+            self.queue_reply(context, caller, Reply::Error(error), ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else if before_offset <= state.get_start_offset() {
-            self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(LogIndex(0)), 1);
+            self.queue_reply(context, caller, reply, ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else {
-            self.record_trim_event(host, "a call of Trim", before_offset);
-            let command = host.calls.encoder.encode_trim(before_offset);
-            self.log_command(host, caller, command, reply, 1);
+            self.record_trim_event(context, "a call of Trim", before_offset);
+            let command = context.calls.encoder.encode_trim(before_offset);
+            self.log_command(context, caller, command, reply, 1);
         }
     }
 
     /// Decides an append from the start, since anything may have changed during a disk read.
-    fn continue_append(&mut self, host: &mut Host, mut append: WaitingAppend) {
+    fn continue_append(&mut self, context: &mut ShardContext, mut append: WaitingAppend) {
         let (caller, min_copies) = (append.call.caller, append.call.request.min_copies);
-        match self.decide_append(host, &append.call.request, &mut append.reads) {
-            Ok((command, reply)) => self.log_command(host, caller, command, reply, min_copies),
+        match self.decide_append(context, &append.call.request, &mut append.reads) {
+            Ok((command, reply)) => self.log_command(context, caller, command, reply, min_copies),
             Err(EarlyExit::Answer(reply, index)) => {
-                self.queue_reply(host, caller, reply, ReplyBasis::ExistingEntries(index), min_copies);
+                self.queue_reply(context, caller, reply, ReplyBasis::ExistingEntries(index), min_copies);
             }
-            Err(EarlyExit::Refuse(error)) => host.refuse_call(caller, error),
+            Err(EarlyExit::Refuse(error)) => context.refuse_call(caller, error),
             Err(EarlyExit::AwaitPredecessor) => {
                 if !mem::replace(&mut append.call.caller.has_prefetched_keys, true) {
-                    self.prefetch_keys(host, &append.call.request);
+                    self.prefetch_keys(context, &append.call.request);
                 }
                 self.calls.awaiting_predecessor.push_back(append.call.into());
             }
-            Err(EarlyExit::ReadDisk(ticket)) => {
+            Err(EarlyExit::ReadDisk(read_id)) => {
                 append.reads.discard_results();
                 self.calls.append_disk_read_count += 1;
-                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Append(append)));
+                context.calls.disk_reads.insert(read_id, (self.id, DiskRead::Append(append)));
             }
         }
     }
 
-    fn log_command(&mut self, host: &mut Host, caller: super::Caller, command: Bytes, reply: Reply, min_copies: u32) {
-        match self.append_command(host, command) {
-            Some(index) => self.queue_reply(host, caller, reply, ReplyBasis::NewEntry(index), min_copies),
-            None => host.refuse_call(caller, self.create_leader_error(host, ErrorCode::NotLeader, "no longer leads")),
+    fn log_command(
+        &mut self,
+        context: &mut ShardContext,
+        caller: super::Caller,
+        command: Bytes,
+        reply: Reply,
+        min_copies: u32,
+    ) {
+        match self.append_command(context, command) {
+            Some(index) => self.queue_reply(context, caller, reply, ReplyBasis::NewEntry(index), min_copies),
+            None => {
+                context.refuse_call(caller, self.create_leader_error(context, ErrorCode::NotLeader, "no longer leads"))
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{Append, IndexValue, LatestRecord, Record};
-use twinlog_storage::{StorageError, Ticket};
+use twinlog_storage::{ReadId, StorageError};
 
 use super::errors::convert_storage_error;
 use super::{Call, Caller, append};
@@ -34,35 +34,35 @@ impl DiskRead {
 impl Shard {
     /// Refuses the calls that wait for a disk read and meet `is_selected`. The late results are ignored.
     pub(crate) fn refuse_disk_reads(&mut self, is_selected: impl Fn(GroupId, MonotonicTime) -> bool) {
-        let reads = &mut self.host.calls.disk_reads;
+        let reads = &mut self.context.calls.disk_reads;
         let selected = reads.extract_if(.., |_, (group_id, read)| is_selected(*group_id, read.get_caller().deadline));
         for (_, (group_id, read)) in selected.collect::<Vec<_>>() {
             let message =
-                format!("node {} could not read group {group_id} from its disk in time", self.host.get_node_id());
+                format!("node {} could not read group {group_id} from its disk in time", self.context.get_node_id());
             let error = api::Error::not_applied(ErrorCode::Unavailable, message);
             match read {
                 DiskRead::Append(append) => self.resume_append(group_id, append, Err(error)),
-                read => self.host.refuse_call(read.get_caller(), error),
+                read => self.context.refuse_call(read.get_caller(), error),
             }
         }
     }
 
-    pub(crate) fn handle_keys_read(&mut self, ticket: Ticket, result: KeyLookupResult) {
-        let Some((group_id, DiskRead::Get { call, header })) = self.host.calls.disk_reads.remove(&ticket) else {
+    pub(crate) fn handle_keys_read(&mut self, read_id: ReadId, result: KeyLookupResult) {
+        let Some((group_id, DiskRead::Get { call, header })) = self.context.calls.disk_reads.remove(&read_id) else {
             return;
         };
         match self.groups.get(group_id) {
             // The result is of the current state, whose offsets a forced recovery may have reused.
             Some(group) if group.replica.get_generation().0 != header.generation => {
-                let error = group.create_leader_error(&self.host, ErrorCode::Unavailable, "has just recovered");
-                self.host.refuse_call(call.caller, error);
+                let error = group.create_leader_error(&self.context, ErrorCode::Unavailable, "has just recovered");
+                self.context.refuse_call(call.caller, error);
             }
-            _ => self.host.finish_get(group_id, call, header, result),
+            _ => self.context.finish_get(group_id, call, header, result),
         }
     }
 
-    pub(crate) fn handle_index_read(&mut self, ticket: Ticket, result: Result<Vec<Option<IndexValue>>, StorageError>) {
-        if let Some((group_id, DiskRead::Append(mut append))) = self.host.calls.disk_reads.remove(&ticket) {
+    pub(crate) fn handle_index_read(&mut self, read_id: ReadId, result: Result<Vec<Option<IndexValue>>, StorageError>) {
+        if let Some((group_id, DiskRead::Append(mut append))) = self.context.calls.disk_reads.remove(&read_id) {
             let result = result.map(|values| append.reads.index_values = Some(values));
             let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
             self.resume_append(group_id, append, result);
@@ -73,7 +73,7 @@ impl Shard {
     fn convert_lookup_error(&self, group_id: GroupId, request: &api::AppendRequest, error: StorageError) -> api::Error {
         let is_lost = matches!(error, StorageError::Lost { .. });
         let mut error = convert_storage_error(error);
-        if let Some(log) = self.host.storage.get_log(group_id)
+        if let Some(log) = self.context.storage.get_log(group_id)
             && is_lost
             && Append::new(request).needs_expiry_lookup(log.get_state())
             && request.producer_start_index < log.get_unknown_expiry_index().0
@@ -83,9 +83,9 @@ impl Shard {
         error
     }
 
-    pub(crate) fn handle_records_read(&mut self, ticket: Ticket, result: Result<Vec<Record>, StorageError>) {
-        match self.host.calls.disk_reads.remove(&ticket) {
-            Some((_, DiskRead::Records { call, reply })) => self.host.finish_read(call, reply, result),
+    pub(crate) fn handle_records_read(&mut self, read_id: ReadId, result: Result<Vec<Record>, StorageError>) {
+        match self.context.calls.disk_reads.remove(&read_id) {
+            Some((_, DiskRead::Records { call, reply })) => self.context.finish_read(call, reply, result),
             Some((group_id, DiskRead::Append(mut append))) => {
                 append.reads.logged_records = Some(result.unwrap_or_default());
                 self.resume_append(group_id, append, Ok(()));

@@ -7,134 +7,135 @@ use twinlog_proto::v1::{ErrorCode, call::Request};
 
 use super::Call;
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 use crate::peers::Suspicion;
 
 impl Shard {
     /// Answers the calls whose deadline has passed.
     pub(crate) fn expire_calls(&mut self) {
-        let mut group_ids = mem::take(&mut self.host.calls.waiting_groups);
+        let mut group_ids = mem::take(&mut self.context.calls.waiting_groups);
         group_ids.retain(|&group_id| {
             self.groups.get_mut(group_id).is_some_and(|group| {
-                group.expire_calls(&mut self.host);
+                group.expire_calls(&mut self.context);
                 group.calls.is_in_waiting_groups = !group.calls.is_empty();
                 group.calls.is_in_waiting_groups
             })
         });
-        self.host.calls.waiting_groups = group_ids;
+        self.context.calls.waiting_groups = group_ids;
         // This resumes the successors of an append, so it follows the removal of those that have expired.
-        let now = self.host.now.monotonic;
+        let now = self.context.now.monotonic;
         self.refuse_disk_reads(|_, deadline| deadline <= now);
         self.cancel_unneeded_probes();
     }
 }
 
 impl Group {
-    pub(super) fn accept_call(&mut self, host: &mut Host, call: Call) {
-        if self.calls.parked.is_empty() && self.can_serve_calls(host) {
-            self.serve_call(host, call);
+    pub(super) fn accept_call(&mut self, context: &mut ShardContext, call: Call) {
+        if self.calls.parked.is_empty() && self.can_serve_calls(context) {
+            self.serve_call(context, call);
         } else {
             self.calls.parked.push_back(call);
         }
-        self.track_waiting_calls(host);
-        if !self.reconcile.is_settled {
-            host.registers.raise_priority(self.id, self.get_register_priority());
+        self.track_waiting_calls(context);
+        if !self.reconcile.is_converged {
+            context.registers.raise_priority(self.id, self.get_register_priority());
         }
     }
 
     /// Makes sure that the group's calls make progress and time out.
-    pub(super) fn track_waiting_calls(&mut self, host: &mut Host) {
+    pub(super) fn track_waiting_calls(&mut self, context: &mut ShardContext) {
         if !mem::replace(&mut self.calls.is_in_waiting_groups, true) {
-            host.calls.waiting_groups.push(self.id);
+            context.calls.waiting_groups.push(self.id);
         }
-        self.mark_ready(host);
+        self.mark_ready(context);
     }
 
     /// A leader that cannot commit logs nothing, so that calls that time out meanwhile are certainly not applied.
-    pub(super) fn can_serve_calls(&self, host: &Host) -> bool {
+    pub(super) fn can_serve_calls(&self, context: &ShardContext) -> bool {
         matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo))
-            && host.lifecycle.is_serving()
+            && context.lifecycle.is_serving()
             && !(self.reconcile.is_transferring_leadership() && self.replica.get_status().is_transferring_leadership)
     }
 
-    fn serve_call(&mut self, host: &mut Host, Call { caller, request }: Call) {
+    fn serve_call(&mut self, context: &mut ShardContext, Call { caller, request }: Call) {
         match request {
-            Request::Append(request) => self.start_append(host, Call { caller, request }),
-            Request::Trim(request) => self.start_trim(host, Call { caller, request }),
+            Request::Append(request) => self.start_append(context, Call { caller, request }),
+            Request::Trim(request) => self.start_trim(context, Call { caller, request }),
             Request::Get(_) | Request::Read(_) | Request::Scan(_) => self.start_read(Call { caller, request }),
         }
     }
 
     /// Serves, refuses or keeps each waiting call, as the replica's state now allows.
-    pub fn resume_calls(&mut self, host: &mut Host) {
-        while !self.calls.parked.is_empty() && self.can_serve_calls(host) {
+    pub fn resume_calls(&mut self, context: &mut ShardContext) {
+        while !self.calls.parked.is_empty() && self.can_serve_calls(context) {
             if let Some(call) = self.calls.parked.pop_front() {
-                self.serve_call(host, call);
+                self.serve_call(context, call);
             }
         }
-        if !self.calls.parked.is_empty() && !self.is_leadership_undecided(host) {
-            self.refuse_parked_calls(host);
+        if !self.calls.parked.is_empty() && !self.is_leadership_undecided(context) {
+            self.refuse_parked_calls(context);
         }
-        self.serve_confirmed_reads(host);
+        self.serve_confirmed_reads(context);
         if self.calls.has_new_proof {
-            self.release_proven_replies(host);
+            self.release_proven_replies(context);
         }
     }
 
     /// Returns whether this replica may serve calls soon, or soon know which one does.
-    fn is_leadership_undecided(&self, host: &mut Host) -> bool {
+    fn is_leadership_undecided(&self, context: &mut ShardContext) -> bool {
         let status = self.replica.get_status();
         // A client that finds the leader silent asks here, and then learns of a new leader without asking again.
         let has_healthy_leader = status.leader.is_some_and(|leader| {
-            host.peers.get_suspicion(leader) == Suspicion::None
-                && !host.peers.wait_for_overdue_leader(host.now.monotonic, &host.config, leader, self.id)
+            context.peers.get_suspicion(leader) == Suspicion::None
+                && !context.peers.wait_for_overdue_leader(context.now.monotonic, &context.config, leader, self.id)
         });
         let may_lead =
             matches!(status.blocked_reason, None | Some(BlockedReason::NoQuorum | BlockedReason::RegisterNotRead));
-        host.lifecycle.is_serving() && (self.replica.is_leader() || (may_lead && !has_healthy_leader))
+        context.lifecycle.is_serving() && (self.replica.is_leader() || (may_lead && !has_healthy_leader))
     }
 
     /// Sends the parked calls to the replica that probably leads.
-    pub fn refuse_parked_calls(&mut self, host: &mut Host) {
+    pub fn refuse_parked_calls(&mut self, context: &mut ShardContext) {
         if self.calls.parked.is_empty() {
             return;
         }
-        let error = self.create_leader_error(host, ErrorCode::NotLeader, "does not lead");
+        let error = self.create_leader_error(context, ErrorCode::NotLeader, "does not lead");
         for call in mem::take(&mut self.calls.parked) {
-            host.refuse_call(call.caller, error.clone());
+            context.refuse_call(call.caller, error.clone());
         }
     }
 
     /// Ends the calls of a leader that has stepped down. Those that are not logged wait for the next leader.
-    pub fn abandon_leader_calls(&mut self, host: &mut Host) {
-        self.abandon_pending_replies(host);
+    pub fn abandon_leader_calls(&mut self, context: &mut ShardContext) {
+        self.abandon_pending_replies(context);
         let reads = self.take_waiting_reads();
         let mut calls = mem::take(&mut self.calls.awaiting_predecessor);
         calls.extend(reads.chain(self.calls.parked.drain(..)));
         self.calls.parked = calls;
     }
 
-    fn expire_calls(&mut self, host: &mut Host) {
-        let now = host.now.monotonic;
-        let mut callers = self.take_expired_reads(host);
+    fn expire_calls(&mut self, context: &mut ShardContext) {
+        let now = context.now.monotonic;
+        let mut callers = self.take_expired_reads(context);
         for queue in [&mut self.calls.parked, &mut self.calls.awaiting_predecessor] {
             callers.extend(queue.iter().map(|call| call.caller).filter(|caller| caller.deadline <= now));
             queue.retain(|call| call.caller.deadline > now);
         }
         if !callers.is_empty() {
-            let error = self.create_leader_error(host, ErrorCode::Unavailable, "could not serve the call in time for");
+            let error =
+                self.create_leader_error(context, ErrorCode::Unavailable, "could not serve the call in time for");
             for caller in callers {
-                host.refuse_call(caller, error.clone());
+                context.refuse_call(caller, error.clone());
             }
         }
-        self.expire_pending_replies(host);
+        self.expire_pending_replies(context);
         // A frame without the acknowledgement may have ended the wait that the last request started.
         if (!self.calls.awaiting_commit.is_empty() || !self.calls.unconfirmed_reads.is_empty())
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)
             && let Some(peer) = self.replica.get_peer()
         {
-            host.peers.expect_frame(now, peer);
+            context.peers.expect_frame(now, peer);
         }
     }
 }

@@ -4,10 +4,10 @@ use twinlog_consensus::GroupId;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_storage::StorageError;
 
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
-impl Host {
+impl ShardContext {
     /// Returns the refusal of a call for a group of which this node has no replica.
     pub(crate) fn create_no_replica_error(&self, group_id: GroupId) -> api::Error {
         let node_id = self.get_node_id().0;
@@ -20,26 +20,31 @@ impl Host {
 
 impl Group {
     /// Returns the error "node N `failed_action` group G" with the blocked reason and a hint to another node.
-    pub(super) fn create_leader_error(&self, host: &Host, code: ErrorCode, failed_action: &str) -> api::Error {
+    pub(super) fn create_leader_error(
+        &self,
+        context: &ShardContext,
+        code: ErrorCode,
+        failed_action: &str,
+    ) -> api::Error {
         let status = self.replica.get_status();
-        let mut message = format!("node {} {failed_action} group {}", host.get_node_id(), self.id);
+        let mut message = format!("node {} {failed_action} group {}", context.get_node_id(), self.id);
         if let Some(reason) = status.blocked_reason {
             message = format!("{message}: {reason}");
         }
         let other_replica = status.leader.filter(|_| !self.replica.is_leader()).or(self.replica.get_peer());
         let hint =
-            other_replica.map(|replica| replica.node_id.0).or(host.create_no_replica_error(self.id).leader_node_id);
-        api::Error::not_applied(code, message).with_header(self.create_header(host)).with_leader_hint(hint)
+            other_replica.map(|replica| replica.node_id.0).or(context.create_no_replica_error(self.id).leader_node_id);
+        api::Error::not_applied(code, message).with_header(self.create_header(context)).with_leader_hint(hint)
     }
 
     /// Returns an error unless the group is in `expected_generation`.
-    pub fn check_generation(&self, host: &Host, expected_generation: Option<u64>) -> Result<(), api::Error> {
+    pub fn check_generation(&self, context: &ShardContext, expected_generation: Option<u64>) -> Result<(), api::Error> {
         let generation = self.replica.get_generation().0;
         match expected_generation {
             Some(expected) if expected != generation => {
                 let message = format!("group {} is in generation {generation}, expected {expected}", self.id);
                 Err(api::Error::not_applied(ErrorCode::GenerationMismatch, message)
-                    .with_header(self.create_header(host)))
+                    .with_header(self.create_header(context)))
             }
             _ => Ok(()),
         }

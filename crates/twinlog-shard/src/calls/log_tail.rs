@@ -3,16 +3,17 @@
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 impl Group {
     /// Appends `command` to the leader's log. Returns its index, or `None` if the replica accepts no command now.
-    pub fn append_command(&mut self, host: &mut Host, command: Bytes) -> Option<LogIndex> {
-        let index =
-            self.step_replica(host, |replica, context| replica.append_command(context, command.clone())).ok()?;
+    pub fn append_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+        let index = self
+            .step_replica(context, |replica, step_context| replica.append_command(step_context, command.clone()))
+            .ok()?;
         self.tail.as_mut()?.apply_command(index, &command);
-        self.credit_catch_up(host, command.len());
+        self.credit_catch_up(context, command.len());
         Some(index)
     }
 }

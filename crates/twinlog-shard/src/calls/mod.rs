@@ -24,13 +24,13 @@ use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
 use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply};
 use twinlog_state_machine::CommandEncoder;
 pub(crate) use twinlog_state_machine::LogTail;
-use twinlog_storage::Ticket;
-use twinlog_witness::ProbeTicket;
+use twinlog_storage::ReadId;
+use twinlog_witness::ProbeSequence;
 
 use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};
 use self::release::PendingReply;
-use crate::host::Host;
+use crate::context::ShardContext;
 use crate::{AdminReply, ClientId, Output};
 
 /// The receiver of one reply.
@@ -43,7 +43,7 @@ pub(crate) struct Caller {
     /// The call's share of `max_pending_call_bytes`.
     charged_bytes: usize,
     /// Taken at the call's arrival (R9).
-    probe_ticket: ProbeTicket,
+    probe_sequence: ProbeSequence,
     /// True once the keys of an append that waits for its predecessor have been requested from the disk.
     has_prefetched_keys: bool,
 }
@@ -61,12 +61,12 @@ pub(crate) struct NodeCalls {
     pub pending_bytes: usize,
     pub encoder: CommandEncoder,
     replies: BTreeMap<ClientId, Vec<api::CallReply>>,
-    disk_reads: BTreeMap<Ticket, (GroupId, DiskRead)>,
+    disk_reads: BTreeMap<ReadId, (GroupId, DiskRead)>,
     /// The groups that have had a waiting call since the last tick.
     waiting_groups: Vec<GroupId>,
     /// The groups in which a write waits for a probe (R9).
     probe_groups: BTreeSet<GroupId>,
-    proven_ticket: Option<ProbeTicket>,
+    proven_sequence: Option<ProbeSequence>,
 }
 
 impl NodeCalls {
@@ -124,7 +124,7 @@ impl GroupCalls {
     }
 }
 
-impl Host {
+impl ShardContext {
     fn create_caller(&self, client_id: Option<ClientId>, call_id: u64, timeout_ms: u32) -> Caller {
         let deadline = self.now.monotonic + Duration::from_millis(timeout_ms.into());
         Caller {
@@ -132,7 +132,7 @@ impl Host {
             call_id,
             deadline,
             charged_bytes: 0,
-            probe_ticket: self.probes.take_ticket(),
+            probe_sequence: self.probes.take_sequence(),
             has_prefetched_keys: false,
         }
     }

@@ -6,8 +6,8 @@
 use twinlog_state_machine::{ProducerId, ProducerLimits};
 use twinlog_storage::ProducerMemory;
 
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// The most memory of one group's producers. Their encoding is smaller, and must fit into a frame.
 const MAX_GROUP_BYTES: u32 = 12 << 20;
@@ -35,7 +35,7 @@ impl From<ProducerMemory> for NodeLimits {
     }
 }
 
-impl Host {
+impl ShardContext {
     /// Returns the limits that this node's memory sets on the producers of its groups.
     pub(crate) fn get_node_producer_limits(&self) -> NodeLimits {
         self.storage.get_producer_memory().into()
@@ -44,15 +44,15 @@ impl Host {
 
 impl Group {
     /// Returns the limits on the group's producers.
-    pub(crate) fn get_producer_limits(&self, host: &Host) -> ProducerLimits {
-        let own_limits = host.get_node_producer_limits();
-        let peer = self.replica.get_peer().and_then(|peer| host.peers.nodes.get(&peer.node_id));
+    pub(crate) fn get_producer_limits(&self, context: &ShardContext) -> ProducerLimits {
+        let own_limits = context.get_node_producer_limits();
+        let peer = self.replica.get_peer().and_then(|peer| context.peers.nodes.get(&peer.node_id));
         let report = peer.map(|peer| peer.detector.get_report().extension).unwrap_or_default();
         let select_lower = |own: Option<u32>, peer: Option<u32>| {
             own.unwrap_or(MAX_GROUP_BYTES).min(peer.unwrap_or(MAX_GROUP_BYTES)) as usize
         };
         ProducerLimits {
-            max_producer_count: host.config.max_producers_per_group,
+            max_producer_count: context.config.max_producers_per_group,
             max_group_bytes: select_lower(own_limits.max_group_bytes, report.max_group_producer_bytes),
             max_producer_bytes: select_lower(own_limits.max_producer_bytes, report.max_producer_bytes),
         }
@@ -61,7 +61,7 @@ impl Group {
     /// Logs the expiry of the producers that exceed `limits` once `requester` is among them.
     pub(crate) fn expire_excess_producers(
         &mut self,
-        host: &mut Host,
+        context: &mut ShardContext,
         limits: &ProducerLimits,
         requester: Option<ProducerId>,
     ) {
@@ -80,20 +80,20 @@ impl Group {
                 "expiring producers whose results exceed the group's share of memory_budget_mb"
             );
         }
-        let command = host.calls.encoder.encode_producer_expiry(&producer_ids);
-        self.append_command(host, command);
+        let command = context.calls.encoder.encode_producer_expiry(&producer_ids);
+        self.append_command(context, command);
     }
 
     /// Returns false, and starts a checkpoint, while the snapshot has more producer state than a transfer may carry.
     /// Only release 0.1 can have written such a state, which the leader's maintenance then reduces.
-    pub(crate) fn prepare_snapshot_state(&self, host: &mut Host) -> bool {
-        let log = host.get_log(self.id);
+    pub(crate) fn prepare_snapshot_state(&self, context: &mut ShardContext) -> bool {
+        let log = context.get_log(self.id);
         let max_bytes = 2 * MAX_GROUP_BYTES as usize;
         if log.get_checkpoint_state_bytes() <= max_bytes {
             return true;
         }
         if log.get_state().get_producer_bytes() <= max_bytes {
-            host.storage.request_checkpoint();
+            context.storage.request_checkpoint();
         }
         false
     }

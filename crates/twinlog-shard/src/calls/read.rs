@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime, ReadStatus, ReadTicket};
+use twinlog_consensus::{GroupId, MonotonicTime, ReadRound, ReadStatus};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
 use twinlog_state_machine::ReplySize;
@@ -13,12 +13,12 @@ use super::disk_reads::KeyLookupResult;
 use super::errors::convert_storage_error;
 use super::{Call, Caller, DiskRead};
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// A get or a read that waits for its proof of leadership.
 pub(super) struct UnconfirmedRead {
-    ticket: ReadTicket,
+    read_round: ReadRound,
     call: Call,
 }
 
@@ -32,19 +32,19 @@ pub(super) struct LongPoll {
 impl Shard {
     /// Serves an operator's read from the local replica, without any proof.
     pub(crate) fn read_replica(&mut self, request_id: u64, request: api::ReadRequest) {
-        let host = &mut self.host;
-        let caller = host.create_caller(None, request_id, MAX_CALL_TIMEOUT_MS);
-        if let Err(error) = Request::Read(request).validate_and_resolve_group(&host.metadata) {
-            return host.refuse_call(caller, error);
+        let context = &mut self.context;
+        let caller = context.create_caller(None, request_id, MAX_CALL_TIMEOUT_MS);
+        if let Err(error) = Request::Read(request).validate_and_resolve_group(&context.metadata) {
+            return context.refuse_call(caller, error);
         }
         match self.groups.get(GroupId(request.group)) {
-            Some(group) => group.serve_read(host, Call { caller, request }),
-            None => host.refuse_call(caller, host.create_no_replica_error(GroupId(request.group))),
+            Some(group) => group.serve_read(context, Call { caller, request }),
+            None => context.refuse_call(caller, context.create_no_replica_error(GroupId(request.group))),
         }
     }
 }
 
-impl Host {
+impl ShardContext {
     /// Answers a get with `result`, which is exact as of the applied index.
     pub(super) fn finish_get(
         &mut self,
@@ -92,32 +92,32 @@ impl Host {
 
 impl Group {
     pub(super) fn start_read(&mut self, call: Call) {
-        let ticket = self.replica.start_read().expect("only a leader serves calls");
-        self.calls.unconfirmed_reads.push_back(UnconfirmedRead { ticket, call });
+        let read_round = self.replica.start_read().expect("only a leader serves calls");
+        self.calls.unconfirmed_reads.push_back(UnconfirmedRead { read_round, call });
     }
 
     /// Serves the reads that have their proof, and the long polls whose record has committed.
-    pub(super) fn serve_confirmed_reads(&mut self, host: &mut Host) {
+    pub(super) fn serve_confirmed_reads(&mut self, context: &mut ShardContext) {
         while let Some(UnconfirmedRead { call: Call { caller, request }, .. }) = self
             .calls
             .unconfirmed_reads
-            .pop_front_if(|read| self.replica.get_read_status(read.ticket) == ReadStatus::Confirmed)
+            .pop_front_if(|read| self.replica.get_read_status(read.read_round) == ReadStatus::Confirmed)
         {
             match request {
-                Request::Get(request) => self.serve_get(host, Call { caller, request }),
+                Request::Get(request) => self.serve_get(context, Call { caller, request }),
                 Request::Read(request) if request.wait_ms > 0 => {
                     let wait = Duration::from_millis(request.wait_ms.into());
-                    let end_time = caller.deadline.min(host.now.monotonic + wait);
+                    let end_time = caller.deadline.min(context.now.monotonic + wait);
                     self.calls.long_polls.push(LongPoll { end_time, call: Call { caller, request } });
                 }
-                Request::Read(request) => self.serve_read(host, Call { caller, request }),
-                Request::Scan(request) => self.serve_scan(host, Call { caller, request }),
+                Request::Read(request) => self.serve_read(context, Call { caller, request }),
+                Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
                 Request::Append(_) | Request::Trim(_) => unreachable!("a write is never started as a read"),
             }
         }
         if !self.calls.long_polls.is_empty() {
-            let next_offset = host.get_log(self.id).get_state().get_next_offset();
-            self.serve_long_polls(host, |poll| poll.call.request.from_offset != next_offset);
+            let next_offset = context.get_log(self.id).get_state().get_next_offset();
+            self.serve_long_polls(context, |poll| poll.call.request.from_offset != next_offset);
         }
     }
 
@@ -130,69 +130,71 @@ impl Group {
     }
 
     /// Ends the long polls whose time is over, and removes the reads that have reached their deadline unconfirmed.
-    pub(super) fn take_expired_reads(&mut self, host: &mut Host) -> Vec<Caller> {
-        let (now, is_serving) = (host.now.monotonic, host.lifecycle.is_serving());
-        self.serve_long_polls(host, |poll| poll.end_time <= now || !is_serving);
+    pub(super) fn take_expired_reads(&mut self, context: &mut ShardContext) -> Vec<Caller> {
+        let (now, is_serving) = (context.now.monotonic, context.lifecycle.is_serving());
+        self.serve_long_polls(context, |poll| poll.end_time <= now || !is_serving);
         let reads = &mut self.calls.unconfirmed_reads;
         let callers = reads.iter().map(|read| read.call.caller).filter(|caller| caller.deadline <= now).collect();
         reads.retain(|read| read.call.caller.deadline > now);
         callers
     }
 
-    fn serve_long_polls(&mut self, host: &mut Host, is_due: impl Fn(&LongPoll) -> bool) {
+    fn serve_long_polls(&mut self, context: &mut ShardContext, is_due: impl Fn(&LongPoll) -> bool) {
         let due_polls: Vec<_> = self.calls.long_polls.extract_if(.., |poll| is_due(poll)).collect();
         for poll in due_polls {
-            self.serve_read(host, poll.call);
+            self.serve_read(context, poll.call);
         }
     }
 
-    fn serve_get(&self, host: &mut Host, call: Call<api::GetRequest>) {
-        let header = self.create_header(host);
-        match host.storage.read_keys(self.id, &call.request.keys, KeyDetail::Value { max_bytes: MAX_REPLY_BYTES }) {
-            Ok(Lookup::Pending(ticket)) => {
-                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Get { call, header }));
+    fn serve_get(&self, context: &mut ShardContext, call: Call<api::GetRequest>) {
+        let header = self.create_header(context);
+        match context.storage.read_keys(self.id, &call.request.keys, KeyDetail::Value { max_bytes: MAX_REPLY_BYTES }) {
+            Ok(Lookup::Pending(read_id)) => {
+                context.calls.disk_reads.insert(read_id, (self.id, DiskRead::Get { call, header }));
             }
-            Ok(Lookup::Ready(records)) => host.finish_get(self.id, call, header, Ok(records)),
-            Err(error) => host.finish_get(self.id, call, header, Err(error)),
+            Ok(Lookup::Ready(records)) => context.finish_get(self.id, call, header, Ok(records)),
+            Err(error) => context.finish_get(self.id, call, header, Err(error)),
         }
     }
 
-    fn serve_read(&self, host: &mut Host, Call { caller, request }: Call<api::ReadRequest>) {
-        if let Err(error) = self.check_generation(host, Some(request.generation).filter(|generation| *generation != 0))
+    fn serve_read(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ReadRequest>) {
+        if let Err(error) =
+            self.check_generation(context, Some(request.generation).filter(|generation| *generation != 0))
         {
-            return host.refuse_call(caller, error);
+            return context.refuse_call(caller, error);
         }
-        let (log, header) = (host.get_log(self.id), self.create_header(host));
+        let (log, header) = (context.get_log(self.id), self.create_header(context));
         let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
         if !(start_offset..=end_offset).contains(&request.from_offset) {
             let from_offset = request.from_offset;
             let message =
                 format!("from_offset {from_offset} is outside the retained range {start_offset}..={end_offset}");
-            return host.refuse_call(
+            return context.refuse_call(
                 caller,
                 api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header),
             );
         }
-        let two_copy_offset = self.get_two_copy_offset(host);
+        let two_copy_offset = self.get_two_copy_offset(context);
         let reply =
             api::ReadReply { header: Some(header), end_offset, two_copy_offset, start_offset, ..Default::default() };
         let limits = create_read_limits(request.max_records, request.max_bytes);
-        match host.storage.read_records(self.id, request.from_offset, limits) {
-            Ok(Lookup::Pending(ticket)) => {
-                host.calls
+        match context.storage.read_records(self.id, request.from_offset, limits) {
+            Ok(Lookup::Pending(read_id)) => {
+                context
+                    .calls
                     .disk_reads
-                    .insert(ticket, (self.id, DiskRead::Records { call: Call { caller, request }, reply }));
+                    .insert(read_id, (self.id, DiskRead::Records { call: Call { caller, request }, reply }));
             }
-            Ok(Lookup::Ready(records)) => host.finish_read(Call { caller, request }, reply, Ok(records)),
-            Err(error) => host.finish_read(Call { caller, request }, reply, Err(error)),
+            Ok(Lookup::Ready(records)) => context.finish_read(Call { caller, request }, reply, Ok(records)),
+            Err(error) => context.finish_read(Call { caller, request }, reply, Err(error)),
         }
     }
 
     /// Returns the offset below which every committed record is known to be on both replicas.
-    pub fn get_two_copy_offset(&self, host: &Host) -> u64 {
-        let log = host.get_log(self.id);
+    pub fn get_two_copy_offset(&self, context: &ShardContext) -> u64 {
+        let log = context.get_log(self.id);
         let offset = log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()));
-        self.find_first_damaged_offset(host).map_or(offset, |damaged_offset| offset.min(damaged_offset))
+        self.find_first_damaged_offset(context).map_or(offset, |damaged_offset| offset.min(damaged_offset))
     }
 }
 

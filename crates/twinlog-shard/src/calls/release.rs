@@ -3,13 +3,13 @@
 
 use std::mem;
 
-use twinlog_consensus::{CommitMode, GroupId, LogIndex, ReadStatus, ReadTicket};
+use twinlog_consensus::{CommitMode, GroupId, LogIndex, ReadRound, ReadStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 
 use super::Caller;
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// What a reply is derived from.
 pub(super) enum ReplyBasis {
@@ -29,7 +29,7 @@ pub(super) struct PendingReply {
     own_index: LogIndex,
     needs_two_copies: bool,
     /// Set unless the commit of a new entry proves the leadership.
-    read_ticket: Option<ReadTicket>,
+    read_round: Option<ReadRound>,
 }
 
 impl PendingReply {
@@ -46,21 +46,21 @@ impl PendingReply {
 impl Shard {
     /// Releases the replies that waited for a probe which has been answered.
     pub(crate) fn release_replies_after_probes(&mut self) {
-        let host = &mut self.host;
-        let proven_ticket = Some(host.probes.get_proven_ticket(host.now.monotonic));
-        if mem::replace(&mut host.calls.proven_ticket, proven_ticket) == proven_ticket {
+        let context = &mut self.context;
+        let proven_sequence = Some(context.probes.get_proven_sequence(context.now.monotonic));
+        if mem::replace(&mut context.calls.proven_sequence, proven_sequence) == proven_sequence {
             return;
         }
-        for group_id in mem::take(&mut host.calls.probe_groups) {
+        for group_id in mem::take(&mut context.calls.probe_groups) {
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.release_proven_replies(host);
+                group.release_proven_replies(context);
             }
         }
     }
 
     /// Stops probing once no write waits for it.
     pub(super) fn cancel_unneeded_probes(&mut self) {
-        let calls = &mut self.host.calls;
+        let calls = &mut self.context.calls;
         calls
             .probe_groups
             .retain(|&id| self.groups.get(id).is_some_and(|group| !group.calls.awaiting_proof.is_empty()));
@@ -70,7 +70,7 @@ impl Shard {
             })
         };
         if calls.probe_groups.is_empty() && !calls.waiting_groups.iter().any(is_solo_write_waiting) {
-            self.host.probes.cancel_requests();
+            self.context.probes.cancel_requests();
         }
     }
 }
@@ -87,13 +87,13 @@ impl Group {
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,
-        host: &mut Host,
+        context: &mut ShardContext,
         caller: Caller,
         reply: Reply,
         basis: ReplyBasis,
         min_copies: u32,
     ) {
-        let (own_index, read_ticket) = match basis {
+        let (own_index, read_round) = match basis {
             ReplyBasis::NewEntry(index) => (index, None),
             ReplyBasis::ExistingEntries(index) => {
                 (index, Some(self.replica.start_read().expect("only a leader serves calls")))
@@ -101,71 +101,77 @@ impl Group {
         };
         // The probe runs beside the flush, and beside the fence.
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Solo | CommitMode::Fencing)) {
-            host.probes.request_contact(caller.probe_ticket);
+            context.probes.request_contact(caller.probe_sequence);
         }
         let required_index = self.replica.get_log().get_last_index();
         let needs_two_copies = min_copies == 2 && matches!(reply, Reply::Append(_));
-        let pending = PendingReply { caller, reply, required_index, own_index, needs_two_copies, read_ticket };
+        let pending = PendingReply { caller, reply, required_index, own_index, needs_two_copies, read_round };
         if required_index <= self.replica.get_commit_index() {
-            self.release_or_hold(host, pending, self.replica.get_two_copy_index());
+            self.release_or_hold(context, pending, self.replica.get_two_copy_index());
         } else {
             self.calls.awaiting_commit.push_back(pending);
         }
     }
 
     /// Releases the replies whose entries have just committed, or holds them for their remaining proofs.
-    pub fn release_committed_replies(&mut self, host: &mut Host, commit_index: LogIndex, two_copy_index: LogIndex) {
+    pub fn release_committed_replies(
+        &mut self,
+        context: &mut ShardContext,
+        commit_index: LogIndex,
+        two_copy_index: LogIndex,
+    ) {
         self.calls.has_new_proof |= mem::replace(&mut self.calls.two_copy_index, two_copy_index) != two_copy_index;
         while let Some(pending) =
             self.calls.awaiting_commit.pop_front_if(|pending| pending.required_index <= commit_index)
         {
-            self.release_or_hold(host, pending, two_copy_index);
+            self.release_or_hold(context, pending, two_copy_index);
         }
     }
 
     /// Releases the committed replies that have all their proofs.
-    pub(super) fn release_proven_replies(&mut self, host: &mut Host) {
+    pub(super) fn release_proven_replies(&mut self, context: &mut ShardContext) {
         self.calls.has_new_proof = false;
         let two_copy_index = self.replica.get_two_copy_index();
         for pending in mem::take(&mut self.calls.awaiting_proof) {
-            self.release_or_hold(host, pending, two_copy_index);
+            self.release_or_hold(context, pending, two_copy_index);
         }
     }
 
-    fn release_or_hold(&mut self, host: &mut Host, mut pending: PendingReply, two_copy_index: LogIndex) {
+    fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, two_copy_index: LogIndex) {
         let has_two_copies = pending.own_index <= two_copy_index;
         // The peer's answer to a new entry, or to a read round, was sent after the write arrived.
         let has_peer_contact = pending.required_index <= two_copy_index
-            && (pending.read_ticket.is_none() || self.replica.get_commit_mode() == Some(CommitMode::Paired));
-        let has_contact =
-            has_peer_contact || host.probes.get_proven_ticket(host.now.monotonic) >= pending.caller.probe_ticket;
-        let is_leadership_proven =
-            pending.read_ticket.is_none_or(|ticket| self.replica.get_read_status(ticket) == ReadStatus::Confirmed);
+            && (pending.read_round.is_none() || self.replica.get_commit_mode() == Some(CommitMode::Paired));
+        let has_contact = has_peer_contact
+            || context.probes.get_proven_sequence(context.now.monotonic) >= pending.caller.probe_sequence;
+        let is_leadership_proven = pending
+            .read_round
+            .is_none_or(|read_round| self.replica.get_read_status(read_round) == ReadStatus::Confirmed);
         if !has_contact {
-            host.probes.request_contact(pending.caller.probe_ticket);
-            host.calls.probe_groups.insert(self.id);
+            context.probes.request_contact(pending.caller.probe_sequence);
+            context.calls.probe_groups.insert(self.id);
         }
         if !has_contact || !is_leadership_proven || (pending.needs_two_copies && !has_two_copies) {
             return self.calls.awaiting_proof.push(pending);
         }
         if let Reply::Append(reply) = &mut pending.reply {
             reply.copies = if has_two_copies { 2 } else { 1 };
-            host.counters.acknowledged_appends += 1;
-            host.counters.single_copy_acks += u64::from(!has_two_copies);
-            host.counters.deduplicated_appends += u64::from(reply.deduplicated);
+            context.counters.acknowledged_appends += 1;
+            context.counters.single_copy_acks += u64::from(!has_two_copies);
+            context.counters.deduplicated_appends += u64::from(reply.deduplicated);
         }
-        host.send_reply(pending.caller, pending.reply);
+        context.send_reply(pending.caller, pending.reply);
     }
 
     /// Fails every held reply, because the replica has stepped down.
-    pub(super) fn abandon_pending_replies(&mut self, host: &mut Host) {
+    pub(super) fn abandon_pending_replies(&mut self, context: &mut ShardContext) {
         let mut abandoned = mem::take(&mut self.calls.awaiting_proof);
         abandoned.extend(self.calls.awaiting_commit.drain(..));
-        self.fail_replies(host, abandoned, ErrorCode::Unavailable, "lost the leadership before it could answer for");
+        self.fail_replies(context, abandoned, ErrorCode::Unavailable, "lost the leadership before it could answer for");
     }
 
-    pub(super) fn expire_pending_replies(&mut self, host: &mut Host) {
-        let now = host.now.monotonic;
+    pub(super) fn expire_pending_replies(&mut self, context: &mut ShardContext) {
+        let now = context.now.monotonic;
         let is_expired = |pending: &PendingReply| pending.caller.deadline <= now;
         let mut expired: Vec<_> = self.calls.awaiting_proof.extract_if(.., |pending| is_expired(pending)).collect();
         if self.calls.awaiting_commit.iter().any(is_expired) {
@@ -174,16 +180,16 @@ impl Group {
             self.calls.awaiting_commit = awaiting_commit.into();
         }
         let cause = "got no confirmation from the peer or the witness in time for";
-        self.fail_replies(host, expired, ErrorCode::DeadlineExceeded, cause);
+        self.fail_replies(context, expired, ErrorCode::DeadlineExceeded, cause);
     }
 
-    fn fail_replies(&self, host: &mut Host, replies: Vec<PendingReply>, code: ErrorCode, cause: &str) {
+    fn fail_replies(&self, context: &mut ShardContext, replies: Vec<PendingReply>, code: ErrorCode, cause: &str) {
         if replies.is_empty() {
             return;
         }
-        let error = self.create_leader_error(host, code, cause);
+        let error = self.create_leader_error(context, code, cause);
         for pending in replies {
-            host.refuse_call(pending.caller, pending.create_failure(error.clone()));
+            context.refuse_call(pending.caller, pending.create_failure(error.clone()));
         }
     }
 }

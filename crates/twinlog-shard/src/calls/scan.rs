@@ -1,19 +1,19 @@
 //! Serves the pages of scans, once the leader has proven that it is current (R8).
 
 use twinlog_proto::v1::{self as api, call_reply::Result as Reply};
-use twinlog_storage::{ScanPage, ScanPosition, ScanQuery, StorageError, Ticket};
+use twinlog_storage::{ReadId, ScanPage, ScanPosition, ScanQuery, StorageError};
 
 use super::errors::convert_storage_error;
 use super::read::create_read_limits;
 use super::{Call, DiskRead};
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 impl Group {
-    pub(super) fn serve_scan(&self, host: &mut Host, Call { caller, request }: Call<api::ScanRequest>) {
-        if let Err(error) = self.check_generation(host, request.cursor.map(|cursor| cursor.generation)) {
-            host.refuse_call(caller, error);
+    pub(super) fn serve_scan(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ScanRequest>) {
+        if let Err(error) = self.check_generation(context, request.cursor.map(|cursor| cursor.generation)) {
+            context.refuse_call(caller, error);
             return;
         }
         let position = request.cursor.map(|cursor| ScanPosition {
@@ -22,34 +22,36 @@ impl Group {
             is_catching_up: cursor.catching_up,
         });
         let limits = create_read_limits(request.max_records, request.max_bytes);
-        let header = self.create_header(host);
-        match host.storage.scan_keys(
+        let header = self.create_header(context);
+        match context.storage.scan_keys(
             self.id,
             ScanQuery { key_prefix: request.prefix, allows_lost_keys: request.allow_lost_keys, position, limits },
         ) {
-            Ok(ticket) => {
-                host.calls.disk_reads.insert(ticket, (self.id, DiskRead::Scan { caller, header }));
+            Ok(read_id) => {
+                context.calls.disk_reads.insert(read_id, (self.id, DiskRead::Scan { caller, header }));
             }
-            Err(error) => host.refuse_call(caller, convert_storage_error(error).with_header(header)),
+            Err(error) => context.refuse_call(caller, convert_storage_error(error).with_header(header)),
         }
     }
 }
 
 impl Shard {
-    pub(crate) fn handle_keys_scanned(&mut self, ticket: Ticket, result: Result<ScanPage, StorageError>) {
-        let host = &mut self.host;
-        let Some((group_id, DiskRead::Scan { caller, header })) = host.calls.disk_reads.remove(&ticket) else { return };
+    pub(crate) fn handle_keys_scanned(&mut self, read_id: ReadId, result: Result<ScanPage, StorageError>) {
+        let context = &mut self.context;
+        let Some((group_id, DiskRead::Scan { caller, header })) = context.calls.disk_reads.remove(&read_id) else {
+            return;
+        };
         let reply = match self.groups.get(group_id) {
-            None => Err(host.create_no_replica_error(group_id)),
+            None => Err(context.create_no_replica_error(group_id)),
             // The page is of the current state, whose offsets a forced recovery may have reused.
             Some(group) if group.replica.get_generation().0 != header.generation => {
-                Err(group.create_leader_error(host, api::ErrorCode::Unavailable, "has just recovered"))
+                Err(group.create_leader_error(context, api::ErrorCode::Unavailable, "has just recovered"))
             }
             Some(group) => result
-                .map(|page| create_reply(header, page, group.get_two_copy_offset(host)))
+                .map(|page| create_reply(header, page, group.get_two_copy_offset(context)))
                 .map_err(|error| convert_storage_error(error).with_header(header)),
         };
-        host.send_reply(caller, reply.map(Box::new).map_or_else(Reply::Error, Reply::Scan));
+        context.send_reply(caller, reply.map(Box::new).map_or_else(Reply::Error, Reply::Scan));
     }
 }
 

@@ -3,8 +3,8 @@
 use twinlog_consensus::{BlockedReason, CommitMode, GroupState, Role, Status, StopReason};
 
 use super::{EventKind, Topic};
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// Remembers what the log has said about one replica.
 #[derive(Default)]
@@ -128,7 +128,7 @@ fn describe_blocked_reason(reason: BlockedReason) -> Option<&'static str> {
         }
         BlockedReason::Halted(_) => Some("an input or the replica's state is impossible"),
         BlockedReason::RecoveryInProgress => Some("a forced recovery is in progress"),
-        BlockedReason::Old => Some("the replica's log is incomplete"),
+        BlockedReason::RolledBack => Some("the replica's log is incomplete"),
         BlockedReason::Unverified => Some("the replica needs its peer after a reboot"),
         BlockedReason::Fenced { .. } => Some("the peer has fenced this replica"),
         BlockedReason::InvalidRegister(_) | BlockedReason::RegisterNotRead | BlockedReason::NoQuorum => None,
@@ -137,7 +137,7 @@ fn describe_blocked_reason(reason: BlockedReason) -> Option<&'static str> {
 
 impl Group {
     /// Records the events since the last call.
-    pub fn record_status_events(&mut self, host: &mut Host) {
+    pub fn record_status_events(&mut self, context: &mut ShardContext) {
         let status = self.replica.get_status();
         let current = ObservedStatus::new(&status);
         if self.status_observer.previous == current {
@@ -146,15 +146,15 @@ impl Group {
         let peer_id = self.replica.get_peer();
         let peer = PeerCondition {
             failure: match peer_id {
-                Some(peer_id) => host.peers.describe_failure(peer_id),
+                Some(peer_id) => context.peers.describe_failure(peer_id),
                 None => Some("the replica has no peer"),
             },
-            is_stopping: peer_id.is_some_and(|peer_id| host.peers.is_stopping(peer_id.node_id)),
+            is_stopping: peer_id.is_some_and(|peer_id| context.peers.is_stopping(peer_id.node_id)),
         };
         for (kind, cause) in self.status_observer.observe_status(current, peer) {
             let topic = Topic { kind, cause, peer: peer_id.map(|peer_id| peer_id.node_id) };
-            let next_offset = host.get_log(self.id).get_state().get_next_offset();
-            host.event_log.record_event(host.now.monotonic, self.id, topic, || {
+            let next_offset = context.get_log(self.id).get_state().get_next_offset();
+            context.event_log.record_event(context.now.monotonic, self.id, topic, || {
                 let position =
                     format!("generation {}, epoch {}, next offset {next_offset}", status.generation, status.epoch);
                 match (kind, status.blocked_reason, status.register_error) {
@@ -170,11 +170,11 @@ impl Group {
     }
 
     /// Records that this leader logs a trim of the offsets below `before_offset`.
-    pub fn record_trim_event(&self, host: &mut Host, cause: &'static str, before_offset: u64) {
-        let start_offset = host.get_log(self.id).get_state().get_start_offset();
+    pub fn record_trim_event(&self, context: &mut ShardContext, cause: &'static str, before_offset: u64) {
+        let start_offset = context.get_log(self.id).get_state().get_start_offset();
         let topic = Topic { kind: EventKind::Trimmed, cause, peer: None };
         let describe = || format!("offsets {start_offset}..{before_offset}");
-        host.event_log.record_event(host.now.monotonic, self.id, topic, describe);
+        context.event_log.record_event(context.now.monotonic, self.id, topic, describe);
     }
 }
 

@@ -50,7 +50,7 @@ pub(crate) struct OwnHealth {
     pub resumed_at: MonotonicTime,
     /// The last time at which this node's own flush was slow. Nodes that share a disk stall together.
     pub flush_slow_at: MonotonicTime,
-    /// How late this node's event loop has run. Peers on the same host or under the same load are late too.
+    /// How late this node's event loop has run. Peers on the same context or under the same load are late too.
     pub jitter: JitterEstimate,
 }
 
@@ -261,7 +261,7 @@ impl FailureDetector {
         let max_timeout = if self.is_flapping(now, config) {
             config.fence_timeout
         } else {
-            // Jitter since the last frame can come from the failover itself, as on a host with many nodes.
+            // Jitter since the last frame can come from the failover itself, as on a context with many nodes.
             let timeouts = PingTimeouts::new(config, self.jitter_at_last_frame, config.fence_timeout.saturating_mul(2));
             timeouts.peer_timeout.max(config.fence_timeout)
         };

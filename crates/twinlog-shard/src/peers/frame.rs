@@ -1,4 +1,4 @@
-//! The frames of the replication lane.
+//! The frames of the replication kind.
 //!
 //! A frame is the postcard encoding of any number of [`Item`]s, then a [`LinkReport`], then the checksum of both.
 //! A frame without items is a heartbeat. Each frame names its format version, so a link changes the version from one
@@ -123,7 +123,7 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Decodes a whole frame of the replication lane, and returns the number of its items.
+/// Decodes a whole frame of the replication kind, and returns the number of its items.
 pub fn verify_frame(bytes: &[u8]) -> Result<usize, FrameError> {
     let mut frame = Frame::open(bytes)?;
     let mut item_count = 0;

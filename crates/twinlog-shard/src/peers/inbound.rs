@@ -5,23 +5,27 @@ use twinlog_consensus::{GroupId, Message, MessageBody, NodeId, ProcessId};
 
 use super::frame::{Frame, FrameError, Item};
 use crate::prefetch::PREFETCH_BATCH_SIZE;
-use crate::{Lane, LinkId, Output, Shard};
+use crate::{ConnectionKind, LinkId, Output, Shard};
 
 impl Shard {
     pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
-        let Some(&(node_id, lane)) = self.host.peers.links.get(&link_id) else { return };
-        if lane == Lane::Bulk
-            && let Some(peer) = self.host.peers.nodes.get_mut(&node_id)
+        let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
+        if kind == ConnectionKind::Bulk
+            && let Some(peer) = self.context.peers.nodes.get_mut(&node_id)
         {
-            peer.bulk_activity_at = self.host.now.monotonic;
+            peer.bulk_activity_at = self.context.now.monotonic;
         }
-        let result = match lane {
-            Lane::Replication => self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string()),
-            Lane::Bulk => self.host.storage.handle_transfer_message(node_id, frame).map_err(|error| error.to_string()),
+        let result = match kind {
+            ConnectionKind::Replication => {
+                self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string())
+            }
+            ConnectionKind::Bulk => {
+                self.context.storage.handle_transfer_message(node_id, frame).map_err(|error| error.to_string())
+            }
         };
         if let Err(error) = result {
-            tracing::warn!(peer = node_id.0, ?lane, error, "closing a connection after a malformed frame");
-            self.host.counters.malformed_frames += 1;
+            tracing::warn!(peer = node_id.0, ?kind, error, "closing a connection after a malformed frame");
+            self.context.counters.malformed_frames += 1;
             self.close_link(link_id);
         }
     }
@@ -29,10 +33,10 @@ impl Shard {
     fn handle_replication_frame(&mut self, node_id: NodeId, bytes: &[u8]) -> Result<(), FrameError> {
         let mut frame = Frame::open(bytes)?;
         // A frame of a newer version proves that the cluster has it, although this node's metadata may not say so yet.
-        self.host.storage.raise_format_version(frame.version);
+        self.context.storage.raise_format_version(frame.version);
         let (report, item_length) = (frame.report, frame.items.len());
-        let Some(sender) = self.host.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
-        self.host.clock.record_report(self.host.now, node_id, &report);
+        let Some(sender) = self.context.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
+        self.context.clock.record_report(self.context.now, node_id, &report);
         let mut batch = Vec::new();
         while !frame.items.is_empty() {
             batch.reserve(PREFETCH_BATCH_SIZE);
@@ -45,14 +49,14 @@ impl Shard {
             }));
             batch.drain(..).for_each(|item| self.handle_item(sender, item));
         }
-        let host = &mut self.host;
-        if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
-            if report.metadata_version > host.metadata.version.max(peer.detector.get_report().metadata_version) {
-                host.outputs.push(Output::RefreshMetadata);
+        let context = &mut self.context;
+        if let Some(peer) = context.peers.nodes.get_mut(&node_id) {
+            if report.metadata_version > context.metadata.version.max(peer.detector.get_report().metadata_version) {
+                context.outputs.push(Output::RefreshMetadata);
             }
-            peer.detector.record_frame(host.now.monotonic, &host.config, report);
+            peer.detector.record_frame(context.now.monotonic, &context.config, report);
             if let Some(link) = &mut peer.link {
-                link.record_frame(report, item_length, host.storage.get_last_sequence());
+                link.record_frame(report, item_length, context.storage.get_last_sequence());
             }
         }
         Ok(())
@@ -72,18 +76,20 @@ impl Shard {
     }
 
     fn handle_message(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
-        if matches!(message.body, MessageBody::Synchronize { .. }) && self.host.is_placed_here(group_id) {
+        if matches!(message.body, MessageBody::Synchronize { .. }) && self.context.is_placed_here(group_id) {
             self.prepare_learner(group_id, message.generation);
         }
         let is_unavailable = matches!(message.body, MessageBody::Unavailable);
         if let Some(group) = self.groups.get_mut(group_id) {
             if is_unavailable {
-                group.handle_unavailable_replica(&mut self.host);
+                group.handle_unavailable_replica(&mut self.context);
             }
-            group.step_replica(&mut self.host, |replica, context| replica.handle_message(context, sender, message));
+            group.step_replica(&mut self.context, |replica, step_context| {
+                replica.handle_message(step_context, sender, message)
+            });
         } else if !is_unavailable {
             let message = Message { body: MessageBody::Unavailable, ..message };
-            self.host.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });
+            self.context.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });
         }
     }
 }

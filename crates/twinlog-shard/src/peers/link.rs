@@ -1,4 +1,4 @@
-//! One connection of the replication lane: frame assembly and flow control.
+//! One connection of the replication kind: frame assembly and flow control.
 
 use std::collections::VecDeque;
 use std::mem;

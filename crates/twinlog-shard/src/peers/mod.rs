@@ -23,7 +23,7 @@ use self::frame::Item;
 use self::link::Link;
 use self::rack_cut::RackCutDetector;
 use crate::replication::PeerCatchUp;
-use crate::{Lane, LinkId, ShardConfig};
+use crate::{ConnectionKind, LinkId, ShardConfig};
 
 /// Another node.
 pub(crate) struct Peer {
@@ -52,7 +52,7 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct PeerTable {
     pub nodes: BTreeMap<NodeId, Peer>,
-    links: BTreeMap<LinkId, (NodeId, Lane)>,
+    links: BTreeMap<LinkId, (NodeId, ConnectionKind)>,
     needed_node_ids: BTreeSet<NodeId>,
     /// The nodes of the last `Output::SetPeers`.
     dialed_node_ids: Vec<NodeId>,

@@ -11,7 +11,7 @@ use super::link::Link;
 use super::report::LinkReport;
 use super::timeouts::get_max_jitter;
 use crate::shutdown::Lifecycle;
-use crate::{Lane, LinkId, Output, Shard};
+use crate::{ConnectionKind, LinkId, Output, Shard};
 
 /// Withholding the replication window for this many times `disk_stall_timeout` counts as a stalled flush.
 const CHECKPOINT_STALL_FACTOR: u32 = 10;
@@ -22,21 +22,21 @@ const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
 const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Shard {
-    pub(crate) fn handle_link_established(&mut self, link_id: LinkId, lane: Lane, remote: ProcessId) {
+    pub(crate) fn handle_link_established(&mut self, link_id: LinkId, kind: ConnectionKind, remote: ProcessId) {
         let node_id = remote.replica_id.node_id;
-        let now = self.host.now.monotonic;
-        let peer = self.host.peers.get_or_insert(node_id, now);
-        let previous_link_id = match lane {
-            Lane::Replication => peer.link.as_ref().map(|link| link.id),
-            Lane::Bulk => peer.bulk_link_id,
+        let now = self.context.now.monotonic;
+        let peer = self.context.peers.get_or_insert(node_id, now);
+        let previous_link_id = match kind {
+            ConnectionKind::Replication => peer.link.as_ref().map(|link| link.id),
+            ConnectionKind::Bulk => peer.bulk_link_id,
         };
         if let Some(previous_link_id) = previous_link_id {
             self.handle_link_closed(previous_link_id);
         }
-        self.host.peers.links.insert(link_id, (node_id, lane));
-        let own_health = self.host.peers.own_health;
-        let peer = self.host.peers.get_or_insert(node_id, now);
-        if lane == Lane::Bulk {
+        self.context.peers.links.insert(link_id, (node_id, kind));
+        let own_health = self.context.peers.own_health;
+        let peer = self.context.peers.get_or_insert(node_id, now);
+        if kind == ConnectionKind::Bulk {
             peer.bulk_link_id = Some(link_id);
             peer.bulk_activity_at = now;
             return;
@@ -44,43 +44,43 @@ impl Shard {
         let was_running = peer.last_process.replace(remote) == Some(remote);
         peer.link = Some(Link::new(link_id, remote));
         peer.catch_up.reset_round();
-        peer.detector.record_connection(now, &self.host.config);
-        let was_suspected = peer.detector.update_suspicion(now, &self.host.config, own_health).is_some();
-        self.host.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
-        self.host.clock.handle_link_established(node_id);
+        peer.detector.record_connection(now, &self.context.config);
+        let was_suspected = peer.detector.update_suspicion(now, &self.context.config, own_health).is_some();
+        self.context.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
+        self.context.clock.handle_link_established(node_id);
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
         self.notify_groups_of_peer(node_id, true);
     }
 
     pub(crate) fn handle_link_closed(&mut self, link_id: LinkId) {
-        let Some((node_id, lane)) = self.host.peers.links.remove(&link_id) else { return };
-        let Some(peer) = self.host.peers.nodes.get_mut(&node_id) else { return };
-        match lane {
-            Lane::Bulk => peer.bulk_link_id = None,
-            Lane::Replication => {
+        let Some((node_id, kind)) = self.context.peers.links.remove(&link_id) else { return };
+        let Some(peer) = self.context.peers.nodes.get_mut(&node_id) else { return };
+        match kind {
+            ConnectionKind::Bulk => peer.bulk_link_id = None,
+            ConnectionKind::Replication => {
                 peer.link = None;
-                self.host.peers.is_outdated |= !self.host.peers.needed_node_ids.contains(&node_id);
+                self.context.peers.is_outdated |= !self.context.peers.needed_node_ids.contains(&node_id);
                 self.notify_groups_of_peer(node_id, true);
             }
         }
     }
 
     pub(crate) fn handle_connection_refused(&mut self, node_id: NodeId) {
-        if let Some(peer) = self.host.peers.nodes.get_mut(&node_id).filter(|peer| peer.link.is_none()) {
+        if let Some(peer) = self.context.peers.nodes.get_mut(&node_id).filter(|peer| peer.link.is_none()) {
             peer.detector.record_refusal();
         }
     }
 
     pub(crate) fn close_link(&mut self, link_id: LinkId) {
-        self.host.outputs.push(Output::CloseLink { link_id });
+        self.context.outputs.push(Output::CloseLink { link_id });
         self.handle_link_closed(link_id);
     }
 
     /// Replaces the bulk connection to `node_id` after a failed transfer, if it has delivered nothing for long.
     pub(crate) fn close_silent_bulk_link(&mut self, node_id: NodeId) {
-        if let Some(peer) = self.host.peers.nodes.get(&node_id)
+        if let Some(peer) = self.context.peers.nodes.get(&node_id)
             && let Some(link_id) = peer.bulk_link_id
-            && self.host.now.monotonic.duration_since(peer.bulk_activity_at) >= MAX_BULK_SILENCE
+            && self.context.now.monotonic.duration_since(peer.bulk_activity_at) >= MAX_BULK_SILENCE
         {
             self.close_link(link_id);
         }
@@ -88,27 +88,27 @@ impl Shard {
 
     /// Records that this process did not run for `pause`.
     pub(crate) fn handle_own_pause(&mut self, pause: Duration) {
-        let now = self.host.now.monotonic;
-        self.host.clock.handle_own_pause(self.host.now, pause);
-        self.host.peers.own_health.resumed_at = now;
-        for peer in self.host.peers.nodes.values_mut() {
+        let now = self.context.now.monotonic;
+        self.context.clock.handle_own_pause(self.context.now, pause);
+        self.context.peers.own_health.resumed_at = now;
+        for peer in self.context.peers.nodes.values_mut() {
             peer.detector.record_own_pause(now, pause);
         }
     }
 
     /// Records that the event loop runs `delay` after its deadline.
     pub(crate) fn handle_late_iteration(&mut self, delay: Duration) {
-        let (now, peers) = (self.host.now.monotonic, &mut self.host.peers);
+        let (now, peers) = (self.context.now.monotonic, &mut self.context.peers);
         if now >= peers.storm_end_time {
-            peers.own_health.jitter.record_delay(now, delay.min(get_max_jitter(&self.host.config)));
+            peers.own_health.jitter.record_delay(now, delay.min(get_max_jitter(&self.context.config)));
         }
     }
 
     /// Computes the nodes that this node needs connections to, and tells the driver if they have changed.
     pub(crate) fn update_needed_peers(&mut self, grace: Duration) {
-        let host = &mut self.host;
-        let own_node_id = host.get_node_id();
-        let placements = host.metadata.groups.iter().zip(0..).filter(|(placement, group)| {
+        let context = &mut self.context;
+        let own_node_id = context.get_node_id();
+        let placements = context.metadata.groups.iter().zip(0..).filter(|(placement, group)| {
             placement.list_node_ids().any(|id| id == own_node_id.0)
                 || self.groups.get(twinlog_consensus::GroupId(*group)).is_some()
         });
@@ -117,49 +117,52 @@ impl Shard {
         node_ids.extend(self.groups.list_groups().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
-            host.peers.get_or_insert(node_id, host.now.monotonic + grace);
+            context.peers.get_or_insert(node_id, context.now.monotonic + grace);
         }
-        host.peers.nodes.retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
-        host.peers.is_outdated = false;
+        context
+            .peers
+            .nodes
+            .retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
+        context.peers.is_outdated = false;
         // A connection from an inactive copy of this node would replace that of the process which serves (R17).
-        let is_active = self.node_record.get_keeper().get_inactive_reason().is_none();
+        let is_active = self.node_record.get_writer().get_inactive_reason().is_none();
         let dialed_node_ids = if is_active { node_ids.iter().copied().collect() } else { Vec::new() };
-        if dialed_node_ids != host.peers.dialed_node_ids {
-            host.outputs.push(Output::SetPeers(dialed_node_ids.clone()));
-            host.peers.dialed_node_ids = dialed_node_ids;
+        if dialed_node_ids != context.peers.dialed_node_ids {
+            context.outputs.push(Output::SetPeers(dialed_node_ids.clone()));
+            context.peers.dialed_node_ids = dialed_node_ids;
         }
-        host.peers.needed_node_ids = node_ids;
+        context.peers.needed_node_ids = node_ids;
     }
 
     /// Recomputes every suspicion.
     pub(crate) fn update_suspicions(&mut self) {
-        let now = self.host.now.monotonic;
-        if self.get_flush_duration() >= self.host.config.disk_stall_timeout / 2 {
-            self.host.peers.own_health.flush_slow_at = now;
+        let now = self.context.now.monotonic;
+        if self.get_flush_duration() >= self.context.config.disk_stall_timeout / 2 {
+            self.context.peers.own_health.flush_slow_at = now;
         }
         self.update_full_disks();
-        self.host.detect_rack_cut();
-        let own_health = self.host.peers.own_health;
+        self.context.detect_rack_cut();
+        let own_health = self.context.peers.own_health;
         let (mut changes, mut resumed_group_ids) = (Vec::new(), BTreeSet::new());
-        for (&node_id, peer) in &mut self.host.peers.nodes {
-            if let Some(previous) = peer.detector.update_suspicion(now, &self.host.config, own_health) {
+        for (&node_id, peer) in &mut self.context.peers.nodes {
+            if let Some(previous) = peer.detector.update_suspicion(now, &self.context.config, own_health) {
                 changes.push((node_id, previous));
             }
-            if !peer.parked_groups.is_empty() && !peer.detector.get_ping_timer().is_overdue(now, &self.host.config) {
+            if !peer.parked_groups.is_empty() && !peer.detector.get_ping_timer().is_overdue(now, &self.context.config) {
                 resumed_group_ids.append(&mut peer.parked_groups);
             }
         }
         for group_id in resumed_group_ids {
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.mark_ready(&mut self.host);
+                group.mark_ready(&mut self.context);
             }
         }
         for (node_id, previous) in changes {
-            let detector = &self.host.peers.nodes[&node_id].detector;
+            let detector = &self.context.peers.nodes[&node_id].detector;
             let suspicion = detector.get_suspicion();
-            self.host.peers.storm_end_time = now + self.host.config.campaign_timeout;
+            self.context.peers.storm_end_time = now + self.context.config.campaign_timeout;
             if previous == Suspicion::None {
-                self.host.counters.peer_suspicions += 1;
+                self.context.counters.peer_suspicions += 1;
                 tracing::warn!(
                     peer = node_id.0,
                     cause = detector.get_failure_cause(),
@@ -169,7 +172,7 @@ impl Shard {
                     "peer is suspected of failure"
                 );
             } else if suspicion == Suspicion::None {
-                self.host.counters.false_peer_suspicions += 1;
+                self.context.counters.false_peer_suspicions += 1;
                 tracing::info!(peer = node_id.0, "peer has recovered");
             }
             self.notify_groups_of_peer(node_id, previous == Suspicion::None || suspicion == Suspicion::None);
@@ -178,20 +181,20 @@ impl Shard {
 
     /// Reconciles the groups of each node whose disk has become full or has space again.
     fn update_full_disks(&mut self) {
-        let host = &mut self.host;
-        let own_node_id = host.get_node_id();
-        let peer_states = host.peers.nodes.iter().map(|(id, peer)| (*id, peer.detector.get_report().is_disk_full));
-        let states = peer_states.chain([(own_node_id, host.storage.get_pressure().is_disk_full)]);
+        let context = &mut self.context;
+        let own_node_id = context.get_node_id();
+        let peer_states = context.peers.nodes.iter().map(|(id, peer)| (*id, peer.detector.get_report().is_disk_full));
+        let states = peer_states.chain([(own_node_id, context.storage.get_pressure().is_disk_full)]);
         let full_node_ids: BTreeSet<NodeId> = states.filter(|(_, is_full)| *is_full).map(|(id, _)| id).collect();
-        if full_node_ids == host.peers.full_node_ids {
+        if full_node_ids == context.peers.full_node_ids {
             return;
         }
-        let changed_node_ids = &full_node_ids ^ &host.peers.full_node_ids;
-        host.peers.full_node_ids = full_node_ids;
+        let changed_node_ids = &full_node_ids ^ &context.peers.full_node_ids;
+        context.peers.full_node_ids = full_node_ids;
         for node_id in changed_node_ids {
             if node_id == own_node_id {
                 self.report_to_peers();
-                self.groups.for_each_group(|group| group.request_reconcile(&mut self.host));
+                self.groups.for_each_group(|group| group.request_reconcile(&mut self.context));
             } else {
                 self.notify_groups_of_peer(node_id, false);
             }
@@ -200,12 +203,12 @@ impl Shard {
 
     /// Requests heartbeats on idle links, and replaces silent connections without waiting for TCP.
     pub(crate) fn check_links(&mut self) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let mut silent_link_ids = Vec::new();
-        for peer in host.peers.nodes.values_mut() {
+        for peer in context.peers.nodes.values_mut() {
             let Some(link) = &mut peer.link else { continue };
             link.is_report_due |= !link.has_sent_frame;
-            if peer.detector.get_silence(host.now.monotonic) >= host.config.link_timeout {
+            if peer.detector.get_silence(context.now.monotonic) >= context.config.link_timeout {
                 silent_link_ids.extend([Some(link.id), peer.bulk_link_id].into_iter().flatten());
             }
         }
@@ -217,57 +220,58 @@ impl Shard {
     /// Outputs the frames of this loop iteration. At a tick, every link then needs another frame before the next.
     pub(crate) fn output_frames(&mut self, is_tick: bool) {
         let flush_duration = self.get_flush_duration();
-        let host = &mut self.host;
-        let pressure = host.storage.get_pressure();
+        let context = &mut self.context;
+        let pressure = context.storage.get_pressure();
         // Withholding the window makes leaders wait for a checkpoint. Uncommitted entries are no reason to: they leave the
         // memory only after further replication, and the peer may be waiting in the same way.
-        let is_window_withheld = host.storage.is_checkpoint_behind();
-        let withheld_since = host.peers.window_withheld_since.unwrap_or(host.now.monotonic);
-        host.peers.window_withheld_since = is_window_withheld.then_some(withheld_since);
-        let format_version = host.get_format_version();
+        let is_window_withheld = context.storage.is_checkpoint_behind();
+        let withheld_since = context.peers.window_withheld_since.unwrap_or(context.now.monotonic);
+        context.peers.window_withheld_since = is_window_withheld.then_some(withheld_since);
+        let format_version = context.get_format_version();
         let mut report = LinkReport {
-            metadata_version: host.metadata.version,
+            metadata_version: context.metadata.version,
             flush_duration,
             is_disk_full: pressure.is_disk_full,
-            is_stopping: host.lifecycle != Lifecycle::Running,
-            is_stopped: !host.lifecycle.is_serving(),
+            is_stopping: context.lifecycle != Lifecycle::Running,
+            is_stopped: !context.lifecycle.is_serving(),
             ..LinkReport::default()
         };
-        let producer_limits = host.get_node_producer_limits();
+        let producer_limits = context.get_node_producer_limits();
         report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
-        for (&node_id, peer) in &mut host.peers.nodes {
+        for (&node_id, peer) in &mut context.peers.nodes {
             let Some(link) = &mut peer.link else { continue };
             if !is_window_withheld {
-                link.record_flush(host.storage.get_durable_sequence());
+                link.record_flush(context.storage.get_durable_sequence());
             }
-            let mut report = LinkReport { silence: peer.detector.get_silence(host.now.monotonic), ..report };
+            let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
             // A node of release 0.1.0 answers no ping, and may still run at version 1.
             if format_version >= FormatVersion::V2 {
                 report.extension.is_ping =
-                    peer.detector.get_ping_timer_mut().poll_ping(host.now.monotonic, &host.config);
+                    peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
                 link.is_report_due |= report.extension.is_ping;
             }
-            host.clock.fill_report(host.now, node_id, &mut report);
-            link.output_frames(format_version, report, &mut host.outputs);
+            context.clock.fill_report(context.now, node_id, &mut report);
+            link.output_frames(format_version, report, &mut context.outputs);
             link.has_sent_frame &= !is_tick;
         }
     }
 
     /// Sends the node's state to every peer in this loop iteration.
     pub(crate) fn report_to_peers(&mut self) {
-        for link in self.host.peers.nodes.values_mut().filter_map(|peer| peer.link.as_mut()) {
+        for link in self.context.peers.nodes.values_mut().filter_map(|peer| peer.link.as_mut()) {
             link.is_report_due = true;
         }
     }
 
     pub(crate) fn get_next_suspicion_deadline(&self) -> Option<MonotonicTime> {
-        let host = &self.host;
-        let can_ping = host.get_format_version() >= FormatVersion::V2;
-        let deadlines = host.peers.nodes.values().flat_map(|peer| {
+        let context = &self.context;
+        let can_ping = context.get_format_version() >= FormatVersion::V2;
+        let deadlines = context.peers.nodes.values().flat_map(|peer| {
             let is_pinged = can_ping && peer.link.is_some();
-            let ping_time = if is_pinged { peer.detector.get_ping_timer().get_ping_time(&host.config) } else { None };
-            [ping_time, peer.detector.get_next_deadline(host.now.monotonic, &host.config)]
+            let ping_time =
+                if is_pinged { peer.detector.get_ping_timer().get_ping_time(&context.config) } else { None };
+            [ping_time, peer.detector.get_next_deadline(context.now.monotonic, &context.config)]
         });
         deadlines.flatten().min()
     }
@@ -275,32 +279,33 @@ impl Shard {
     /// Returns for how long the disk has held up replication: by a flush, by a checkpoint that is long overdue, or by
     /// another operation that hangs.
     fn get_flush_duration(&self) -> Duration {
-        let host = &self.host;
-        let checkpoint_deadline = host
+        let context = &self.context;
+        let checkpoint_deadline = context
             .peers
             .window_withheld_since
-            .map(|since| since + host.config.disk_stall_timeout * CHECKPOINT_STALL_FACTOR);
-        let start_time = host.storage.get_flush_start_time().into_iter().chain(checkpoint_deadline).min();
-        let duration = start_time.map_or(Duration::ZERO, |start_time| host.now.monotonic.duration_since(start_time));
-        let stall = self.host.peers.disk_stall;
+            .map(|since| since + context.config.disk_stall_timeout * CHECKPOINT_STALL_FACTOR);
+        let start_time = context.storage.get_flush_start_time().into_iter().chain(checkpoint_deadline).min();
+        let duration = start_time.map_or(Duration::ZERO, |start_time| context.now.monotonic.duration_since(start_time));
+        let stall = self.context.peers.disk_stall;
         if stall >= BACKGROUND_STALL_TIMEOUT { duration.max(stall) } else { duration }
     }
 
     /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.
     fn notify_groups_of_peer(&mut self, node_id: NodeId, has_link_changed: bool) {
-        let host = &mut self.host;
-        let healthy_replica = host.peers.get_healthy_replica(node_id);
+        let context = &mut self.context;
+        let healthy_replica = context.peers.get_healthy_replica(node_id);
         self.groups.for_each_group(|group| {
             if !group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id) {
                 return;
             }
             if has_link_changed {
                 match healthy_replica {
-                    Some(remote) => group.resynchronize_with(host, remote),
-                    None => group.step_replica(host, |replica, context| replica.handle_link_lost(context, node_id)),
+                    Some(remote) => group.resynchronize_with(context, remote),
+                    None => group
+                        .step_replica(context, |replica, step_context| replica.handle_link_lost(step_context, node_id)),
                 }
             }
-            group.request_reconcile(host);
+            group.request_reconcile(context);
         });
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! Independent peers rarely pause together, so this needs a shorter silence than the failure of one peer.
 
-use twinlog_witness::ProbeTicket;
+use twinlog_witness::ProbeSequence;
 
 use super::{Peer, Suspicion};
-use crate::host::Host;
+use crate::context::ShardContext;
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
 const MIN_SILENT_PEER_COUNT: usize = 2;
@@ -14,14 +14,14 @@ const MIN_SILENT_PEER_COUNT: usize = 2;
 #[derive(Default)]
 pub(crate) struct RackCutDetector {
     /// Taken when the pings of all peers became overdue.
-    probe_ticket: Option<ProbeTicket>,
+    probe_sequence: Option<ProbeSequence>,
 }
 
-impl Host {
+impl ShardContext {
     /// Collects the evidence for a cut, and marks the peers in the other rack as cut off once it is complete.
     pub(super) fn detect_rack_cut(&mut self) {
         let (now, config) = (self.now.monotonic, &self.config);
-        let probe_ticket = self.peers.rack_cut.probe_ticket.take();
+        let probe_sequence = self.peers.rack_cut.probe_sequence.take();
         let is_overdue = |peer: &Peer| peer.detector.get_ping_timer().is_overdue(now, config);
         let has_delayed_client = self.peers.nodes.values().any(|peer| {
             is_overdue(peer)
@@ -47,10 +47,10 @@ impl Host {
         }
 
         // Without the witness's answer, the pause may be in this node's own network interface.
-        let probe_ticket = probe_ticket.unwrap_or(self.probes.take_ticket());
-        self.peers.rack_cut.probe_ticket = Some(probe_ticket);
-        if self.probes.get_proven_ticket(now) < probe_ticket {
-            self.probes.request_contact(probe_ticket);
+        let probe_sequence = probe_sequence.unwrap_or(self.probes.take_sequence());
+        self.peers.rack_cut.probe_sequence = Some(probe_sequence);
+        if self.probes.get_proven_sequence(now) < probe_sequence {
+            self.probes.request_contact(probe_sequence);
         } else if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
             remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now));
         }

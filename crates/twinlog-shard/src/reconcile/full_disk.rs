@@ -11,8 +11,8 @@
 use twinlog_consensus::{CommitMode, MonotonicTime, ReplicaId};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// When a leader fences a peer whose disk is full.
 #[derive(Default)]
@@ -33,9 +33,9 @@ impl FullPeerFence {
 
 impl Group {
     /// Refuses an append that the disks or the memory have no space for.
-    pub fn check_capacity(&mut self, host: &mut Host, min_copies: u32) -> Result<(), api::Error> {
-        let (pressure, node_id) = (host.storage.get_pressure(), host.get_node_id());
-        if pressure.is_disk_full && self.can_leave_full_disk(host) {
+    pub fn check_capacity(&mut self, context: &mut ShardContext, min_copies: u32) -> Result<(), api::Error> {
+        let (pressure, node_id) = (context.storage.get_pressure(), context.get_node_id());
+        if pressure.is_disk_full && self.can_leave_full_disk(context) {
             let message = format!("the disk of node {node_id} is full, so it hands over group {}", self.id);
             return Err(api::Error::not_applied(ErrorCode::Unavailable, message));
         }
@@ -44,26 +44,28 @@ impl Group {
             return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
         }
         if pressure.is_memory_full {
-            host.counters.overloaded_calls += 1;
+            context.counters.overloaded_calls += 1;
             let message = format!("node {node_id} receives records faster than it commits them and writes segments");
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
-        if !host.peers.has_full_disk() || self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+        if !context.peers.has_full_disk() || self.replica.get_commit_mode() != Some(CommitMode::Paired) {
             return Ok(());
         }
         match self.replica.get_peer() {
-            Some(peer) if host.peers.is_disk_full(peer) => self.request_fence_of_full_peer(host, peer, min_copies),
+            Some(peer) if context.peers.is_disk_full(peer) => {
+                self.request_fence_of_full_peer(context, peer, min_copies)
+            }
             _ => Ok(()),
         }
     }
 
     fn request_fence_of_full_peer(
         &mut self,
-        host: &mut Host,
+        context: &mut ShardContext,
         peer: ReplicaId,
         min_copies: u32,
     ) -> Result<(), api::Error> {
-        let (now, fence) = (host.now.monotonic, &mut self.full_peer_fence);
+        let (now, fence) = (context.now.monotonic, &mut self.full_peer_fence);
         if min_copies == 2 || now < fence.retry_at {
             let obstacle = if min_copies == 2 { "min_copies is 2" } else { "the witness has not answered a fence" };
             let message =
@@ -71,45 +73,46 @@ impl Group {
             return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
         }
         fence.is_requested = true;
-        fence.deadline = now + host.config.link_timeout + host.registers.get_round_trip() * 4;
-        self.request_reconcile(host);
+        fence.deadline = now + context.config.link_timeout + context.registers.get_round_trip() * 4;
+        self.request_reconcile(context);
         Ok(())
     }
 
     /// Returns whether this leader's disk is full and its peer can take over.
-    pub fn can_leave_full_disk(&self, host: &Host) -> bool {
-        let (Some(peer), Some(placement)) = (self.replica.get_peer(), host.get_placement(self.id)) else {
+    pub fn can_leave_full_disk(&self, context: &ShardContext) -> bool {
+        let (Some(peer), Some(placement)) = (self.replica.get_peer(), context.get_placement(self.id)) else {
             return false;
         };
         // A peer that is leaving the group would hand the leadership back.
         let is_peer_staying = [placement.primary_node_id, placement.secondary_node_id].contains(&peer.node_id.0);
-        host.storage.get_pressure().is_disk_full
+        context.storage.get_pressure().is_disk_full
             && is_peer_staying
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)
-            && host.peers.get_healthy_replica(peer.node_id) == Some(peer)
-            && !host.peers.is_disk_full(peer)
+            && context.peers.get_healthy_replica(peer.node_id) == Some(peer)
+            && !context.peers.is_disk_full(peer)
     }
 
     /// Returns whether pairing with a follower whose disk is full would last, because no append would fence it again.
-    pub fn may_pair_with_full_follower(&self, host: &Host) -> bool {
+    pub fn may_pair_with_full_follower(&self, context: &ShardContext) -> bool {
         let is_fencing = self.replica.get_commit_mode() == Some(CommitMode::Fencing);
-        host.storage.get_pressure().is_disk_full || (is_fencing && host.now.monotonic >= self.full_peer_fence.deadline)
+        context.storage.get_pressure().is_disk_full
+            || (is_fencing && context.now.monotonic >= self.full_peer_fence.deadline)
     }
 
     /// Records that the leader is about to pair with a full follower. If that gives up a fence, the next one waits.
-    pub fn record_pairing_with_full_follower(&mut self, host: &Host) {
-        if !host.storage.get_pressure().is_disk_full {
-            self.full_peer_fence.retry_at = host.now.monotonic + host.config.leader_return_delay;
+    pub fn record_pairing_with_full_follower(&mut self, context: &ShardContext) {
+        if !context.storage.get_pressure().is_disk_full {
+            self.full_peer_fence.retry_at = context.now.monotonic + context.config.leader_return_delay;
         }
     }
 
     /// Logs a trim that this replica has acted on without having it in its log. A forced recovery has lost that entry.
-    pub fn log_lost_trim(&mut self, host: &mut Host) {
-        let compacted_offset = host.get_log(self.id).get_compacted_offset();
+    pub fn log_lost_trim(&mut self, context: &mut ShardContext) {
+        let compacted_offset = context.get_log(self.id).get_compacted_offset();
         if self.tail.as_ref().is_some_and(|tail| tail.state.get_start_offset() < compacted_offset) {
-            self.record_trim_event(host, "a trim before a forced recovery", compacted_offset);
-            let command = host.calls.encoder.encode_trim(compacted_offset);
-            self.append_command(host, command);
+            self.record_trim_event(context, "a trim before a forced recovery", compacted_offset);
+            let command = context.calls.encoder.encode_trim(compacted_offset);
+            self.append_command(context, command);
         }
     }
 }

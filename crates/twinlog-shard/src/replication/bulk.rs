@@ -10,8 +10,8 @@ use twinlog_storage::TransferOutcome;
 
 use super::{CatchUpScheduler, Phase, Streams};
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// The most outgoing transfers of a node. Several are needed to hide the flushes at the end of each.
 const MAX_TRANSFERS: usize = 8;
@@ -32,8 +32,9 @@ pub(super) struct Transfer {
 
 impl Streams {
     /// Returns whether the pause after a failed transfer to `follower` has ended.
-    pub(super) fn is_transfer_due(&self, host: &Host, follower: ReplicaId) -> bool {
-        let is_waiting = |transfer: &Transfer| transfer.follower == follower && host.now.monotonic < transfer.retry_at;
+    pub(super) fn is_transfer_due(&self, context: &ShardContext, follower: ReplicaId) -> bool {
+        let is_waiting =
+            |transfer: &Transfer| transfer.follower == follower && context.now.monotonic < transfer.retry_at;
         !self.last_transfers.iter().any(is_waiting)
     }
 
@@ -44,68 +45,70 @@ impl Streams {
 
 impl Shard {
     pub(super) fn start_transfers(&mut self) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         // Storage runs one transfer per group, so a group's peer and its learner take turns.
-        while let CatchUpScheduler { transferring_groups, transfer_queue, .. } = &mut host.catch_up
+        while let CatchUpScheduler { transferring_groups, transfer_queue, .. } = &mut context.catch_up
             && transferring_groups.len() < MAX_TRANSFERS
             && let Some(position) = transfer_queue.iter().position(|(id, _)| !transferring_groups.contains(id))
             && let Some((group_id, follower)) = transfer_queue.remove(position)
         {
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.start_transfer(host, follower);
+                group.start_transfer(context, follower);
             }
         }
     }
 
     pub(crate) fn handle_transfer_ended(&mut self, group_id: GroupId, node_id: NodeId, outcome: TransferOutcome) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
         let mut streams = group.streams.streams.iter();
         let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
-        host.catch_up.transferring_groups.remove(&group_id);
+        context.catch_up.transferring_groups.remove(&group_id);
         if let Some(transfer) = group.streams.find_last_transfer(follower) {
             transfer.retry_delay = match outcome {
                 TransferOutcome::Completed(_) => Duration::ZERO,
                 TransferOutcome::Failed => (transfer.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
             };
-            transfer.retry_at = host.now.monotonic + transfer.retry_delay;
+            transfer.retry_at = context.now.monotonic + transfer.retry_delay;
         }
         group.streams.set_phase(follower, Phase::Behind);
-        group.resynchronize_with(host, follower);
+        group.resynchronize_with(context, follower);
         if outcome == TransferOutcome::Failed {
             self.close_silent_bulk_link(node_id);
         }
     }
 
-    /// Offers a staged snapshot to its replica. `context` is the sender's storage ID.
+    /// Offers a staged snapshot to its replica. `snapshot_context` is the sender's storage ID.
     pub(crate) fn handle_snapshot_staged(
         &mut self,
         group_id: GroupId,
         node_id: NodeId,
         log: LogSummary,
-        context: &[u8],
+        snapshot_context: &[u8],
     ) {
-        let storage_id = context.try_into().ok().map(|bytes| StorageId(u64::from_le_bytes(bytes)));
+        let storage_id = snapshot_context.try_into().ok().map(|bytes| StorageId(u64::from_le_bytes(bytes)));
         let is_accepted = self.groups.get_mut(group_id).zip(storage_id).is_some_and(|(group, storage_id)| {
             let sender = ReplicaId { node_id, storage_id };
-            group.step_replica(&mut self.host, |replica, context| replica.offer_snapshot(context, sender, log))
+            group.step_replica(&mut self.context, |replica, step_context| {
+                replica.offer_snapshot(step_context, sender, log)
+            })
         });
         if !is_accepted {
-            self.host.storage.discard_snapshot(group_id);
+            self.context.storage.discard_snapshot(group_id);
         }
     }
 }
 
 impl Group {
     /// Returns whether the entries from `next_index` are trimmed, are cheaper to send as segments, or may not fit.
-    pub(super) fn needs_transfer(&self, host: &Host, follower: ReplicaId, next_index: LogIndex) -> bool {
-        let log = host.get_log(self.id);
-        if host.peers.is_disk_full(follower)
+    pub(super) fn needs_transfer(&self, context: &ShardContext, follower: ReplicaId, next_index: LogIndex) -> bool {
+        let log = context.get_log(self.id);
+        if context.peers.is_disk_full(follower)
             && self
                 .replica
                 .get_follower_progress(follower)
-                .is_some_and(|progress| self.is_out_of_space(host, follower, progress))
+                .is_some_and(|progress| self.is_out_of_space(context, follower, progress))
         {
             return next_index <= log.get_checkpoint_index();
         }
@@ -114,44 +117,44 @@ impl Group {
         let is_completed = |transfer: &&Transfer| transfer.follower == follower && transfer.next_index < next_index;
         let last_transfer = self.streams.last_transfers.iter().find(is_completed);
         let max_bytes = last_transfer.map_or(u64::MAX, |transfer| transfer.bytes / 2);
-        let segment_bytes = self.get_segment_bytes_from(host, next_index);
+        let segment_bytes = self.get_segment_bytes_from(context, next_index);
         next_index < log.get_first_sendable_index()
             || (next_index <= log.get_checkpoint_index()
-                && (host.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes))
+                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes))
     }
 
-    fn get_segment_bytes_from(&self, host: &Host, next_index: LogIndex) -> u64 {
-        let log = host.get_log(self.id);
+    fn get_segment_bytes_from(&self, context: &ShardContext, next_index: LogIndex) -> u64 {
+        let log = context.get_log(self.id);
         log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(log.get_checkpoint_index()))
     }
 
-    pub(super) fn queue_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
+    pub(super) fn queue_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         self.streams.set_phase(follower, Phase::AwaitingTransfer);
-        host.catch_up.transfer_queue.push_back((self.id, follower));
+        context.catch_up.transfer_queue.push_back((self.id, follower));
     }
 
-    fn start_transfer(&mut self, host: &mut Host, follower: ReplicaId) {
-        self.drop_outdated_streams(host);
+    fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
+        self.drop_outdated_streams(context);
         if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
             return;
         }
         let next_index = self.streams.find_stream(follower).map_or(LogIndex(1), |stream| stream.next_index);
         // Segments that appeared while the stream was queued can put the transfer above its size limit.
-        if !self.needs_transfer(host, follower, next_index) {
+        if !self.needs_transfer(context, follower, next_index) {
             self.streams.set_phase(follower, Phase::Behind);
-            self.mark_ready(host);
+            self.mark_ready(context);
             return;
         }
-        if !self.prepare_snapshot_state(host) {
-            self.restart_after_failure(host, follower, &"the producer state of the last checkpoint is too large");
+        if !self.prepare_snapshot_state(context) {
+            self.restart_after_failure(context, follower, &"the producer state of the last checkpoint is too large");
             return;
         }
-        let context = Bytes::copy_from_slice(&host.process_id.replica_id.storage_id.0.to_le_bytes());
-        match host.storage.start_transfer(self.id, follower.node_id, context) {
+        let snapshot_context = Bytes::copy_from_slice(&context.process_id.replica_id.storage_id.0.to_le_bytes());
+        match context.storage.start_transfer(self.id, follower.node_id, snapshot_context) {
             Ok(()) => {
-                host.counters.bulk_transfers += 1;
-                host.catch_up.transferring_groups.insert(self.id);
-                let bytes = self.get_segment_bytes_from(host, next_index);
+                context.counters.bulk_transfers += 1;
+                context.catch_up.transferring_groups.insert(self.id);
+                let bytes = self.get_segment_bytes_from(context, next_index);
                 let retry_delay =
                     self.streams.find_last_transfer(follower).map_or(Duration::ZERO, |last| last.retry_delay);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
@@ -159,12 +162,12 @@ impl Group {
                     follower,
                     next_index,
                     bytes,
-                    retry_at: host.now.monotonic,
+                    retry_at: context.now.monotonic,
                     retry_delay,
                 });
                 self.streams.set_phase(follower, Phase::Transferring);
             }
-            Err(error) => self.restart_after_failure(host, follower, &error),
+            Err(error) => self.restart_after_failure(context, follower, &error),
         }
     }
 }

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
-use twinlog_storage::{StorageError, Ticket};
+use twinlog_storage::{ReadId, StorageError};
 
 use super::Phase;
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 use crate::peers::Peer;
 
 /// The paced bytes of one round. They prolong one loop iteration and one flush of the peer.
@@ -38,7 +38,7 @@ pub(crate) struct CatchUpScheduler {
     next_round_at: MonotonicTime,
     /// The node of the last round, so that peers take turns.
     last_node_id: NodeId,
-    pub(super) entry_reads: BTreeMap<Ticket, (GroupId, ReplicaId)>,
+    pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
     pub(super) transfer_queue: VecDeque<(GroupId, ReplicaId)>,
     pub(super) transferring_groups: BTreeSet<GroupId>,
     /// An empty buffer that is reused for reads of entries.
@@ -83,7 +83,7 @@ impl Peer {
 impl Shard {
     /// Starts the rounds and transfers that are due.
     pub(crate) fn run_catch_up(&mut self) {
-        while self.host.now.monotonic >= self.host.catch_up.next_round_at
+        while self.context.now.monotonic >= self.context.catch_up.next_round_at
             && let Some(node_id) = self.find_next_round_node()
         {
             self.send_round(node_id);
@@ -92,113 +92,120 @@ impl Shard {
     }
 
     pub(crate) fn get_next_catch_up_deadline(&self) -> Option<MonotonicTime> {
-        self.list_round_times().map(|(_, time)| time.max(self.host.catch_up.next_round_at)).min()
+        self.list_round_times().map(|(_, time)| time.max(self.context.catch_up.next_round_at)).min()
     }
 
-    pub(crate) fn handle_entries_read(&mut self, ticket: Ticket, result: Result<Vec<Entry>, StorageError>) {
-        let host = &mut self.host;
-        let Some((group_id, follower)) = host.catch_up.entry_reads.remove(&ticket) else { return };
+    pub(crate) fn handle_entries_read(&mut self, read_id: ReadId, result: Result<Vec<Entry>, StorageError>) {
+        let context = &mut self.context;
+        let Some((group_id, follower)) = context.catch_up.entry_reads.remove(&read_id) else { return };
         let Some(group) = self.groups.get_mut(group_id) else { return };
-        group.drop_outdated_streams(host);
-        if group.streams.get_phase(follower) != Some(Phase::Reading(ticket)) {
+        group.drop_outdated_streams(context);
+        if group.streams.get_phase(follower) != Some(Phase::Reading(read_id)) {
             return;
         }
         match result {
             Ok(mut entries) => {
                 group.streams.set_phase(follower, Phase::Queued);
-                host.counters.catch_up_bytes += group.send_entries(host, follower, &mut entries) as u64;
-                group.mark_ready(host);
-                if let Some(peer) = host.peers.nodes.get_mut(&follower.node_id) {
+                context.counters.catch_up_bytes += group.send_entries(context, follower, &mut entries) as u64;
+                group.mark_ready(context);
+                if let Some(peer) = context.peers.nodes.get_mut(&follower.node_id) {
                     peer.catch_up.queue.push((STARTED_PRIORITY, group_id, follower));
-                    peer.end_round(host.now.monotonic);
+                    peer.end_round(context.now.monotonic);
                 }
             }
-            Err(error) => group.restart_after_failure(host, follower, &error),
+            Err(error) => group.restart_after_failure(context, follower, &error),
         }
     }
 
     /// Returns the peers that have a round to send, each with the time from which it may start.
     fn list_round_times(&self) -> impl Iterator<Item = (NodeId, MonotonicTime)> {
-        let peers = self.host.peers.nodes.iter().filter(|_| self.host.catch_up.entry_reads.len() < MAX_ENTRY_READS);
+        let peers =
+            self.context.peers.nodes.iter().filter(|_| self.context.catch_up.entry_reads.len() < MAX_ENTRY_READS);
         peers.filter_map(|(node_id, peer)| Some((*node_id, peer.get_next_round_time()?)))
     }
 
     fn find_next_round_node(&self) -> Option<NodeId> {
-        let due_rounds = self.list_round_times().filter(|(_, time)| *time <= self.host.now.monotonic);
-        due_rounds.map(|(node_id, _)| node_id).min_by_key(|id| (*id <= self.host.catch_up.last_node_id, *id))
+        let due_rounds = self.list_round_times().filter(|(_, time)| *time <= self.context.now.monotonic);
+        due_rounds.map(|(node_id, _)| node_id).min_by_key(|id| (*id <= self.context.catch_up.last_node_id, *id))
     }
 
     fn send_round(&mut self, node_id: NodeId) {
-        let host = &mut self.host;
-        let Some(peer) = host.peers.nodes.get_mut(&node_id) else { return };
+        let context = &mut self.context;
+        let Some(peer) = context.peers.nodes.get_mut(&node_id) else { return };
         let credit_bytes = std::mem::take(&mut peer.catch_up.credit_bytes);
         let mut queue = std::mem::take(&mut peer.catch_up.queue);
         let mut used_bytes = 0;
         while used_bytes < ROUND_BYTES + credit_bytes
-            && host.catch_up.entry_reads.len() < MAX_ENTRY_READS
+            && context.catch_up.entry_reads.len() < MAX_ENTRY_READS
             && let Some(&(_, group_id, follower)) = queue.peek()
         {
             let max_bytes = ROUND_BYTES + credit_bytes - used_bytes;
-            match self.groups.get_mut(group_id).and_then(|group| group.take_catch_up_turn(host, follower, max_bytes)) {
+            match self.groups.get_mut(group_id).and_then(|group| group.take_catch_up_turn(context, follower, max_bytes))
+            {
                 Some(turn_bytes) => used_bytes += turn_bytes,
                 None => drop(queue.pop()),
             }
         }
-        if let Some(peer) = host.peers.nodes.get_mut(&node_id) {
+        if let Some(peer) = context.peers.nodes.get_mut(&node_id) {
             peer.catch_up.queue = queue;
             if used_bytes > 0 {
-                peer.end_round(host.now.monotonic);
+                peer.end_round(context.now.monotonic);
             }
         }
         let paced_bytes = used_bytes.saturating_sub(credit_bytes) as f64;
-        let earliest_start = MonotonicTime(host.now.monotonic.0.saturating_sub(MAX_BURST.as_nanos() as u64));
-        host.catch_up.next_round_at = host.catch_up.next_round_at.max(earliest_start)
-            + Duration::from_secs_f64(paced_bytes / host.config.catch_up_bytes_per_second as f64);
-        host.catch_up.last_node_id = node_id;
+        let earliest_start = MonotonicTime(context.now.monotonic.0.saturating_sub(MAX_BURST.as_nanos() as u64));
+        context.catch_up.next_round_at = context.catch_up.next_round_at.max(earliest_start)
+            + Duration::from_secs_f64(paced_bytes / context.config.catch_up_bytes_per_second as f64);
+        context.catch_up.last_node_id = node_id;
     }
 }
 
 impl Group {
     /// Lets the followers that are behind receive `appended_bytes` beyond the catch-up rate.
-    pub fn credit_catch_up(&self, host: &mut Host, appended_bytes: usize) {
+    pub fn credit_catch_up(&self, context: &mut ShardContext, appended_bytes: usize) {
         for stream in self.streams.streams.iter().filter(|s| matches!(s.phase, Phase::Queued | Phase::Reading(_))) {
-            if let Some(peer) = host.peers.nodes.get_mut(&stream.follower.node_id) {
+            if let Some(peer) = context.peers.nodes.get_mut(&stream.follower.node_id) {
                 peer.catch_up.credit_bytes = (peer.catch_up.credit_bytes + appended_bytes).min(MAX_CREDIT_BYTES);
             }
         }
     }
 
-    pub(super) fn queue_catch_up(&mut self, host: &mut Host, follower: ReplicaId) {
+    pub(super) fn queue_catch_up(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         let Some(progress) = self.replica.get_follower_progress(follower) else { return };
-        let exposed_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
-        if let Some(peer) = host.peers.get_healthy_peer(follower) {
+        let exposed_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
+        if let Some(peer) = context.peers.get_healthy_peer(follower) {
             peer.catch_up.queue.push((exposed_bytes, self.id, follower));
             self.streams.set_phase(follower, Phase::Queued);
         }
     }
 
     /// Sends or starts to read about `max_bytes`, and returns that size. Returns `None` if the turn is over.
-    fn take_catch_up_turn(&mut self, host: &mut Host, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
-        self.drop_outdated_streams(host);
+    fn take_catch_up_turn(
+        &mut self,
+        context: &mut ShardContext,
+        follower: ReplicaId,
+        max_bytes: usize,
+    ) -> Option<usize> {
+        self.drop_outdated_streams(context);
         if self.streams.get_phase(follower) != Some(Phase::Queued) {
             return None;
         }
         let progress = self.replica.get_follower_progress(follower)?;
         if progress.next_index > progress.sendable_index {
-            self.mark_live(host, follower, progress.sendable_index);
-            self.mark_ready(host);
+            self.mark_live(context, follower, progress.sendable_index);
+            self.mark_ready(context);
             return None;
         }
-        if self.needs_transfer(host, follower, progress.next_index) {
-            self.queue_transfer(host, follower);
+        if self.needs_transfer(context, follower, progress.next_index) {
+            self.queue_transfer(context, follower);
             return None;
         }
-        let lag_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
-        let sent_bytes = self.send_next_entries(host, follower, max_bytes);
-        host.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
+        let lag_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
+        let sent_bytes = self.send_next_entries(context, follower, max_bytes);
+        context.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
         // A stream that has reached the end becomes live now, before a new entry puts it behind again.
         if self.streams.find_stream(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
-            self.mark_live(host, follower, progress.sendable_index);
+            self.mark_live(context, follower, progress.sendable_index);
         }
         Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, LogIndex, MonotonicTime};
 
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 /// A call with the default timeout fails during a stall of this length.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
@@ -28,19 +28,19 @@ impl Group {
     }
 
     /// Returns why a leader that should be able to commit has been unable to for [`MAX_STALL_DURATION`].
-    pub fn describe_commit_stall(&self, host: &Host) -> Option<String> {
+    pub fn describe_commit_stall(&self, context: &ShardContext) -> Option<String> {
         let paired_node_id = match self.replica.get_commit_mode()? {
             CommitMode::Paired => self.replica.get_peer().map(|peer| peer.node_id),
             CommitMode::Solo => None,
             CommitMode::Fencing | CommitMode::Moving => return None,
         };
-        let now = host.now.monotonic;
-        let flush_duration = now.duration_since(host.storage.get_flush_start_time().unwrap_or(now));
+        let now = context.now.monotonic;
+        let flush_duration = now.duration_since(context.storage.get_flush_start_time().unwrap_or(now));
         if flush_duration >= MAX_STALL_DURATION {
             return Some(format!("a flush of the leader's disk has not finished for {MAX_STALL_DURATION:?}"));
         }
         if let Some(node_id) = paired_node_id
-            && let Some(peer) = host.peers.nodes.get(&node_id)
+            && let Some(peer) = context.peers.nodes.get(&node_id)
             && peer.detector.get_report().flush_duration >= MAX_STALL_DURATION
         {
             return Some(format!("the disk of node {node_id} has stalled for {MAX_STALL_DURATION:?}"));

@@ -6,26 +6,31 @@
 use twinlog_consensus::{CommitMode, Entries, FollowerProgress, ReplicaId};
 
 use super::{MAX_PAIRED_BACKLOG_BYTES, Phase};
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 
 impl Group {
     /// Returns whether `follower` must not be sent entries for lack of space.
-    pub(super) fn is_out_of_space(&self, host: &Host, follower: ReplicaId, progress: FollowerProgress) -> bool {
-        if !host.peers.is_disk_full(follower) {
+    pub(super) fn is_out_of_space(
+        &self,
+        context: &ShardContext,
+        follower: ReplicaId,
+        progress: FollowerProgress,
+    ) -> bool {
+        if !context.peers.is_disk_full(follower) {
             return false;
         }
         // Until its fence has succeeded, a leader logs no further append and may still need the peer.
         if self.replica.get_peer() == Some(follower) && self.replica.get_commit_mode() != Some(CommitMode::Solo) {
             return false;
         }
-        let backlog_bytes = host.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
-        !self.may_pair_with_full_follower(host) || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
+        let backlog_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
+        !self.may_pair_with_full_follower(context) || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
     }
 
     pub(super) fn replicate_without_entries(
         &mut self,
-        host: &mut Host,
+        context: &mut ShardContext,
         follower: ReplicaId,
         progress: FollowerProgress,
     ) {
@@ -33,11 +38,13 @@ impl Group {
             return;
         }
         self.streams.set_phase(follower, Phase::Behind);
-        if self.needs_transfer(host, follower, progress.next_index) && self.streams.is_transfer_due(host, follower) {
-            self.queue_transfer(host, follower);
+        if self.needs_transfer(context, follower, progress.next_index)
+            && self.streams.is_transfer_due(context, follower)
+        {
+            self.queue_transfer(context, follower);
         }
-        if progress.is_commit_index_due && progress.next_index >= host.get_log(self.id).get_first_sendable_index() {
-            self.send_append(host, follower, Entries::new());
+        if progress.is_commit_index_due && progress.next_index >= context.get_log(self.id).get_first_sendable_index() {
+            self.send_append(context, follower, Entries::new());
         }
     }
 }

@@ -14,13 +14,13 @@ use smallvec::SmallVec;
 use twinlog_consensus::{
     CommitMode, Entries, Entry, EntryPayload, FollowerProgress, LogIndex, MonotonicTime, ReplicaId,
 };
-use twinlog_storage::{Lookup, Ticket};
+use twinlog_storage::{Lookup, ReadId};
 
 pub(crate) use self::catch_up::{CatchUpScheduler, PeerCatchUp};
 pub(crate) use self::commit_monitor::CommitMonitor;
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
-use crate::host::Host;
 use crate::peers::frame::Item;
 
 /// The payload of one message, which bounds how long one group can occupy a link.
@@ -41,7 +41,7 @@ enum Phase {
     /// The stream is in the catch-up queue of its node pair.
     Queued,
     /// The next entries are being read from disk.
-    Reading(Ticket),
+    Reading(ReadId),
     /// The stream is in the node's queue of bulk transfers.
     AwaitingTransfer,
     Transferring,
@@ -91,20 +91,21 @@ impl Streams {
 impl Shard {
     /// Sends the commit notices that are due. Each has its own time, because thousands at once would delay writes.
     pub(crate) fn send_due_commit_notices(&mut self) {
-        let host = &mut self.host;
-        while let Some((_, group_id)) = host.commit_notice_groups.pop_front_if(|(time, _)| *time <= host.now.monotonic)
+        let context = &mut self.context;
+        while let Some((_, group_id)) =
+            context.commit_notice_groups.pop_front_if(|(time, _)| *time <= context.now.monotonic)
         {
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.send_commit_notice(host);
+                group.send_commit_notice(context);
             }
         }
     }
 
     /// Advances the groups that waited for a replication window which has opened.
     pub(crate) fn resume_blocked_streams(&mut self) {
-        let window_bytes = self.host.config.replication_window_bytes;
+        let window_bytes = self.context.config.replication_window_bytes;
         let mut resumed_groups = Vec::new();
-        for (&node_id, peer) in &mut self.host.peers.nodes {
+        for (&node_id, peer) in &mut self.context.peers.nodes {
             if peer.link.as_ref().is_none_or(|link| link.get_bytes_in_flight() < window_bytes) {
                 resumed_groups.extend(peer.blocked_groups.drain(..).map(|group_id| (node_id, group_id)));
             }
@@ -114,58 +115,58 @@ impl Shard {
             for stream in group.streams.streams.iter_mut().filter(|stream| stream.follower.node_id == node_id) {
                 stream.is_blocked = false;
             }
-            group.mark_ready(&mut self.host);
+            group.mark_ready(&mut self.context);
         }
     }
 }
 
 impl Group {
     /// Sends what each follower is due.
-    pub fn replicate_log(&mut self, host: &mut Host) {
+    pub fn replicate_log(&mut self, context: &mut ShardContext) {
         if self.tail.is_none() {
             return;
         }
-        self.drop_outdated_streams(host);
+        self.drop_outdated_streams(context);
         for follower in [self.replica.get_peer(), self.replica.get_learner()].into_iter().flatten() {
             if let Some(progress) = self.replica.get_follower_progress(follower) {
-                self.replicate_to_follower(host, follower, progress);
+                self.replicate_to_follower(context, follower, progress);
             }
         }
     }
 
     /// Ends all streams, because the replica no longer leads.
-    pub fn stop_streams(&mut self, host: &mut Host) {
+    pub fn stop_streams(&mut self, context: &mut ShardContext) {
         self.streams.last_transfers = Vec::new();
         for stream in mem::take(&mut self.streams.streams) {
-            self.release_stream(host, stream);
+            self.release_stream(context, stream);
         }
     }
 
-    fn schedule_commit_notice(&mut self, host: &mut Host) {
+    fn schedule_commit_notice(&mut self, context: &mut ShardContext) {
         if self.streams.commit_notice_index.is_none() {
             self.streams.commit_notice_index = Some(self.replica.get_log().get_last_index());
-            host.commit_notice_groups.push_back((host.now.monotonic + COMMIT_NOTICE_DELAY, self.id));
+            context.commit_notice_groups.push_back((context.now.monotonic + COMMIT_NOTICE_DELAY, self.id));
         }
     }
 
     /// Sends the commit index to the followers that have not learned it from a later entry.
-    fn send_commit_notice(&mut self, host: &mut Host) {
+    fn send_commit_notice(&mut self, context: &mut ShardContext) {
         let last_index = self.replica.get_log().get_last_index();
         if self.streams.commit_notice_index.take() != Some(last_index) {
             // A later entry has carried a commit index. So a busy group costs no packets for notices.
-            return self.schedule_commit_notice(host);
+            return self.schedule_commit_notice(context);
         }
-        self.drop_outdated_streams(host);
+        self.drop_outdated_streams(context);
         for stream in self.streams.streams.clone() {
             let is_due = self.replica.get_follower_progress(stream.follower).is_some_and(|p| p.is_commit_index_due);
             if is_due && (stream.is_blocked || matches!(stream.phase, Phase::Live(_))) {
-                self.send_append(host, stream.follower, Entries::new());
+                self.send_append(context, stream.follower, Entries::new());
             }
         }
     }
 
     /// Returns whether a follower that is not live lacks too much to hold up commits for it (R1).
-    pub fn is_far_behind(&self, host: &Host, follower: ReplicaId) -> bool {
+    pub fn is_far_behind(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         let Some(progress) = self.replica.get_follower_progress(follower) else { return false };
         let is_live = self.streams.streams.iter().any(|stream| {
             (stream.follower, stream.next_index) == (follower, progress.next_index)
@@ -177,7 +178,7 @@ impl Group {
         // A new leader's commit index may lag, but earlier epochs are what a follower can have missed.
         let epoch_start_index = self.replica.get_log().get_runs().last().map_or(LogIndex(0), |run| run.first_index);
         let backlog_end_index = self.replica.get_commit_index().max(epoch_start_index);
-        let log = host.get_log(self.id);
+        let log = context.get_log(self.id);
         let backlog_bytes = log
             .get_bytes_after(progress.next_index.get_previous())
             .saturating_sub(log.get_bytes_after(backlog_end_index));
@@ -190,125 +191,133 @@ impl Group {
     }
 
     /// Returns whether `follower` lacks only entries that were appended while it was live (R7).
-    pub fn is_nearly_caught_up(&self, host: &Host, follower: ReplicaId) -> bool {
+    pub fn is_nearly_caught_up(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         let Some(Phase::Live(live_index)) = self.streams.get_phase(follower) else { return false };
         self.replica.get_follower_progress(follower).is_some_and(|progress| {
             progress.durable_index >= live_index
-                && host.get_log(self.id).get_bytes_after(progress.durable_index) <= MAX_REJOIN_LAG_BYTES
+                && context.get_log(self.id).get_bytes_after(progress.durable_index) <= MAX_REJOIN_LAG_BYTES
         })
     }
 
-    fn drop_outdated_streams(&mut self, host: &mut Host) {
+    fn drop_outdated_streams(&mut self, context: &mut ShardContext) {
         while let Some(position) = self.streams.streams.iter().position(|stream| {
             self.replica.get_follower_progress(stream.follower).is_none_or(|p| p.next_index != stream.next_index)
         }) {
             let stream = self.streams.streams.remove(position);
-            self.release_stream(host, stream);
+            self.release_stream(context, stream);
         }
     }
 
-    fn release_stream(&self, host: &mut Host, stream: Stream) {
+    fn release_stream(&self, context: &mut ShardContext, stream: Stream) {
         if stream.phase == Phase::Transferring {
-            host.storage.cancel_transfer(self.id);
-            host.catch_up.transferring_groups.remove(&self.id);
+            context.storage.cancel_transfer(self.id);
+            context.catch_up.transferring_groups.remove(&self.id);
         }
     }
 
-    fn replicate_to_follower(&mut self, host: &mut Host, follower: ReplicaId, progress: FollowerProgress) {
+    fn replicate_to_follower(&mut self, context: &mut ShardContext, follower: ReplicaId, progress: FollowerProgress) {
         let phase = self.streams.get_phase(follower).unwrap_or_else(|| {
             let stream = Stream { follower, next_index: progress.next_index, phase: Phase::Behind, is_blocked: false };
             self.streams.streams.push(stream);
             Phase::Behind
         });
-        if host.peers.has_full_disk() && self.is_out_of_space(host, follower, progress) {
-            self.replicate_without_entries(host, follower, progress);
+        if context.peers.has_full_disk() && self.is_out_of_space(context, follower, progress) {
+            self.replicate_without_entries(context, follower, progress);
             return;
         }
         let is_paired =
             || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);
         match phase {
-            Phase::Live(_) => self.send_without_pacing(host, follower),
-            Phase::Behind | Phase::Queued if host.now.monotonic < self.streams.retry_at => {
-                self.request_reconcile_at_tick(host)
+            Phase::Live(_) => self.send_without_pacing(context, follower),
+            Phase::Behind | Phase::Queued if context.now.monotonic < self.streams.retry_at => {
+                self.request_reconcile_at_tick(context)
             }
-            Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(host, follower),
-            Phase::Behind if self.streams.is_transfer_due(host, follower) => self.queue_catch_up(host, follower),
-            Phase::Behind => self.request_reconcile_at_tick(host),
+            Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(context, follower),
+            Phase::Behind if self.streams.is_transfer_due(context, follower) => self.queue_catch_up(context, follower),
+            Phase::Behind => self.request_reconcile_at_tick(context),
             Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
         }
     }
 
     /// Sends entries, a read round or nothing, as far as the window allows.
-    fn send_without_pacing(&mut self, host: &mut Host, follower: ReplicaId) {
+    fn send_without_pacing(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         while let Some(progress) = self.replica.get_follower_progress(follower) {
             let has_entries = progress.next_index <= progress.sendable_index;
             if !has_entries && !progress.is_read_round_due {
                 if progress.is_commit_index_due {
-                    self.schedule_commit_notice(host);
+                    self.schedule_commit_notice(context);
                 }
-                self.mark_live(host, follower, progress.sendable_index);
+                self.mark_live(context, follower, progress.sendable_index);
                 return;
             }
             let (Some(peer), Some(stream)) =
-                (host.peers.get_healthy_peer(follower), self.streams.find_stream(follower))
+                (context.peers.get_healthy_peer(follower), self.streams.find_stream(follower))
             else {
                 return;
             };
-            peer.detector.get_ping_timer_mut().expect_frame_for_client(host.now.monotonic);
-            if peer.link.as_ref().is_some_and(|link| link.get_bytes_in_flight() >= host.config.replication_window_bytes)
+            peer.detector.get_ping_timer_mut().expect_frame_for_client(context.now.monotonic);
+            if peer
+                .link
+                .as_ref()
+                .is_some_and(|link| link.get_bytes_in_flight() >= context.config.replication_window_bytes)
             {
                 if !mem::replace(&mut stream.is_blocked, true) {
                     peer.blocked_groups.push_back(self.id);
                 }
                 // The follower can move entries out of its memory only once it knows that they are committed.
                 if progress.is_commit_index_due {
-                    self.schedule_commit_notice(host);
+                    self.schedule_commit_notice(context);
                 }
                 return;
             }
             if !has_entries {
-                self.send_append(host, follower, Entries::new());
-            } else if self.send_next_entries(host, follower, MAX_MESSAGE_BYTES).is_none() {
+                self.send_append(context, follower, Entries::new());
+            } else if self.send_next_entries(context, follower, MAX_MESSAGE_BYTES).is_none() {
                 return;
             }
         }
     }
 
-    fn mark_live(&mut self, host: &mut Host, follower: ReplicaId, last_index: LogIndex) {
+    fn mark_live(&mut self, context: &mut ShardContext, follower: ReplicaId, last_index: LogIndex) {
         if let Some(stream) =
             self.streams.find_stream(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_)))
         {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
             if self.replica.get_commit_mode() == Some(CommitMode::Solo) {
-                self.request_reconcile(host);
+                self.request_reconcile(context);
             }
         }
     }
 
     /// Sends about `max_bytes` of entries from memory, and returns their size. Otherwise the stream changes its
     /// phase to wait for them.
-    fn send_next_entries(&mut self, host: &mut Host, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
+    fn send_next_entries(
+        &mut self,
+        context: &mut ShardContext,
+        follower: ReplicaId,
+        max_bytes: usize,
+    ) -> Option<usize> {
         let next_index = self.streams.find_stream(follower)?.next_index;
-        let mut entries = mem::take(&mut host.catch_up.entry_buffer);
-        let sent_bytes = match host.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
-            Ok(Lookup::Ready(())) => Some(self.send_entries(host, follower, &mut entries)),
-            Ok(Lookup::Pending(ticket)) => {
-                host.catch_up.entry_reads.insert(ticket, (self.id, follower));
-                self.streams.set_phase(follower, Phase::Reading(ticket));
+        let mut entries = mem::take(&mut context.catch_up.entry_buffer);
+        let sent_bytes = match context.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
+            Ok(Lookup::Ready(())) => Some(self.send_entries(context, follower, &mut entries)),
+            Ok(Lookup::Pending(read_id)) => {
+                context.catch_up.entry_reads.insert(read_id, (self.id, follower));
+                self.streams.set_phase(follower, Phase::Reading(read_id));
                 None
             }
             Err(error) => {
-                self.restart_after_failure(host, follower, &error);
+                self.restart_after_failure(context, follower, &error);
                 None
             }
         };
-        host.catch_up.entry_buffer = entries;
+        context.catch_up.entry_buffer = entries;
         sent_bytes
     }
 
     /// Sends and removes `entries` as far as they are sendable, and returns their size.
-    fn send_entries(&mut self, host: &mut Host, follower: ReplicaId, entries: &mut Vec<Entry>) -> usize {
+    fn send_entries(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: &mut Vec<Entry>) -> usize {
         let sendable_index = self.replica.get_follower_progress(follower).map_or(LogIndex(0), |p| p.sendable_index);
         let entries: Entries = entries.drain(..).take_while(|entry| entry.index <= sendable_index).collect();
         let get_size = |entry: &Entry| match &entry.payload {
@@ -316,15 +325,15 @@ impl Group {
             EntryPayload::EpochStart(start) => size_of_val(&**start),
         };
         let size = entries.iter().map(get_size).sum();
-        self.send_append(host, follower, entries);
+        self.send_append(context, follower, entries);
         size
     }
 
-    fn send_append(&mut self, host: &mut Host, follower: ReplicaId, entries: Entries) {
+    fn send_append(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: Entries) {
         let entry_count = entries.len() as u64;
         match self.replica.build_append(follower, entries) {
-            Ok(message) => host.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
-            Err(error) => return self.restart_after_failure(host, follower, &error),
+            Ok(message) => context.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
+            Err(error) => return self.restart_after_failure(context, follower, &error),
         }
         if let Some(stream) = self.streams.find_stream(follower) {
             stream.next_index.0 += entry_count;
@@ -332,11 +341,16 @@ impl Group {
     }
 
     /// Resynchronizes with `follower`, and resumes its catch-up after a pause.
-    fn restart_after_failure(&mut self, host: &mut Host, follower: ReplicaId, error: &dyn std::fmt::Display) {
+    fn restart_after_failure(
+        &mut self,
+        context: &mut ShardContext,
+        follower: ReplicaId,
+        error: &dyn std::fmt::Display,
+    ) {
         tracing::debug!(group = self.id.0, %follower, %error, "restarting replication");
-        self.streams.retry_at = host.now.monotonic + host.config.fence_timeout;
+        self.streams.retry_at = context.now.monotonic + context.config.fence_timeout;
         self.streams.set_phase(follower, Phase::Behind);
-        self.resynchronize_with(host, follower);
-        self.request_reconcile(host);
+        self.resynchronize_with(context, follower);
+        self.request_reconcile(context);
     }
 }

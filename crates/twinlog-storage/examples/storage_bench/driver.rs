@@ -1,4 +1,4 @@
-//! Runs one `Storage` on the real disk, with a thread pool for each lane, as a node does.
+//! Runs one `Storage` on the real disk, with a thread pool for each class, as a node does.
 
 use std::{
     path::Path,
@@ -18,7 +18,7 @@ use twinlog_state_machine::{
     CommandEncoder, CommandHeader, Fingerprint, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
 use twinlog_storage::{
-    BACKGROUND_THREAD_COUNT, Event, FormatVersion, Job, JobResult, LOOKUP_THREAD_COUNT, Lane, OpenOptions,
+    BACKGROUND_THREAD_COUNT, Event, FormatVersion, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT, OpenOptions,
     RealFileSystem, Storage, StorageConfig, WriteSequence,
 };
 
@@ -27,7 +27,7 @@ const EPOCH: Epoch = Epoch { term: Term(1), subterm: twinlog_consensus::Subterm(
 pub struct Driver {
     pub storage: Storage,
     start_time: Instant,
-    lanes: [Sender<Job>; 4],
+    classes: [Sender<Job>; 4],
     results: Receiver<JobResult>,
     jobs: Vec<Job>,
     pub running_job_count: usize,
@@ -48,7 +48,7 @@ impl Driver {
         let (mut storage, _) = Storage::open(Arc::new(file_system), config, options).expect("the directory is valid");
         storage.raise_format_version(FormatVersion::NEWEST);
         let (result_sender, results) = channel();
-        let lanes = [1, LOOKUP_THREAD_COUNT, 4, BACKGROUND_THREAD_COUNT].map(|thread_count| {
+        let classes = [1, LOOKUP_THREAD_COUNT, 4, BACKGROUND_THREAD_COUNT].map(|thread_count| {
             let (sender, receiver) = channel::<Job>();
             let receiver = Arc::new(Mutex::new(receiver));
             for _ in 0..thread_count {
@@ -66,7 +66,7 @@ impl Driver {
         Self {
             storage,
             start_time: Instant::now(),
-            lanes,
+            classes,
             results,
             jobs: Vec::new(),
             running_job_count: 0,
@@ -141,9 +141,10 @@ impl Driver {
     pub fn start_jobs(&mut self) {
         self.storage.poll_jobs(self.get_time(), &mut self.jobs);
         for job in self.jobs.drain(..) {
-            let lane =
-                [Lane::Wal, Lane::Lookup, Lane::Read, Lane::Background].iter().position(|lane| *lane == job.get_lane());
-            self.lanes[lane.expect("every lane is listed")].send(job).expect("the threads outlive the driver");
+            let class = [JobClass::Wal, JobClass::Lookup, JobClass::Read, JobClass::Background]
+                .iter()
+                .position(|class| *class == job.get_class());
+            self.classes[class.expect("every class is listed")].send(job).expect("the threads outlive the driver");
             self.running_job_count += 1;
         }
     }

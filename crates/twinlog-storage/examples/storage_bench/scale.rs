@@ -137,16 +137,16 @@ fn measure_scan(node: &mut Driver, arguments: &Arguments) {
         while pending.len() < 4
             && let Some((group_id, offset)) = cursors.pop()
         {
-            if let Lookup::Pending(ticket) =
+            if let Lookup::Pending(read_id) =
                 node.storage.read_records(group_id, offset, limits).expect("the offset is retained")
             {
-                pending.insert(ticket, (group_id, offset));
+                pending.insert(read_id, (group_id, offset));
             }
         }
         for event in node.poll_events(POLL_TIMEOUT) {
-            let Event::RecordsRead { ticket, result } = event else { continue };
+            let Event::RecordsRead { read_id, result } = event else { continue };
             let (records, (group_id, offset)) =
-                (result.expect("the data is intact"), pending.remove(&ticket).expect("the read is pending"));
+                (result.expect("the data is intact"), pending.remove(&read_id).expect("the read is pending"));
             byte_count += records.iter().map(|record| record.key.len() + record.value.len()).sum::<usize>();
             cursors.push((group_id, offset + records.len() as u64));
         }

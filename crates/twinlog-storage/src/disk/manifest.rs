@@ -69,8 +69,8 @@ impl StoredReplica {
 
 /// A replica that is kept for export only (R12).
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ArchivedReplica {
-    /// The write that archived it.
+pub(crate) struct QuarantinedReplica {
+    /// The write that quarantined it.
     pub sequence: WriteSequence,
     pub group_id: GroupId,
     pub layout: Arc<Layout>,
@@ -92,7 +92,7 @@ pub(crate) struct Manifest {
     /// The WAL was durable up to this write before the manifest was written.
     pub durable_sequence: WriteSequence,
     pub replicas: Vec<StoredReplica>,
-    pub archived_replicas: Vec<Arc<ArchivedReplica>>,
+    pub quarantined_replicas: Vec<Arc<QuarantinedReplica>>,
     /// The last `WalRecord::NodeState` up to `durable_sequence`.
     pub node_state: Bytes,
 }
@@ -146,8 +146,8 @@ impl Manifest {
     }
 
     pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
-        let archived = self.archived_replicas.iter().flat_map(|replica| replica.layout.get_extents());
-        self.replicas.iter().flat_map(StoredReplica::get_extents).chain(archived)
+        let quarantined = self.quarantined_replicas.iter().flat_map(|replica| replica.layout.get_extents());
+        self.replicas.iter().flat_map(StoredReplica::get_extents).chain(quarantined)
     }
 
     /// Writes the manifest, and then finds the data files that it does not refer to. If they were

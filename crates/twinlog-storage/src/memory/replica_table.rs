@@ -12,7 +12,7 @@ use super::memtable::Slot;
 use super::{Arena, GroupLog};
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::LayoutExtension;
-use crate::disk::manifest::{ArchivedReplica, Checkpoint, Manifest, StoredReplica, WalStart};
+use crate::disk::manifest::{Checkpoint, Manifest, QuarantinedReplica, StoredReplica, WalStart};
 use crate::{DecodeError, DiskStatus, StorageError, WriteSequence};
 
 /// Values that take long to drop. A background job drops them.
@@ -20,7 +20,7 @@ pub(crate) type Garbage = Vec<Box<dyn Send>>;
 
 pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
-    pub archived: Vec<Arc<ArchivedReplica>>,
+    pub quarantined: Vec<Arc<QuarantinedReplica>>,
     /// The state that belongs to no replica.
     pub node_state: Bytes,
     /// The groups that the next checkpoint must capture. A removed group can remain.
@@ -52,7 +52,7 @@ impl ReplicaTable {
     pub fn new(key_hasher: KeyHasher) -> Self {
         Self {
             logs: HashMap::default(),
-            archived: Vec::new(),
+            quarantined: Vec::new(),
             node_state: Bytes::new(),
             dirty_group_ids: Vec::new(),
             garbage: Vec::new(),
@@ -138,14 +138,14 @@ impl ReplicaTable {
         Ok(())
     }
 
-    pub fn archive_replica(&mut self, group_id: GroupId, sequence: WriteSequence) -> Result<(), StorageError> {
+    pub fn quarantine_replica(&mut self, group_id: GroupId, sequence: WriteSequence) -> Result<(), StorageError> {
         let log = self.get_log(group_id)?;
         let entries = log.memtable.get_entries_after(LogIndex(0)).cloned().collect();
         let mut layout = log.stored.layout.clone();
         Arc::make_mut(&mut layout).drop_summaries();
-        let archived = ArchivedReplica { sequence, group_id, layout, entries };
-        if self.archived.iter().all(|earlier| earlier.sequence != sequence) {
-            self.archived.push(Arc::new(archived));
+        let quarantined = QuarantinedReplica { sequence, group_id, layout, entries };
+        if self.quarantined.iter().all(|earlier| earlier.sequence != sequence) {
+            self.quarantined.push(Arc::new(quarantined));
         }
         self.remove_replica(group_id)
     }
@@ -254,7 +254,7 @@ impl ReplicaTable {
             wal_start,
             durable_sequence,
             replicas,
-            archived_replicas: self.archived.clone(),
+            quarantined_replicas: self.quarantined.clone(),
             node_state: self.node_state.clone(),
         }
     }

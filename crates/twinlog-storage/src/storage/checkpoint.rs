@@ -17,7 +17,7 @@ use crate::disk::{Disk, key_run::RowRef, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{FormatVersion, Lane, OpenMode, PAGE_BYTES};
+use crate::{FormatVersion, JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -194,7 +194,7 @@ impl Storage {
                 .and_then(|()| write_captures(disk, metadata_bytes, format_version, &mut captures, &written_bytes));
             (captures, result)
         };
-        self.start_job(Lane::Background, "write checkpoint", write, |storage, (captures, result)| {
+        self.start_job(JobClass::Background, "write checkpoint", write, |storage, (captures, result)| {
             storage.checkpoint.phase = match result {
                 Ok(extensions) => Phase::Releasing(captures.into_iter().zip(extensions).collect()),
                 Err(error) => {

@@ -23,7 +23,7 @@ use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{Disk, JobError, ReadError};
 use crate::timer::Timer;
-use crate::{FormatVersion, GroupLog, Lane, OpenMode, WriteSequence};
+use crate::{FormatVersion, GroupLog, JobClass, OpenMode, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -218,7 +218,7 @@ impl Storage {
             let result = run_batch(disk, metadata_bytes, format_version, &mut batch);
             (batch, result)
         };
-        self.start_job(Lane::Background, "rewrite segments", run, move |storage, (batch, result)| {
+        self.start_job(JobClass::Background, "rewrite segments", run, move |storage, (batch, result)| {
             storage.compaction.first_file_id = None;
             storage.space.request_check();
             storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));

@@ -10,7 +10,7 @@ use super::Storage;
 use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
 use crate::timer::Timer;
 use crate::wal::{self, writer::WalFileInfo};
-use crate::{DecodeError, Lane};
+use crate::{DecodeError, JobClass};
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the interval for each file, so that the check of a large directory takes about 1% of a CPU.
@@ -30,7 +30,7 @@ struct ExpectedFiles {
 }
 
 #[derive(Default)]
-struct Findings {
+struct CheckResult {
     file_count: u32,
     /// A file that a rewrite has replaced since the check started can be among them.
     unreadable_extents: Vec<(GroupId, ReadError)>,
@@ -59,7 +59,7 @@ impl Storage {
         }
         let expected_files = self.list_expected_files();
         let check = move |disk: &Disk| expected_files.check(disk);
-        self.start_job(Lane::Background, "check files", check, |storage, result| match result {
+        self.start_job(JobClass::Background, "check files", check, |storage, result| match result {
             Ok(findings) => storage.handle_findings(findings),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 storage.stop_after_failure("listing the data directory", &error);
@@ -80,7 +80,7 @@ impl Storage {
     pub fn delete_orphaned_files(&mut self) {
         self.file_check.has_orphans = false;
         self.needs_poll = true;
-        self.start_job(Lane::Background, "delete orphaned files", orphans::delete_orphans, |storage, result| {
+        self.start_job(JobClass::Background, "delete orphaned files", orphans::delete_orphans, |storage, result| {
             if let Err(error) = result {
                 storage.report_write_error("the deletion of orphaned files", &error);
             }
@@ -98,7 +98,7 @@ impl Storage {
         ExpectedFiles { layouts, wal_files: self.wal.iterate_files().collect() }
     }
 
-    fn handle_findings(&mut self, findings: Findings) {
+    fn handle_findings(&mut self, findings: CheckResult) {
         self.file_check.timer.ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
         self.file_check.has_orphans = findings.has_orphans;
         for (group_id, error) in &findings.unreadable_extents {
@@ -116,17 +116,17 @@ impl Storage {
 }
 
 impl ExpectedFiles {
-    fn check(self, disk: &Disk) -> io::Result<Findings> {
+    fn check(self, disk: &Disk) -> io::Result<CheckResult> {
         let files = disk.file_system.list_files()?;
         let collect_sizes = |extension| -> BTreeMap<u64, u64> {
             files.iter().filter_map(|(name, size)| Some((parse_file_number(name, extension)?, *size))).collect()
         };
         let data_sizes = collect_sizes(data_file::FILE_EXTENSION);
         let wal_sizes = collect_sizes(wal::FILE_EXTENSION);
-        let mut findings = Findings {
+        let mut findings = CheckResult {
             file_count: files.len() as u32,
             has_orphans: files.iter().any(|(name, _)| orphans::is_orphan(name)),
-            ..Findings::default()
+            ..CheckResult::default()
         };
         for (group_id, layout) in &self.layouts {
             for extent in layout.get_extents() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use twinlog_consensus::GroupId;
 
 use super::Storage;
-use crate::Lane;
+use crate::JobClass;
 use crate::disk::key_run::{KeyRun, Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 use crate::disk::pacer::{Pace, Pacer};
 use crate::disk::{Disk, ReadError, data_file::Extent, layout::Layout};
@@ -53,7 +53,7 @@ impl Storage {
         }
         self.key_filters.is_running = true;
         let update = move |disk: &Disk| update_runs(disk, &layouts);
-        self.start_job(Lane::Background, "load key filters", update, |storage, (updates, is_complete)| {
+        self.start_job(JobClass::Background, "load key filters", update, |storage, (updates, is_complete)| {
             storage.key_filters.is_running = false;
             // After a failed read, the next manifest causes another attempt.
             storage.key_filters.is_due |= !is_complete && updates.iter().any(|update| update.errors.is_empty());

@@ -10,7 +10,7 @@ use crate::disk::key_run::{KeyHash, Version, find_rows};
 use crate::disk::losses::{LossKey, Losses};
 use crate::disk::{Disk, ReadFailure, layout::Layout};
 use crate::memory::key_cache::StoredKey;
-use crate::{Event, KeyDetail, LatestRecord, Lookup, StorageError, Ticket, WriteSequence};
+use crate::{Event, KeyDetail, LatestRecord, Lookup, ReadId, StorageError, WriteSequence};
 
 type IndexValues = Vec<Option<IndexValue>>;
 
@@ -53,7 +53,7 @@ impl Storage {
         let read = KeyRead { returns_records: true, ..self.create_key_read(group_id, queries, max_value_bytes) };
         Ok(match self.start_key_read(group_id, read)? {
             Lookup::Ready(values) => Lookup::Ready(convert_to_records(values)),
-            Lookup::Pending(ticket) => Lookup::Pending(ticket),
+            Lookup::Pending(read_id) => Lookup::Pending(read_id),
         })
     }
 
@@ -217,11 +217,11 @@ impl KeyRead {
     }
 
     /// Returns the event that delivers `result`.
-    pub fn create_event(&self, ticket: Ticket, result: Result<IndexValues, StorageError>) -> Event {
+    pub fn create_event(&self, read_id: ReadId, result: Result<IndexValues, StorageError>) -> Event {
         if self.returns_records {
-            Event::KeysRead { ticket, result: result.map(convert_to_records) }
+            Event::KeysRead { read_id, result: result.map(convert_to_records) }
         } else {
-            Event::IndexRead { ticket, result }
+            Event::IndexRead { read_id, result }
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::codec::get_payload_bytes;
 use crate::disk::key_run::{KeyHash, KeyHasher, Version, find_versions};
 use crate::disk::segment::{Scan, ScanStart};
 use crate::disk::{Disk, ReadError, layout::Layout, losses::LostOffsets};
-use crate::{GroupLog, ReadLimits, Record, StorageError, Ticket};
+use crate::{GroupLog, ReadId, ReadLimits, Record, StorageError};
 
 /// Bound the work of a page whose records are mostly superseded or do not match.
 const MAX_EXAMINED_BYTES: usize = 4 << 20;
@@ -105,7 +105,7 @@ struct Candidates {
 
 impl Storage {
     /// Starts to read one page of a scan. [`crate::Event::KeysScanned`] delivers it.
-    pub fn scan_keys(&mut self, group_id: GroupId, query: ScanQuery) -> Result<Ticket, StorageError> {
+    pub fn scan_keys(&mut self, group_id: GroupId, query: ScanQuery) -> Result<ReadId, StorageError> {
         check_position(self.replicas.get_log(group_id)?, query.position)?;
         self.defer_scan(group_id, Request::Scan(ScanRead { query, step: Step::Start }))
     }

@@ -28,7 +28,7 @@ use crate::disk::{Disk, is_device_error, node_file::Identity};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
 use crate::wal::format::{NO_GROUP, WalRecord};
-use crate::{Event, FormatVersion, GroupLog, Job, JobResult, Lane, Pressure, StorageError, WriteSequence};
+use crate::{Event, FormatVersion, GroupLog, Job, JobClass, JobResult, Pressure, StorageError, WriteSequence};
 
 pub use key_scan::{ScanPage, ScanPosition, ScanQuery};
 
@@ -108,10 +108,10 @@ impl Storage {
         Ok(self.finish_removal(group_id, &WalRecord::Remove))
     }
 
-    /// Removes a replica but keeps its data on disk for `twinlog dump --archived` (R12).
-    pub fn archive_replica(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
-        self.replicas.archive_replica(group_id, self.wal.get_next_sequence())?;
-        Ok(self.finish_removal(group_id, &WalRecord::Archive))
+    /// Removes a replica but keeps its data on disk for `twinlog dump --quarantined` (R12).
+    pub fn quarantine_replica(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+        self.replicas.quarantine_replica(group_id, self.wal.get_next_sequence())?;
+        Ok(self.finish_removal(group_id, &WalRecord::Quarantine))
     }
 
     fn finish_removal(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
@@ -195,7 +195,7 @@ impl Storage {
         }
         if !self.replicas.garbage.is_empty() {
             let garbage = std::mem::take(&mut self.replicas.garbage);
-            self.start_job(Lane::Background, "free memory", move |_| drop(garbage), |_, ()| {});
+            self.start_job(JobClass::Background, "free memory", move |_| drop(garbage), |_, ()| {});
         }
         jobs.append(&mut self.jobs);
     }
@@ -249,7 +249,7 @@ impl Storage {
     /// Queues a job that runs `work`. `complete_job` passes its output to `complete`.
     fn start_job<T: Send + 'static>(
         &mut self,
-        lane: Lane,
+        class: JobClass,
         name: &'static str,
         work: impl FnOnce(&Disk) -> T + Send + 'static,
         complete: impl FnOnce(&mut Self, T) + Send + 'static,
@@ -259,7 +259,7 @@ impl Storage {
             let output = work(&disk);
             JobResult { name, complete: Box::new(move |storage| complete(storage, output)) }
         });
-        self.jobs.push(Job { lane, name, work });
+        self.jobs.push(Job { class, name, work });
     }
 
     /// Handles the failure of a background write, whose caller starts again from the data in memory.

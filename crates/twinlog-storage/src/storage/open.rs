@@ -91,7 +91,7 @@ impl Storage {
         group_ids.iter().for_each(|group_id| storage.watch_replica(*group_id));
         let replicas =
             group_ids.into_iter().filter_map(|group_id| storage.resume_replica(group_id, marker_status)).collect();
-        let disk_status = if directory.has_gap { DiskStatus::Old } else { marker_status };
+        let disk_status = if directory.has_gap { DiskStatus::RolledBack } else { marker_status };
         Ok((storage, Recovery { storage_id: identity.storage_id, disk_status, node_file, replicas }))
     }
 

@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use super::space::{count_reclaimable_bytes, select_files_to_move};
 use super::{Storage, is_disk_full_error};
-use crate::Lane;
+use crate::JobClass;
 use crate::disk::manifest::{Manifest, WalStart};
 use crate::disk::pacer::{Pace, Pacer};
 use crate::disk::{Disk, data_file};
@@ -102,7 +102,7 @@ impl Storage {
             publish(disk, &manifest)
                 .map_err(|error| (error, count_reclaimable_bytes(disk, &manifest, first_protected_file_id)))
         };
-        self.start_job(Lane::Background, "publish manifest", run, move |storage, result| {
+        self.start_job(JobClass::Background, "publish manifest", run, move |storage, result| {
             let publisher = &mut storage.publisher;
             publisher.is_writing = false;
             publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
@@ -147,7 +147,7 @@ impl Storage {
                 }
             })
         };
-        self.start_job(Lane::Background, "delete files", delete, |storage, result| {
+        self.start_job(JobClass::Background, "delete files", delete, |storage, result| {
             storage.publisher.is_deleting = false;
             storage.space.request_check();
             if let Err(error) = result {

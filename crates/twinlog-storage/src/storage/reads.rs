@@ -12,7 +12,7 @@ use crate::collector::{EntryCollector, RecordCollector};
 use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
 use crate::{
-    Event, GroupLog, LOOKUP_THREAD_COUNT, Lane, Lookup, ReadLimits, Record, StorageError, Ticket, WriteSequence,
+    Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, ReadLimits, Record, StorageError, WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -32,7 +32,7 @@ pub(super) enum Request {
 }
 
 struct PendingRead {
-    ticket: Ticket,
+    read_id: ReadId,
     group_id: GroupId,
     request: Request,
     /// The replica that the latest job read.
@@ -42,7 +42,7 @@ struct PendingRead {
     failure: Option<StorageError>,
 }
 
-/// The reads of one lane.
+/// The reads of one class.
 #[derive(Default)]
 struct JobQueue {
     running_count: usize,
@@ -61,7 +61,7 @@ impl JobQueue {
 
 #[derive(Default)]
 pub(super) struct ReadQueue {
-    last_ticket: u64,
+    last_read_id: u64,
     pending_count: usize,
     lookups: JobQueue,
     other_reads: JobQueue,
@@ -79,8 +79,8 @@ impl ReadQueue {
         !self.ready.is_empty()
     }
 
-    fn get_job_queue(&mut self, lane: Lane) -> &mut JobQueue {
-        if lane == Lane::Lookup { &mut self.lookups } else { &mut self.other_reads }
+    fn get_job_queue(&mut self, class: JobClass) -> &mut JobQueue {
+        if class == JobClass::Lookup { &mut self.lookups } else { &mut self.other_reads }
     }
 
     fn activate_scans(&mut self) {
@@ -95,7 +95,7 @@ impl ReadQueue {
 
 impl Storage {
     /// Appends entries from `first_index` to `entries`: at least one if any exists, then up to `max_bytes` of payload.
-    /// Returns a ticket instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_sendable_index`].
+    /// Returns a read_id instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_sendable_index`].
     pub fn read_entries(
         &mut self,
         group_id: GroupId,
@@ -161,20 +161,20 @@ impl Storage {
 
     pub(super) fn defer_read<T>(&mut self, group_id: GroupId, request: Request) -> Result<Lookup<T>, StorageError> {
         let read = self.create_pending_read(group_id, request)?;
-        let ticket = read.ticket;
+        let read_id = read.read_id;
         self.queue_disk_read(read);
-        Ok(Lookup::Pending(ticket))
+        Ok(Lookup::Pending(read_id))
     }
 
-    pub(super) fn defer_scan(&mut self, group_id: GroupId, request: Request) -> Result<Ticket, StorageError> {
+    pub(super) fn defer_scan(&mut self, group_id: GroupId, request: Request) -> Result<ReadId, StorageError> {
         if self.reads.waiting_scans.len() >= MAX_WAITING_SCAN_COUNT {
             return Err(StorageError::TooManyScans(MAX_WAITING_SCAN_COUNT));
         }
         let read = self.create_pending_read(group_id, request)?;
-        let ticket = read.ticket;
+        let read_id = read.read_id;
         self.reads.waiting_scans.push_back(read);
         self.reads.activate_scans();
-        Ok(ticket)
+        Ok(read_id)
     }
 
     fn create_pending_read(&mut self, group_id: GroupId, request: Request) -> Result<PendingRead, StorageError> {
@@ -182,9 +182,9 @@ impl Storage {
             return Err(StorageError::TooManyReads(MAX_PENDING_READ_COUNT));
         }
         self.reads.pending_count += 1;
-        self.reads.last_ticket += 1;
+        self.reads.last_read_id += 1;
         Ok(PendingRead {
-            ticket: Ticket(self.reads.last_ticket),
+            read_id: ReadId(self.reads.last_read_id),
             group_id,
             request,
             incarnation: WriteSequence(0),
@@ -201,7 +201,7 @@ impl Storage {
             Some(layout) if layout.is_indexed() || !read.request.needs_key_index() => {
                 // A checkpoint voids the result of a key read. If a repeated read waited behind a queue that is longer
                 // than the time between checkpoints, no read would ever complete.
-                let queue = self.reads.get_job_queue(read.request.get_lane());
+                let queue = self.reads.get_job_queue(read.request.get_class());
                 if std::mem::replace(&mut read.is_repeated, true) {
                     queue.waiting.push_front((read, layout))
                 } else {
@@ -230,25 +230,25 @@ impl Storage {
         if self.reads.retry_timer.poll_expiry(self.now) {
             self.reads.ready.extend(self.reads.delayed.drain(..));
         }
-        self.start_read_jobs(Lane::Lookup, LOOKUP_THREAD_COUNT);
-        self.start_read_jobs(Lane::Read, MAX_RUNNING_READ_COUNT);
+        self.start_read_jobs(JobClass::Lookup, LOOKUP_THREAD_COUNT);
+        self.start_read_jobs(JobClass::Read, MAX_RUNNING_READ_COUNT);
     }
 
-    fn start_read_jobs(&mut self, lane: Lane, max_running_count: usize) {
-        while let Some((mut read, layout)) = self.reads.get_job_queue(lane).take_next_read(max_running_count) {
+    fn start_read_jobs(&mut self, class: JobClass, max_running_count: usize) {
+        while let Some((mut read, layout)) = self.reads.get_job_queue(class).take_next_read(max_running_count) {
             self.counters.disk_reads += 1;
             let run = move |disk: &Disk| {
                 let result = read.request.read_disk(disk, &layout);
                 (read, layout, result)
             };
-            self.start_job(lane, "read segments", run, |storage, (read, layout, result)| {
+            self.start_job(class, "read segments", run, |storage, (read, layout, result)| {
                 storage.finish_disk_read(read, &layout, result)
             });
         }
     }
 
     fn finish_disk_read(&mut self, mut read: PendingRead, layout: &Arc<Layout>, result: Result<(), ReadFailure>) {
-        self.reads.get_job_queue(read.request.get_lane()).running_count -= 1;
+        self.reads.get_job_queue(read.request.get_class()).running_count -= 1;
         let group_id = read.group_id;
         // With another layout, a failure may only mean that a replaced file has been deleted.
         let is_current = self.get_log(group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, layout));
@@ -283,19 +283,19 @@ impl Storage {
 
     /// Returns the event of `read`, or `None` if it needs the disk.
     fn evaluate_read(&mut self, read: &mut PendingRead) -> Option<Event> {
-        let (ticket, group_id) = (read.ticket, read.group_id);
+        let (read_id, group_id) = (read.read_id, read.group_id);
         let status = read.failure.take().map_or_else(|| self.replicas.get_log(group_id).map(drop), Err);
         let is_same_replica = self.get_log(group_id).is_some_and(|log| log.incarnation == read.incarnation);
         match &mut read.request {
             Request::Keys(keys) => {
                 let result = status.and_then(|()| self.read_memory_keys(group_id, keys)).transpose()?;
-                Some(keys.create_event(ticket, result))
+                Some(keys.create_event(read_id, result))
             }
             Request::Scan(scan) => {
                 let result = status.and_then(|()| self.advance_scan(group_id, scan, is_same_replica)).transpose()?;
                 self.reads.active_scan_count -= 1;
                 self.reads.activate_scans();
-                Some(Event::KeysScanned { ticket, result })
+                Some(Event::KeysScanned { read_id, result })
             }
             Request::Records { from_offset, limits, result } => {
                 let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {
@@ -305,7 +305,7 @@ impl Storage {
                     }
                     None => self.read_memory_records(group_id, *from_offset, *limits),
                 });
-                Some(Event::RecordsRead { ticket, result: result.transpose()? })
+                Some(Event::RecordsRead { read_id, result: result.transpose()? })
             }
             Request::Entries { first_index, max_bytes, result } => {
                 result.take_if(|_| !is_same_replica);
@@ -315,7 +315,7 @@ impl Storage {
                     Ok(is_read || self.read_memory_entries(group_id, *first_index, *max_bytes, &mut entries)?)
                 });
                 Some(Event::EntriesRead {
-                    ticket,
+                    read_id,
                     result: result.map(|is_read| is_read.then_some(entries)).transpose()?,
                 })
             }
@@ -336,8 +336,8 @@ impl GroupLog {
 }
 
 impl Request {
-    fn get_lane(&self) -> Lane {
-        if matches!(self, Self::Keys(_)) { Lane::Lookup } else { Lane::Read }
+    fn get_class(&self) -> JobClass {
+        if matches!(self, Self::Keys(_)) { JobClass::Lookup } else { JobClass::Read }
     }
 
     fn needs_key_index(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacer::{Pace, Pacer};
 use crate::disk::{Disk, ReadError, layout::Layout, segment::scan_paced};
 use crate::timer::Timer;
-use crate::{Lane, StorageConfig};
+use crate::{JobClass, StorageConfig};
 
 pub(super) struct ScrubState {
     /// Runs between passes.
@@ -52,7 +52,7 @@ impl Storage {
         let first_position = self.scrub.verified_count;
         self.scrub.is_running = true;
         let verify = move |disk: &Disk| verify_extents(disk, &layout, first_position);
-        self.start_job(Lane::Background, "scrub", verify, move |storage, step| {
+        self.start_job(JobClass::Background, "scrub", verify, move |storage, step| {
             storage.scrub.is_running = false;
             storage.scrub.verified_count = step.next_position.unwrap_or(0);
             if step.next_position.is_none() {

@@ -11,7 +11,7 @@ use crate::timer::Timer;
 use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
-use crate::{Event, Lane, WriteSequence};
+use crate::{Event, JobClass, WriteSequence};
 
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
 /// corruption in that frame would look like a torn write after a reboot.
@@ -244,7 +244,7 @@ impl Storage {
                 result,
             )
         };
-        self.start_job(Lane::Wal, "flush WAL", flush, |storage, (writer, records, result)| {
+        self.start_job(JobClass::Wal, "flush WAL", flush, |storage, (writer, records, result)| {
             storage.wal.spare_records = records.unwrap_or_default();
             storage.wal.spare_records.clear();
             storage.finish_flush(writer, result);
@@ -300,7 +300,7 @@ impl Storage {
 
     fn delete_wal_file(&mut self, file: WalFileInfo) {
         let delete = move |disk: &Disk| disk.file_system.remove_file(&format_file_name(file.number));
-        self.start_job(Lane::Background, "delete WAL file", delete, |storage, result| {
+        self.start_job(JobClass::Background, "delete WAL file", delete, |storage, result| {
             storage.space.request_check();
             if let Err(error) = result {
                 storage.report_write_error("the deletion of a WAL file", &error);
@@ -331,16 +331,21 @@ impl Storage {
                 (None, None) => WalFile::create(disk, number, size, Pace::Checkpoint),
             }
         };
-        self.start_job(Lane::Background, "prepare WAL file", prepare, move |storage, result: io::Result<WalFile>| {
-            storage.wal.is_preparing = false;
-            match result {
-                Ok(file) => storage.wal.prepared_file = Some(file),
-                Err(error) => {
-                    inherited.into_iter().for_each(|file| storage.wal.inherited_files.push_front(file));
-                    storage.wal.prepare_retry_timer.ensure_started(RETRY_DELAY);
-                    storage.report_write_error("the preparation of a WAL file", &error);
+        self.start_job(
+            JobClass::Background,
+            "prepare WAL file",
+            prepare,
+            move |storage, result: io::Result<WalFile>| {
+                storage.wal.is_preparing = false;
+                match result {
+                    Ok(file) => storage.wal.prepared_file = Some(file),
+                    Err(error) => {
+                        inherited.into_iter().for_each(|file| storage.wal.inherited_files.push_front(file));
+                        storage.wal.prepare_retry_timer.ensure_started(RETRY_DELAY);
+                        storage.report_write_error("the preparation of a WAL file", &error);
+                    }
                 }
-            }
-        });
+            },
+        );
     }
 }

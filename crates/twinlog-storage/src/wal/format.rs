@@ -50,7 +50,7 @@ pub(crate) enum WalRecord<E> {
     /// Creates a replica, or installs a snapshot.
     Replace(StoredReplica),
     Remove,
-    Archive,
+    Quarantine,
     /// A recovery that did not find the replica intact left its log at `position`. Later records continue from there.
     Resume {
         position: LogPosition,
@@ -83,7 +83,7 @@ impl WalRecord<&[Entry]> {
             },
             Self::NodeState(state) => put_value(output, &(KIND_NODE_STATE, state)),
             Self::Remove => output.put_u8(KIND_REMOVE),
-            Self::Archive => output.put_u8(KIND_ARCHIVE),
+            Self::Quarantine => output.put_u8(KIND_ARCHIVE),
             Self::Resume { position, disk_status } => put_value(output, &(KIND_RESUME, position, disk_status)),
         }
         let body_length = (output.len() - start - RECORD_HEADER_BYTES) as u32;
@@ -107,7 +107,7 @@ impl WalRecord<Vec<Entry>> {
             KIND_REPLACE_V2 => Self::Replace(v2::decode_replica(decoder.remaining)?),
             KIND_NODE_STATE => Self::NodeState(decode_value(decoder.remaining)?),
             KIND_REMOVE => Self::Remove,
-            KIND_ARCHIVE => Self::Archive,
+            KIND_ARCHIVE => Self::Quarantine,
             KIND_RESUME => {
                 let (position, disk_status) = decode_value(decoder.remaining)?;
                 Self::Resume { position, disk_status }

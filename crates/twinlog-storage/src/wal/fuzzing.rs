@@ -86,7 +86,7 @@ mod tests {
             WalRecord::Resume { position: entries[0].get_position(), disk_status: DiskStatus::Unverified },
             WalRecord::Append { applied_index: LogIndex(2), entries: &entries[1..] },
             WalRecord::Empty,
-            WalRecord::Archive,
+            WalRecord::Quarantine,
             WalRecord::Remove,
         ];
         let mut bytes = Vec::new();

@@ -62,7 +62,7 @@ impl RestartMarker {
         if storage_id != self.storage_id || has_diverged {
             DiskStatus::Unverified
         } else if sequence < self.sequence {
-            DiskStatus::Old
+            DiskStatus::RolledBack
         } else if [self.writer_boot_id, self.boot_id].contains(&writer_boot_id) {
             DiskStatus::Intact
         } else {

@@ -27,21 +27,21 @@ fn get_open_error(directory: &Path, node_id: u32) -> String {
 /// Writes every kind of entry and file. Returns the logs of groups 0 to 2.
 fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
     node.recovery.node_file.save_metadata(7, Bytes::from_static(b"metadata")).unwrap();
-    let [mut log, mut other_log, mut archived_log] =
+    let [mut log, mut other_log, mut quarantined_log] =
         [GROUP, OTHER_GROUP, ARCHIVED_GROUP].map(|group_id| node.create_group(group_id));
     let (mut encoder, producer_id) = (CommandEncoder::default(), ProducerId::from_name("producer"));
     let tag = create_result(ProducerTag { producer_id, sequence: 1, confirmed_sequence: 0 }, b"outcome");
-    node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
+    node.put_keys(ARCHIVED_GROUP, &mut quarantined_log, 0..3);
     node.put_keys(GROUP, &mut log, (0..40).map(|number| number % 7));
     node.commit_entry(GROUP, log.push_records(&[(format_key(1), None), (format_key(9), Some(vec![9]))], Some(tag)));
     node.commit_entry(GROUP, log.push_command(encoder.encode_producer_expiry(&[producer_id])));
     node.put_keys(GROUP, &mut log, 10..20);
     node.trim_group(GROUP, &mut log, 45);
-    node.put_keys(ARCHIVED_GROUP, &mut archived_log, 0..3);
-    node.storage.archive_replica(ARCHIVED_GROUP).unwrap();
+    node.put_keys(ARCHIVED_GROUP, &mut quarantined_log, 0..3);
+    node.storage.quarantine_replica(ARCHIVED_GROUP).unwrap();
     node.commit_entry(OTHER_GROUP, other_log.push_command(encoder.encode_refusal(create_header(5, Some(tag)))));
     node.put_keys(OTHER_GROUP, &mut other_log, 0..3);
-    [log, other_log, archived_log]
+    [log, other_log, quarantined_log]
 }
 
 fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
@@ -53,7 +53,7 @@ fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
         ControlFlow::Continue(())
     };
     reader.visit_entries(GROUP, first_index, &mut collect_entry).unwrap();
-    reader.visit_archived_entries(ARCHIVED_GROUP, LogIndex(1), &mut collect_entry).unwrap();
+    reader.visit_quarantined_entries(ARCHIVED_GROUP, LogIndex(1), &mut collect_entry).unwrap();
     assert!(first_index > LogIndex(40));
     assert_eq!(entries, [&logs[0].entries[first_index.0 as usize - 1..], &logs[2].entries].concat());
     drop(reader);
@@ -61,7 +61,7 @@ fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
     let mut node = open_real_node(directory, 0).unwrap();
     assert_eq!(node.recovery.node_file.get_cluster_id(), Some(7));
     assert_eq!(node.recovery.node_file.get_metadata().unwrap(), "metadata");
-    assert_ne!(node.recovery.disk_status, DiskStatus::Old);
+    assert_ne!(node.recovery.disk_status, DiskStatus::RolledBack);
     for (group_id, log) in [GROUP, OTHER_GROUP].into_iter().zip(logs) {
         node.storage.commit(group_id, log.get_last_index()).unwrap();
         node.verify_group(group_id, log);

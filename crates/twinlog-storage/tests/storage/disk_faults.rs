@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_storage::DiskStatus::{Intact, Old, Unverified};
+use twinlog_storage::DiskStatus::{Intact, RolledBack, Unverified};
 use twinlog_storage::{
     DiskFaults, Event, FaultyFileSystem, FileSystem, SimulatedFileSystem, StorageConfig, StorageError,
 };
@@ -66,7 +66,7 @@ fn corrupt_record_marks_only_its_replica_until_it_saves_a_hard_state() {
     disk.flip_bit(&name, position);
     for _ in 0..2 {
         let mut node = open_without_checkpoints(&disk);
-        assert_eq!(node.list_disk_statuses(), [Old, Intact]);
+        assert_eq!(node.list_disk_statuses(), [RolledBack, Intact]);
         assert_eq!(node.get_last_index(GROUP), LogIndex(3));
         assert_eq!(node.get_last_index(OTHER_GROUP), other_log.get_last_index());
         node.run_jobs();
@@ -89,10 +89,13 @@ fn writes_after_corruption_survive_while_the_damage_is_still_in_the_wal() {
     let mut node = open_without_checkpoints(&disk);
     node.storage.append_entries(GROUP, &log.entries[3..]).unwrap();
     node.storage.poll_jobs(node.now, &mut node.jobs);
-    node.jobs.into_iter().filter(|job| job.get_lane() == twinlog_storage::Lane::Wal).for_each(|job| drop(job.run()));
+    node.jobs
+        .into_iter()
+        .filter(|job| job.get_class() == twinlog_storage::JobClass::Wal)
+        .for_each(|job| drop(job.run()));
     let node = open_without_checkpoints(&disk);
     assert_eq!(node.get_last_index(GROUP), log.get_last_index());
-    assert_eq!(node.list_disk_statuses(), [Old, Intact]);
+    assert_eq!(node.list_disk_statuses(), [RolledBack, Intact]);
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn no_flipped_bit_in_the_wal_shortens_a_log_silently() {
         assert_eq!(node.recovery.replicas.len(), 2, "position {position}");
         for ((replica, log), hard_state) in node.recovery.replicas.clone().iter().zip(&logs).zip(["last", "initial"]) {
             let is_whole = replica.summary.get_last_index() == log.get_last_index() && replica.hard_state == hard_state;
-            assert!(is_whole || replica.disk_status == Old, "position {position}");
+            assert!(is_whole || replica.disk_status == RolledBack, "position {position}");
             node.verify_group(replica.group_id, log);
         }
     }
@@ -122,7 +125,7 @@ fn restart_marker_exposes_corruption_in_the_last_frame() {
     let (disk, _) = create_wal_disk();
     let (name, position) = find_bytes(&disk, "wal", &format_value(OTHER_GROUP, 4));
     disk.flip_bit(&name, position);
-    assert_eq!(open_without_checkpoints(&disk).list_disk_statuses(), [Intact, Old]);
+    assert_eq!(open_without_checkpoints(&disk).list_disk_statuses(), [Intact, RolledBack]);
 }
 
 #[test]
@@ -132,7 +135,7 @@ fn disk_status_survives_a_process_crash() {
     let mut node = open_without_checkpoints(&disk);
     assert_eq!(node.list_disk_statuses(), [Intact; 2]);
     node.put_keys(GROUP, &mut log, [1]);
-    for (expected_status, is_reboot) in [(Unverified, true), (Old, false)] {
+    for (expected_status, is_reboot) in [(Unverified, true), (RolledBack, false)] {
         if is_reboot {
             disk.lose_power(0)
         } else {
@@ -220,7 +223,7 @@ fn missing_wal_file_makes_the_replicas_old() {
     node.storage.save_hard_state(GROUP, Bytes::from_static(b"vote")).unwrap();
     node.run_jobs();
     disk.remove_file(&find_bytes(&disk, "wal", b"vote").0).unwrap();
-    assert_eq!(open_without_checkpoints(&disk).list_disk_statuses(), [Old; 2]);
+    assert_eq!(open_without_checkpoints(&disk).list_disk_statuses(), [RolledBack; 2]);
 }
 
 #[test]

@@ -72,9 +72,9 @@ fn lost_wal_files_make_the_disk_old_also_after_a_reboot() {
         lose_files(&disk, ".wal", loss);
         disk.lose_power(0);
         let mut node = TestNode::open(&disk);
-        assert_eq!(node.list_disk_statuses(), [DiskStatus::Old], "{loss:?}");
+        assert_eq!(node.list_disk_statuses(), [DiskStatus::RolledBack], "{loss:?}");
         node.run_jobs();
-        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [DiskStatus::Old], "{loss:?}");
+        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [DiskStatus::RolledBack], "{loss:?}");
     }
 }
 

@@ -170,9 +170,9 @@ impl TestNode {
     }
 
     pub fn scan_keys(&mut self, group_id: GroupId, query: ScanQuery) -> Result<ScanPage, StorageError> {
-        let ticket = self.storage.scan_keys(group_id, query)?;
-        self.wait_for_read(Lookup::Pending(ticket), |event| match event {
-            Event::KeysScanned { ticket: event_ticket, result } if *event_ticket == ticket => Some(result.clone()),
+        let read_id = self.storage.scan_keys(group_id, query)?;
+        self.wait_for_read(Lookup::Pending(read_id), |event| match event {
+            Event::KeysScanned { read_id: event_read_id, result } if *event_read_id == read_id => Some(result.clone()),
             _ => None,
         })
     }

@@ -13,8 +13,8 @@ use twinlog_state_machine::{
     CommandEncoder, Fingerprint, ProducerId, ProducerTag, RecordAttributes, RecordRef, RequestId,
 };
 use twinlog_storage::{
-    DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ReadLimits, SimulatedFileSystem, StorageConfig,
-    StorageError, Ticket, WriteSequence,
+    DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ReadId, ReadLimits, SimulatedFileSystem,
+    StorageConfig, StorageError, WriteSequence,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
@@ -49,7 +49,7 @@ struct Member {
     /// The states that a crash may leave. The first is durable.
     history: Vec<(WriteSequence, NodeModel)>,
     results: Vec<JobResult>,
-    reads: BTreeMap<Ticket, (usize, Read)>,
+    reads: BTreeMap<ReadId, (usize, Read)>,
     inbox: Vec<Bytes>,
     /// Set once either disk has had a limit. A snapshot or a repair passes on what the other member has freed.
     has_had_capacity_limit: bool,
@@ -268,13 +268,13 @@ impl Simulation {
         let (random, group_id) = (&mut self.random, get_group_id(group));
         let storage = &mut self.members[member].node.storage;
         let log = storage.get_log(group_id).unwrap();
-        let ticket = Ticket(0);
+        let read_id = ReadId(0);
         let (read, lookup) = match random.random_range(0..10) {
             0 | 1 => {
                 let start_offset = log.get_state().get_start_offset().max(log.get_compacted_offset());
                 let offset = random.random_range(start_offset..=log.get_state().get_next_offset());
                 let lookup = storage.read_records(group_id, offset, ReadLimits { max_records: 20, max_bytes: 1000 });
-                (Read::Records(offset), convert_lookup(lookup, |result| Event::RecordsRead { ticket, result }))
+                (Read::Records(offset), convert_lookup(lookup, |result| Event::RecordsRead { read_id, result }))
             }
             // Reads from disk hold compaction back, so only one group has them.
             2 if group == 0 => {
@@ -284,19 +284,19 @@ impl Simulation {
                 let lookup = storage.read_entries(group_id, index, 1000, &mut entries);
                 (
                     Read::Entries(index),
-                    convert_lookup(lookup, |result| Event::EntriesRead { ticket, result: result.map(|()| entries) }),
+                    convert_lookup(lookup, |result| Event::EntriesRead { read_id, result: result.map(|()| entries) }),
                 )
             }
             _ => {
                 let keys: Vec<_> = (0..3).map(|_| format_key(random.random_range(0..KEY_COUNT))).collect();
                 let detail = if random.random() { ALL_VALUES } else { KeyDetail::Version };
                 let lookup = storage.read_keys(group_id, &keys, detail);
-                (Read::Keys(keys, detail), convert_lookup(lookup, |result| Event::KeysRead { ticket, result }))
+                (Read::Keys(keys, detail), convert_lookup(lookup, |result| Event::KeysRead { read_id, result }))
             }
         };
         match lookup {
             Lookup::Ready(event) => self.check_read(member, group, read, event),
-            Lookup::Pending(ticket) => drop(self.members[member].reads.insert(ticket, (group, read))),
+            Lookup::Pending(read_id) => drop(self.members[member].reads.insert(read_id, (group, read))),
         }
     }
 
@@ -313,9 +313,9 @@ impl Simulation {
             ModelScan::new(["", "key-1"].choose(&mut self.random).unwrap(), ReadLimits { max_records, max_bytes: 1000 })
         });
         match member.node.storage.scan_keys(get_group_id(group), scan.get_query()) {
-            Ok(ticket) => drop(member.reads.insert(ticket, (group, Read::Scan(scan)))),
+            Ok(read_id) => drop(member.reads.insert(read_id, (group, Read::Scan(scan)))),
             Err(error) => {
-                let event = Event::KeysScanned { ticket: Ticket(0), result: Err(error) };
+                let event = Event::KeysScanned { read_id: ReadId(0), result: Err(error) };
                 self.check_read(member_index, group, Read::Scan(scan), event);
             }
         }
@@ -454,11 +454,11 @@ impl Simulation {
             Event::Durable(sequence) => {
                 drop(member.history.drain(..member.history.partition_point(|(written, _)| *written <= sequence) - 1))
             }
-            Event::KeysRead { ticket, .. }
-            | Event::RecordsRead { ticket, .. }
-            | Event::EntriesRead { ticket, .. }
-            | Event::KeysScanned { ticket, .. } => {
-                if let Some((group, read)) = member.reads.remove(&ticket) {
+            Event::KeysRead { read_id, .. }
+            | Event::RecordsRead { read_id, .. }
+            | Event::EntriesRead { read_id, .. }
+            | Event::KeysScanned { read_id, .. } => {
+                if let Some((group, read)) = member.reads.remove(&read_id) {
                     self.check_read(member_index, group, read, event);
                 }
             }
@@ -506,8 +506,8 @@ impl Simulation {
         member.node = TestNode::try_open(Arc::new(member.disk.clone()), options.0, options.1, options.2)
             .unwrap_or_else(|_| open_node(&member.disk, member_index, boot_id));
         let replicas = &member.node.recovery.replicas;
-        assert_ne!(member.node.recovery.disk_status, DiskStatus::Old);
-        assert!(replicas.iter().all(|replica| replica.disk_status != DiskStatus::Old));
+        assert_ne!(member.node.recovery.disk_status, DiskStatus::RolledBack);
+        assert!(replicas.iter().all(|replica| replica.disk_status != DiskStatus::RolledBack));
         let recovered: Vec<_> = replicas
             .iter()
             .map(|replica| (replica.group_id, replica.hard_state.clone(), replica.summary.get_last_position()))
@@ -555,7 +555,7 @@ impl Simulation {
                     self.replicate_group(group);
                 }
             }
-            let is_settled = |member: &Member| {
+            let is_converged = |member: &Member| {
                 member.reads.is_empty()
                     && (0..GROUP_COUNT).all(|group| {
                         member.get_applied_index(group) == self.members[LEADER].node.get_last_index(get_group_id(group))
@@ -563,7 +563,7 @@ impl Simulation {
                     && ["damaged_groups", "index_rebuilds"].iter().all(|name| member.node.get_metric(name) == 0)
             };
             // The first rounds give the scrub time for a whole pass.
-            if round >= 60 && self.members.iter().all(is_settled) {
+            if round >= 60 && self.members.iter().all(is_converged) {
                 return;
             }
         }
@@ -599,7 +599,7 @@ fn convert_lookup<T>(
 ) -> Lookup<Event> {
     match lookup.unwrap() {
         Lookup::Ready(result) => Lookup::Ready(create_event(Ok(result))),
-        Lookup::Pending(ticket) => Lookup::Pending(ticket),
+        Lookup::Pending(read_id) => Lookup::Pending(read_id),
     }
 }
 

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use twinlog_consensus::{Entry, EntryPayload, LogIndex};
 use twinlog_state_machine::{ProducerId, ProducerTag};
-use twinlog_storage::{Event, KeyDetail, Lane, Lookup, ReadLimits, SimulatedFileSystem, StorageConfig, StorageError};
+use twinlog_storage::{
+    Event, JobClass, KeyDetail, Lookup, ReadLimits, SimulatedFileSystem, StorageConfig, StorageError,
+};
 
 use crate::model::{ModelLog, create_result};
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key, format_value};
@@ -24,7 +26,7 @@ fn key_lookup_reflects_writes_during_its_disk_read() {
         let (mut node, mut log) = create_node();
         assert!(matches!(node.storage.read_keys(GROUP, &[format_key(1)], ALL_VALUES), Ok(Lookup::Pending(_))));
         node.storage.poll_jobs(node.now, &mut node.jobs);
-        let stale_result = node.jobs.extract_if(.., |job| job.get_lane() == Lane::Lookup).next().unwrap().run();
+        let stale_result = node.jobs.extract_if(.., |job| job.get_class() == JobClass::Lookup).next().unwrap().run();
         node.put_keys(GROUP, &mut log, [1]);
         if has_checkpoint {
             node.run_checkpoint();
@@ -41,7 +43,7 @@ fn key_lookup_reflects_writes_during_its_disk_read() {
 fn pending_read_returns_nothing_of_a_replaced_replica() {
     let (mut node, _) = create_node();
     node.storage.read_records(GROUP, 0, ReadLimits { max_records: 1, max_bytes: 1 }).unwrap();
-    node.storage.archive_replica(GROUP).unwrap();
+    node.storage.quarantine_replica(GROUP).unwrap();
     node.storage.create_replica(GROUP, Bytes::new()).unwrap();
     node.run_jobs();
     assert!(

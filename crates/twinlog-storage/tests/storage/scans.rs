@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use twinlog_consensus::GroupId;
 use twinlog_storage::{
-    Event, JobResult, Lane, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageError,
+    Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageError,
 };
 
 use crate::model::ModelLog;
@@ -100,7 +100,7 @@ fn delete_keys(node: &mut TestNode, log: &mut ModelLog, key_numbers: impl IntoIt
 fn run_read_jobs(node: &mut TestNode) -> Vec<JobResult> {
     node.events.extend(std::iter::from_fn(|| node.storage.poll_event()));
     node.storage.poll_jobs(node.now, &mut node.jobs);
-    node.jobs.extract_if(.., |job| job.get_lane() == Lane::Read).map(|job| job.run()).collect()
+    node.jobs.extract_if(.., |job| job.get_class() == JobClass::Read).map(|job| job.run()).collect()
 }
 
 /// Reads one page, and calls `change_log` between the end of each of its jobs and the delivery of the result.

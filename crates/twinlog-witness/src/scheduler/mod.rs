@@ -5,6 +5,6 @@ mod probes;
 mod queue;
 mod registers;
 
-pub use probes::{ProbeConfig, ProbeId, ProbeScheduler, ProbeTicket};
+pub use probes::{ProbeConfig, ProbeId, ProbeScheduler, ProbeSequence};
 pub use queue::Priority;
 pub use registers::{BatchId, BatchResult, RegisterBatch, RegisterScheduler, SchedulerConfig, SchedulerStatistics};

@@ -29,9 +29,9 @@ impl Default for ProbeConfig {
     }
 }
 
-/// Marks the arrival of a write. Tickets never decrease, and many writes share one.
+/// Marks the arrival of a write. Sequences never decrease, and many writes share one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ProbeTicket(pub u64);
+pub struct ProbeSequence(pub u64);
 
 /// Identifies a probe of one scheduler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,18 +39,18 @@ pub struct ProbeId(pub u64);
 
 /// Schedules the probes of one node.
 ///
-/// A write takes a ticket when it arrives. If its group is solo, the shard calls
+/// A write takes a sequence when it arrives. If its group is solo, the shard calls
 /// [`Self::request_contact`] at once, so that the probe runs beside the flush, and releases the
-/// acknowledgement when [`Self::get_proven_ticket`] is at least the ticket.
+/// acknowledgement when [`Self::get_proven_sequence`] is at least the sequence.
 pub struct ProbeScheduler {
     config: ProbeConfig,
     spacing: Duration,
-    /// The ticket of the writes that arrive now. No probe that has been sent covers it.
-    current_ticket: ProbeTicket,
-    proven_ticket: ProbeTicket,
-    /// The newest ticket for which a write waits.
-    requested_ticket: ProbeTicket,
-    /// The unanswered probes in ascending order. A probe covers the tickets up to its ID.
+    /// The sequence of the writes that arrive now. No probe that has been sent covers it.
+    current_sequence: ProbeSequence,
+    proven_sequence: ProbeSequence,
+    /// The newest sequence for which a write waits.
+    requested_sequence: ProbeSequence,
+    /// The unanswered probes in ascending order. A probe covers the sequences up to its ID.
     probes_in_flight: VecDeque<(ProbeId, MonotonicTime)>,
     last_probe: Option<(ProbeId, MonotonicTime)>,
     last_reply_time: Option<MonotonicTime>,
@@ -67,9 +67,9 @@ impl ProbeScheduler {
         let mut scheduler = Self {
             config,
             spacing: MIN_SPACING,
-            current_ticket: ProbeTicket(1),
-            proven_ticket: ProbeTicket(0),
-            requested_ticket: ProbeTicket(0),
+            current_sequence: ProbeSequence(1),
+            proven_sequence: ProbeSequence(0),
+            requested_sequence: ProbeSequence(0),
             probes_in_flight: VecDeque::new(),
             last_probe: None,
             last_reply_time: None,
@@ -87,36 +87,36 @@ impl ProbeScheduler {
         self.spacing = Duration::from_secs_f64(seconds).max(MIN_SPACING);
     }
 
-    /// Returns the ticket of a write that arrives now.
+    /// Returns the sequence of a write that arrives now.
     #[inline]
-    pub fn take_ticket(&self) -> ProbeTicket {
-        self.current_ticket
+    pub fn take_sequence(&self) -> ProbeSequence {
+        self.current_sequence
     }
 
-    /// Reports that a write with `ticket` needs proof of contact.
+    /// Reports that a write with `sequence` needs proof of contact.
     #[inline]
-    pub fn request_contact(&mut self, ticket: ProbeTicket) {
-        self.requested_ticket = self.requested_ticket.max(ticket);
+    pub fn request_contact(&mut self, sequence: ProbeSequence) {
+        self.requested_sequence = self.requested_sequence.max(sequence);
     }
 
     /// Reports that no write waits any more, for example after a timeout, so that probing stops.
     pub fn cancel_requests(&mut self) {
-        self.requested_ticket = ProbeTicket(0);
+        self.requested_sequence = ProbeSequence(0);
     }
 
-    /// Returns the newest ticket for which contact is proven. The result never decreases.
-    pub fn get_proven_ticket(&mut self, now: MonotonicTime) -> ProbeTicket {
+    /// Returns the newest sequence for which contact is proven. The result never decreases.
+    pub fn get_proven_sequence(&mut self, now: MonotonicTime) -> ProbeSequence {
         if self.is_write_waiting()
             && let Some(reply_age) = self.last_reply_time.map(|reply_time| now.duration_since(reply_time))
             && reply_age < self.config.contact_grace
         {
-            self.proven_ticket = self.close_current_ticket();
+            self.proven_sequence = self.close_current_sequence();
             self.is_refresh_due |= reply_age >= self.config.contact_grace / 2;
         }
-        self.proven_ticket
+        self.proven_sequence
     }
 
-    /// Returns a probe to send, if one is due. Call [`Self::get_proven_ticket`] first, so that the
+    /// Returns a probe to send, if one is due. Call [`Self::get_proven_sequence`] first, so that the
     /// grace period saves the probe.
     pub fn poll_probe(&mut self, now: MonotonicTime) -> Option<ProbeId> {
         if self.get_next_deadline()? > now {
@@ -128,7 +128,7 @@ impl ProbeScheduler {
         if self.probes_in_flight.len() >= 2 * MAX_PIPELINED_PROBES {
             self.probes_in_flight.pop_front();
         }
-        let id = ProbeId(self.close_current_ticket().0);
+        let id = ProbeId(self.close_current_sequence().0);
         self.probes_in_flight.push_back((id, now));
         self.last_probe = Some((id, now));
         self.is_refresh_due = false;
@@ -145,7 +145,7 @@ impl ProbeScheduler {
         }
         self.round_trip.record_reply(now, self.probes_in_flight[index].1);
         self.probes_in_flight.drain(..=index);
-        self.proven_ticket = self.proven_ticket.max(ProbeTicket(id.0));
+        self.proven_sequence = self.proven_sequence.max(ProbeSequence(id.0));
         self.last_reply_time = Some(now);
         self.is_refresh_due = false;
         self.failure_count = 0;
@@ -173,7 +173,7 @@ impl ProbeScheduler {
     }
 
     fn is_write_waiting(&self) -> bool {
-        self.requested_ticket > self.proven_ticket
+        self.requested_sequence > self.proven_sequence
     }
 
     /// Returns whether the next probe is a new one to a responsive store, and not a retry.
@@ -184,13 +184,13 @@ impl ProbeScheduler {
 
     /// Returns whether a waiting write arrived after the last probe was sent.
     fn has_uncovered_write(&self) -> bool {
-        self.is_write_waiting() && self.last_probe.is_none_or(|(id, _)| id.0 < self.requested_ticket.0)
+        self.is_write_waiting() && self.last_probe.is_none_or(|(id, _)| id.0 < self.requested_sequence.0)
     }
 
-    /// Returns the current ticket, and gives later writes a greater one.
-    fn close_current_ticket(&mut self) -> ProbeTicket {
-        let ticket = self.current_ticket;
-        self.current_ticket.0 += 1;
-        ticket
+    /// Returns the current sequence, and gives later writes a greater one.
+    fn close_current_sequence(&mut self) -> ProbeSequence {
+        let sequence = self.current_sequence;
+        self.current_sequence.0 += 1;
+        sequence
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use twinlog_harness::bench::run_checkers;
-use twinlog_harness::checker::Verdict;
+use twinlog_harness::checker::CheckResult;
 use twinlog_harness::history::History;
 
 use crate::arguments::OutputArguments;
@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Prints `result`, and fails if `verdict` has a violation, even if standard output is closed.
 pub fn print_checked_result(
     result: &(impl serde::Serialize + Display),
-    verdict: &Verdict,
+    verdict: &CheckResult,
     output: OutputArguments,
 ) -> anyhow::Result<()> {
     let print_result = if output.json { crate::output::print_json(result) } else { crate::output::print_line(result) };

@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let from_index = arguments.from_index.map(LogIndex);
     if arguments.archived {
         reader
-            .visit_archived_entries(group_id, from_index.unwrap_or_default(), print_entry)
+            .visit_quarantined_entries(group_id, from_index.unwrap_or_default(), print_entry)
             .with_context(|| format!("cannot read an archived replica in {directory}"))?;
     } else {
         let log = reader.get_log(group_id).with_context(|| format!("cannot read a replica in {directory}"))?;

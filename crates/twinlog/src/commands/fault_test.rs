@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use twinlog_harness::checker::Verdict;
+use twinlog_harness::checker::CheckResult;
 use twinlog_harness::local::create_temporary_directory;
 use twinlog_harness::random_schedule::RandomSchedule;
 
@@ -49,12 +49,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (total, failed_seeds) = run_until_interrupted(async {
         let seeds = (arguments.first_seed..=u64::MAX).take(arguments.count);
         let mut results = stream::iter(seeds).map(run_seed).buffer_unordered(arguments.parallel.get());
-        let (mut total, mut failed_seeds) = (Verdict::default(), Vec::new());
+        let (mut total, mut failed_seeds) = (CheckResult::default(), Vec::new());
         while let Some((seed, result)) = results.next().await {
             let text = result.as_ref().map_or_else(|error| format!("error: {error:#}"), ToString::to_string);
             eprintln!("seed {seed}: {}", text.replace('\n', "\n  "));
             failed_seeds.extend((!result.as_ref().is_ok_and(|verdict| verdict.violation_count == 0)).then_some(seed));
-            total = total.merge_with(Verdict { violations: Vec::new(), ..result.unwrap_or_default() });
+            total = total.merge_with(CheckResult { violations: Vec::new(), ..result.unwrap_or_default() });
         }
         Ok((total, failed_seeds))
     })?;

@@ -157,8 +157,8 @@ impl FaultDriver<'_> {
             let statuses = join_all(ALL_INDEXES.map(|index| self.service.get_status(index))).await;
             statuses.iter().all(|status| status.problem.contains("the store is lost, and refuses"))
         };
-        let is_settled = async || has_progress() || is_refused().await;
-        wait_until("a refusal or writes", CONDITION_TIMEOUT, is_settled).await.unwrap();
+        let is_converged = async || has_progress() || is_refused().await;
+        wait_until("a refusal or writes", CONDITION_TIMEOUT, is_converged).await.unwrap();
         !has_progress()
     }
 }

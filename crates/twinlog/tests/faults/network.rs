@@ -14,9 +14,9 @@ async fn rack_cut_settles_without_growth_of_terms_or_cas_traffic() {
     let script = cluster.run_scenario(async |driver| {
         driver.inject_fault(RACK_CUT).await?;
         cluster.wait_for_solo_commits().await?;
-        let settled_state = (cluster.get_terms().await, cluster.sum_counter("witness_cas").await);
+        let converged_state = (cluster.get_terms().await, cluster.sum_counter("witness_cas").await);
         observe_load(driver).await;
-        assert_eq!((cluster.get_terms().await, cluster.sum_counter("witness_cas").await), settled_state);
+        assert_eq!((cluster.get_terms().await, cluster.sum_counter("witness_cas").await), converged_state);
         Ok(())
     });
     assert_every_group_committed_alone(&script.await, 0);
@@ -72,9 +72,9 @@ async fn one_way_cuts_and_a_flapping_link_leave_one_stable_leader() {
         for arguments in ["cut --from rack-a --to rack-b --one-way", "cut --from rack-b --to rack-a --one-way"] {
             let cut = driver.inject_fault(arguments).await?;
             cluster.wait_for_solo_commits().await?;
-            let settled_terms = cluster.get_terms().await;
+            let converged_terms = cluster.get_terms().await;
             observe_load(driver).await;
-            assert_eq!(cluster.get_terms().await, settled_terms, "{arguments}");
+            assert_eq!(cluster.get_terms().await, converged_terms, "{arguments}");
             driver.undo_faults(&[cut]).await?;
             cluster.wait_for_paired_commits().await?;
         }

@@ -40,7 +40,7 @@ pub struct GroupHints {
     pub start_offset: u64,
     pub end_offset: u64,
     /// A subscriber has recorded every record below this offset, and both replicas hold them.
-    pub archived_offset: u64,
+    pub quarantined_offset: u64,
     /// The most recently created append that was acknowledged.
     pub latest_write: Option<AcknowledgedWrite>,
     leader_node_id: Option<u32>,
@@ -68,8 +68,8 @@ pub struct Group {
 impl Group {
     fn new(start: &GroupStart) -> Self {
         let GroupStart { group, generation, end_offset } = *start;
-        let (start_offset, archived_offset) = (end_offset, end_offset);
-        let hints = GroupHints { generation, start_offset, end_offset, archived_offset, ..Default::default() };
+        let (start_offset, quarantined_offset) = (end_offset, end_offset);
+        let hints = GroupHints { generation, start_offset, end_offset, quarantined_offset, ..Default::default() };
         let operation_permits = Arc::new(Semaphore::new(MAX_OPERATIONS_PER_GROUP));
         Self {
             id: group,
@@ -98,7 +98,7 @@ impl Group {
         }
         if success.generation > hints.generation {
             // A forced recovery can lose appends and trims.
-            (hints.generation, hints.end_offset) = (success.generation, hints.archived_offset);
+            (hints.generation, hints.end_offset) = (success.generation, hints.quarantined_offset);
             hints.start_offset = self.base_offset;
         }
         hints.leader_node_id = Some(success.leader_node_id);

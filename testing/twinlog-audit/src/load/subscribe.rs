@@ -21,7 +21,7 @@ impl Load {
             {
                 let hints = group.lock_hints();
                 if hints.generation != request.generation {
-                    (request.generation, request.from_offset) = (hints.generation, hints.archived_offset);
+                    (request.generation, request.from_offset) = (hints.generation, hints.quarantined_offset);
                 }
             }
             let route = Route { uses_batch: false, ..self.choose_route(group, &mut rng) };
@@ -64,7 +64,7 @@ impl Load {
             request.from_offset += record_count;
             let mut hints = group.lock_hints();
             if hints.generation == request.generation {
-                hints.archived_offset = hints.archived_offset.max(request.from_offset.min(two_copy_offset));
+                hints.quarantined_offset = hints.quarantined_offset.max(request.from_offset.min(two_copy_offset));
             }
         }
     }

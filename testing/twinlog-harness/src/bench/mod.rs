@@ -21,7 +21,7 @@ pub(crate) use self::collector::read_cursor;
 pub use self::schedule::FaultDriver;
 use self::{collector::Collector, run::Run};
 use crate::{
-    checker::{Verdict, check_history, check_with_porcupine},
+    checker::{CheckResult, check_history, check_with_porcupine},
     fleet::LoadPlacement,
     history::History,
     local::{ClusterFile, ClusterOptions, LocalCluster, Ownership, create_control_network, create_temporary_directory},
@@ -151,7 +151,7 @@ pub async fn run_script(
 }
 
 /// Runs the checker, and then porcupine-rs if `uses_porcupine` is set and the history has passed so far.
-pub fn run_checkers(history: &History, uses_porcupine: bool) -> Verdict {
+pub fn run_checkers(history: &History, uses_porcupine: bool) -> CheckResult {
     let verdict = check_history(history);
     // On a history that is known to be wrong, the search can take exponential time and adds nothing.
     // Its model has no payments.

@@ -5,7 +5,7 @@ use std::{cell::OnceCell, fmt::Arguments};
 use foldhash::{HashMap, HashMapExt};
 
 use super::{
-    HistoryIndex, MAX_LISTED_VIOLATIONS_PER_GROUP, OperationRef, Verdict, ViolationKind,
+    CheckResult, HistoryIndex, MAX_LISTED_VIOLATIONS_PER_GROUP, OperationRef, ViolationKind,
     fault_rules::{FaultRules, accepts_unavailability},
     payments::Ledger,
     real_time::{Effect, find_order_violations},
@@ -24,11 +24,11 @@ struct GroupChecker<'a> {
     /// The ascending offsets of each key's records. Built only if an operation needs it.
     key_offsets: OnceCell<HashMap<u32, Vec<u64>>>,
     effects: Vec<Effect<'a>>,
-    verdict: Verdict,
+    verdict: CheckResult,
 }
 
 /// Checks the operations and the final state of `group`.
-pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> Verdict {
+pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> CheckResult {
     let log = &index.history.groups[group as usize];
     let operations: Vec<_> = index.get_group_operations(group).collect();
     let rules = FaultRules::select_faults(index.history, log, &operations);
@@ -40,7 +40,7 @@ pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> Verdic
         rules,
         key_offsets: OnceCell::new(),
         effects: Vec::with_capacity(operations.len()),
-        verdict: Verdict::default(),
+        verdict: CheckResult::default(),
     };
     checker.check_final_state();
     checker.check_log_records();

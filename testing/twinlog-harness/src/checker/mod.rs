@@ -81,7 +81,7 @@ pub struct Violation {
 
 /// The result of a check.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct CheckResult {
     /// The first violations. Empty if every check passed.
     pub violations: Vec<Violation>,
     /// The number of violations, listed or not.
@@ -119,12 +119,12 @@ struct HistoryIndex<'a> {
 }
 
 /// Checks every operation of `history`.
-pub fn check_history(history: &History) -> Verdict {
+pub fn check_history(history: &History) -> CheckResult {
     let index = HistoryIndex::build_index(history);
     let mut verdict = (0..history.groups.len() as u32)
         .into_par_iter()
         .map(|group| group::check_group(&index, group))
-        .reduce(Verdict::default, Verdict::merge_with);
+        .reduce(CheckResult::default, CheckResult::merge_with);
     if index.streams_by_id.len() != history.streams.len() {
         verdict.add_violation(ViolationKind::InvalidHistory, None, "two streams have the same ID".into());
     }
@@ -142,7 +142,7 @@ pub fn check_history(history: &History) -> Verdict {
 }
 
 /// Checks that the deliveries cover the log without a gap or a repeat. `check_group` checks their contents.
-fn check_subscription(history: &History, stream: &Stream, verdict: &mut Verdict) {
+fn check_subscription(history: &History, stream: &Stream, verdict: &mut CheckResult) {
     let Some(group) = stream.operations.first().map(|operation| operation.group) else { return };
     let Some(log) = history.groups.get(group as usize) else { return };
     let mut expected_offset = log.initial_offset;
@@ -169,7 +169,7 @@ fn check_subscription(history: &History, stream: &Stream, verdict: &mut Verdict)
     }
 }
 
-impl Verdict {
+impl CheckResult {
     /// Counts a violation, and lists it unless the list is full.
     pub fn add_violation(&mut self, kind: ViolationKind, group: Option<u32>, message: String) {
         self.violation_count += 1;
@@ -194,7 +194,7 @@ impl Verdict {
     }
 }
 
-impl fmt::Display for Verdict {
+impl fmt::Display for CheckResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { verified_records, verified_reads, violation_count, .. } = self;
         write!(

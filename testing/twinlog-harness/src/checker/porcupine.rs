@@ -11,10 +11,10 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt};
-use porcupine_rs::{CheckResult, Model, check_operations_timeout};
+use porcupine_rs::{Model, check_operations_timeout};
 use rayon::prelude::*;
 
-use super::{HistoryIndex, OperationRef, Verdict, ViolationKind, fault_rules::is_rollback_undetectable};
+use super::{CheckResult, HistoryIndex, OperationRef, ViolationKind, fault_rules::is_rollback_undetectable};
 use crate::{
     history::{History, KeyState, OperationKind, Outcome, RecordRange},
     records::{RecordSummary, compute_digest, mix_bits},
@@ -56,10 +56,10 @@ struct LogState {
 }
 
 /// Checks each group that holds only records of this history and lost nothing by an accepted cause. A timeout is a violation.
-pub fn check_with_porcupine(history: &History, timeout: Duration) -> Verdict {
+pub fn check_with_porcupine(history: &History, timeout: Duration) -> CheckResult {
     let index = HistoryIndex::build_index(history);
     let check_group = |group: u32| {
-        let mut verdict = Verdict::default();
+        let mut verdict = CheckResult::default();
         let log = &history.groups[group as usize];
         let has_foreign_records = log.records.iter().any(|record| !index.is_own_record(record.id));
         if log.first_offset > 0
@@ -74,15 +74,22 @@ pub fn check_with_porcupine(history: &History, timeout: Duration) -> Verdict {
             format!("{} operations exceed the limit of {MAX_GROUP_OPERATIONS} for porcupine-rs", calls.len())
         } else {
             match check_operations_timeout(&calls, timeout) {
-                CheckResult::Ok => return Verdict { porcupine_groups: 1, ..verdict },
-                CheckResult::Illegal => format!("porcupine-rs found no order of the {} operations", calls.len()),
-                CheckResult::Unknown => format!("porcupine-rs found no order within the timeout of {timeout:?}"),
+                porcupine_rs::CheckResult::Ok => return CheckResult { porcupine_groups: 1, ..verdict },
+                porcupine_rs::CheckResult::Illegal => {
+                    format!("porcupine-rs found no order of the {} operations", calls.len())
+                }
+                porcupine_rs::CheckResult::Unknown => {
+                    format!("porcupine-rs found no order within the timeout of {timeout:?}")
+                }
             }
         };
         verdict.add_violation(ViolationKind::NotLinearizable, Some(group), message);
         verdict
     };
-    (0..history.groups.len() as u32).into_par_iter().map(check_group).reduce(Verdict::default, Verdict::merge_with)
+    (0..history.groups.len() as u32)
+        .into_par_iter()
+        .map(check_group)
+        .reduce(CheckResult::default, CheckResult::merge_with)
 }
 
 fn build_calls(index: &HistoryIndex<'_>, group: u32) -> Vec<porcupine_rs::Operation<LogModel>> {

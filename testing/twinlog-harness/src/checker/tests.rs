@@ -126,7 +126,7 @@ impl TestHistory {
     }
 
     #[track_caller]
-    fn assert_violations(&self, expected_kinds: &[ViolationKind]) -> Verdict {
+    fn assert_violations(&self, expected_kinds: &[ViolationKind]) -> CheckResult {
         let verdict = check_history(&self.history);
         let kinds: BTreeSet<_> = verdict.violations.iter().map(|violation| violation.kind).collect();
         assert_eq!(kinds, expected_kinds.iter().copied().collect(), "{verdict}");
@@ -135,7 +135,7 @@ impl TestHistory {
 
     /// Expects both checkers to reject the history, or both to accept it if `expected_kinds` is empty.
     #[track_caller]
-    fn assert_both_checkers(&self, expected_kinds: &[ViolationKind]) -> Verdict {
+    fn assert_both_checkers(&self, expected_kinds: &[ViolationKind]) -> CheckResult {
         let verdict = check_with_porcupine(&self.history, Duration::from_secs(600));
         assert_eq!(verdict.porcupine_groups, u64::from(expected_kinds.is_empty()), "{verdict}");
         assert_eq!(verdict.violation_count, u64::from(!expected_kinds.is_empty()), "{verdict}");

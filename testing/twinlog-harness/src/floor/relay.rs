@@ -63,7 +63,7 @@ type Position = (Arc<Sender>, u64);
 struct Batch {
     bytes: Vec<u8>,
     positions: Vec<Position>,
-    next_ticket: u64,
+    next_sequence: u64,
     next_file_position: u64,
 }
 
@@ -73,9 +73,9 @@ struct Relay {
     batch: Mutex<Batch>,
     batch_filled: Condvar,
     batch_taken: Condvar,
-    /// Overlapping flushes are acknowledged in the order of their tickets.
-    published_ticket: Mutex<u64>,
-    ticket_published: Condvar,
+    /// Overlapping flushes are acknowledged in the order of their sequences.
+    published_sequence: Mutex<u64>,
+    sequence_published: Condvar,
     /// The connection to the follower, with the count of the bytes sent on it.
     follower: OnceLock<Mutex<(TcpStream, u64)>>,
     /// What the follower has not acknowledged, by the count of the bytes sent to it.
@@ -100,8 +100,8 @@ pub fn run_relay(address: SocketAddr, config: RelayConfig) -> Result<()> {
         batch: Mutex::default(),
         batch_filled: Condvar::new(),
         batch_taken: Condvar::new(),
-        published_ticket: Mutex::default(),
-        ticket_published: Condvar::new(),
+        published_sequence: Mutex::default(),
+        sequence_published: Condvar::new(),
         follower: OnceLock::new(),
         forwarded: Mutex::default(),
         errors,
@@ -219,10 +219,10 @@ impl Relay {
             let mut batch = batch.unwrap_or_else(PoisonError::into_inner);
             std::mem::swap(&mut batch.bytes, &mut bytes);
             std::mem::swap(&mut batch.positions, &mut positions);
-            let (ticket, write_bytes) = (batch.next_ticket, bytes.len().next_multiple_of(PAGE_BYTES));
+            let (sequence, write_bytes) = (batch.next_sequence, bytes.len().next_multiple_of(PAGE_BYTES));
             let fits = batch.next_file_position + write_bytes as u64 <= file_bytes;
             let file_position = if fits { batch.next_file_position } else { 0 };
-            (batch.next_ticket, batch.next_file_position) = (ticket + 1, file_position + write_bytes as u64);
+            (batch.next_sequence, batch.next_file_position) = (sequence + 1, file_position + write_bytes as u64);
             drop(batch);
             if bytes.len() >= MAX_BATCH_BYTES {
                 self.batch_taken.notify_all();
@@ -231,12 +231,12 @@ impl Relay {
             bytes.clear();
             self.file.write_all_at(&buffer[..write_bytes], file_position)?;
             let published =
-                self.ticket_published.wait_while(lock_mutex(&self.published_ticket), |next| *next != ticket);
+                self.sequence_published.wait_while(lock_mutex(&self.published_sequence), |next| *next != sequence);
             let mut published = published.unwrap_or_else(PoisonError::into_inner);
             positions.drain(..).for_each(|(sender, byte_count)| sender.advance_count(0, byte_count));
             *published += 1;
             if self.config.flush_threads > 1 {
-                self.ticket_published.notify_all();
+                self.sequence_published.notify_all();
             }
         }
     }

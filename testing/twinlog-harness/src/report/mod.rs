@@ -15,7 +15,7 @@ pub use self::latency::{LatencyRecorder, LatencySummary};
 use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
 use crate::{
     bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth},
-    checker::Verdict,
+    checker::CheckResult,
     comparison::ComparisonReport,
     history::{FaultRecord, History, StreamRole},
     workload::FaultKind,
@@ -38,7 +38,7 @@ pub struct Report {
     pub groups: usize,
     pub duration_s: f64,
     #[serde(flatten)]
-    pub verdict: Verdict,
+    pub verdict: CheckResult,
     pub offered_rate: f64,
     pub achieved_rate: f64,
     pub single_copy_acks: u64,
@@ -119,7 +119,7 @@ impl Measurements {
 }
 
 impl Report {
-    pub fn build_report(history: &History, measurements: &Measurements, verdict: Verdict) -> Self {
+    pub fn build_report(history: &History, measurements: &Measurements, verdict: CheckResult) -> Self {
         let workload = &history.workload;
         let stalls: Vec<_> = history.faults.iter().map(|record| find_longest_stall(history, record)).collect();
         let totals = Totals::sum_streams(history, &stalls);

@@ -22,7 +22,7 @@ fn build_demo_report(operations: Vec<Operation>) -> Report {
         streams: vec![Stream { operations, ..Stream::default() }],
         groups: Vec::new(),
     };
-    Report::build_report(&history, &Measurements::default(), Verdict::default())
+    Report::build_report(&history, &Measurements::default(), CheckResult::default())
 }
 
 #[test]

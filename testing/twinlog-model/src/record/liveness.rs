@@ -35,7 +35,7 @@ impl RecordWorld {
         self.complete_calls()?;
         // A process that was resumed from a snapshot waits for a reply that went to the original.
         self.apply_action(RecordAction::TimeOutCall(index))?;
-        if self.get_machine(index).keeper.get_inactive_reason() == Some(InactiveReason::Duplicate) {
+        if self.get_machine(index).writer.get_inactive_reason() == Some(InactiveReason::Duplicate) {
             self.apply_action(RecordAction::Restart { machine: index, has_marker: true, kept_write_count: 0 })?;
         }
         (0..ROUND_COUNT).try_for_each(|_| self.run_round(index))
@@ -56,7 +56,7 @@ impl RecordWorld {
         self.apply_action(RecordAction::ExecuteCall(0))?;
         match self.deliver_reply(0)? {
             Some(RegisterTrust::Trusted) => Ok(()),
-            trust => Err(format!("liveness: the last process gets {trust:?}: {:?}", self.get_machine(index).keeper)),
+            trust => Err(format!("liveness: the last process gets {trust:?}: {:?}", self.get_machine(index).writer)),
         }
     }
 }

@@ -1,8 +1,8 @@
-//! Checks the real `RecordKeeper` (R17) against models of two machines that can hold copies of one disk, and of a
+//! Checks the real `CounterWriter` (R17) against models of two machines that can hold copies of one disk, and of a
 //! store that can go back in time.
 //!
-//! The model has no clock, so every wait of the keeper may end at once. It holds no replicas either: what it checks is
-//! which register replies the keeper lets them see, and when it tells them to distrust the disk.
+//! The model has no clock, so every wait of the writer may end at once. It holds no replicas either: what it checks is
+//! which register replies the writer lets them see, and when it tells them to invalidate the disk.
 
 mod liveness;
 mod properties;

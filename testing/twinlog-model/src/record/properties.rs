@@ -1,6 +1,6 @@
-//! What R17 promises. The histories here are the model's own, and the keeper never sees them.
+//! What R17 promises. The histories here are the model's own, and the writer never sees them.
 
-use twinlog_consensus::{BootId, DiskVerdict, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
+use twinlog_consensus::{BootId, DiskCheckResult, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
 
 use super::world::{Call, RecordWorld, Store};
 
@@ -15,19 +15,19 @@ pub(super) struct DiskHistory {
     /// The newest of them that a reading has shown.
     seen_stamp: Option<RecordStamp>,
     /// The replicas are marked, and no register reply has let a leader refill them since.
-    is_distrusted: bool,
+    is_invalidated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LandedWrite {
     stamp: RecordStamp,
     boot_id: BootId,
-    is_from_distrusted_disk: bool,
+    is_from_invalidated_disk: bool,
 }
 
 impl LandedWrite {
     pub fn new(record: &NodeRecord, history: &DiskHistory) -> Self {
-        Self { stamp: record.stamp, boot_id: record.boot_id, is_from_distrusted_disk: history.is_distrusted }
+        Self { stamp: record.stamp, boot_id: record.boot_id, is_from_invalidated_disk: history.is_invalidated }
     }
 }
 
@@ -42,13 +42,13 @@ impl DiskHistory {
         let Some(write) = store.writes.last().filter(|write| self.covered_stamps.contains(&write.stamp)) else {
             return;
         };
-        if !self.is_distrusted && !self.detects_rollback(store) {
+        if !self.is_invalidated && !self.detects_rollback(store) {
             self.seen_stamp = Some(write.stamp);
         }
     }
 
-    pub fn distrust_disk(&mut self) {
-        (self.is_distrusted, self.seen_stamp) = (true, None);
+    pub fn invalidate_disk(&mut self) {
+        (self.is_invalidated, self.seen_stamp) = (true, None);
     }
 
     pub fn forget_store(&mut self) {
@@ -66,23 +66,23 @@ impl DiskHistory {
 }
 
 impl RecordWorld {
-    /// Checks that the keeper raises no false alarm, after it has handled a reading of `store`.
+    /// Checks that the writer raises no false alarm, after it has handled a reading of `store`.
     pub(super) fn check_alarms(&mut self, index: usize, store: &Store, outputs: &[RecordOutput]) -> Result<(), String> {
         let (was_store_restored, was_snapshot_started) = (self.was_store_restored, self.was_snapshot_started);
         let machine = self.get_machine(index);
-        if matches!(machine.keeper.get_store_loss(), Some(StoreLoss::RolledBack { .. })) && !was_store_restored {
+        if matches!(machine.writer.get_store_loss(), Some(StoreLoss::RolledBack { .. })) && !was_store_restored {
             return Err("false alarm: the store is reported as rolled back".into());
         }
         let history = &machine.get_cached_disk().history;
         for output in outputs {
-            let RecordOutput::DistrustDisk(verdict) = output else { continue };
+            let RecordOutput::InvalidateDisk(verdict) = output else { continue };
             if !was_snapshot_started {
-                return Err("false alarm: the only copy of the disk is distrusted".into());
+                return Err("false alarm: the only copy of the disk is invalidated".into());
             }
             let Some(write) = history.find_missing_write(store) else {
-                return Err("false alarm: a disk that lacks nothing is distrusted".into());
+                return Err("false alarm: a disk that lacks nothing is invalidated".into());
             };
-            if *verdict == DiskVerdict::Displaced && !write.is_from_distrusted_disk && !history.is_distrusted {
+            if *verdict == DiskCheckResult::Displaced && !write.is_from_invalidated_disk && !history.is_invalidated {
                 return Err(format!("old disk: it counts as displaced, but lacks {write:?} of a current disk"));
             }
         }
@@ -102,7 +102,7 @@ impl RecordWorld {
         if !is_current_store || store.is_revoked || call.history.detects_rollback(store) {
             return Err("store rollback: replicas act on the registers of a lost store".into());
         }
-        if let Some(write) = disk.history.find_missing_write(store).filter(|_| !disk.history.is_distrusted) {
+        if let Some(write) = disk.history.find_missing_write(store).filter(|_| !disk.history.is_invalidated) {
             return Err(format!("old disk: replicas act although the disk lacks {write:?}"));
         }
         let must_own_record = disk.is_upgraded && machine.timeout_count < MIN_TIMEOUTS_WITHOUT_RECORD;
@@ -112,7 +112,7 @@ impl RecordWorld {
         let stamps: Vec<_> = store.writes.iter().map(|write| write.stamp).collect();
         machine.write_disk(|disk| {
             disk.history.record_proposals(&stamps);
-            disk.history.is_distrusted = false;
+            disk.history.is_invalidated = false;
         });
         Ok(())
     }

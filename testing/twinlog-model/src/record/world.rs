@@ -6,8 +6,8 @@ use std::{
 };
 
 use twinlog_consensus::{
-    BootId, MonotonicTime, NodeId, NodeRecord, ProcessId, RecordConfig, RecordContext, RecordKeeper, RecordOutput,
-    RecordReading, RecordRequest, RecordStamp, RecordState, RecordTicket, RegisterTrust, RegisterVersion, ReplicaId,
+    BootId, CounterCallId, CounterWriter, MonotonicTime, NodeId, NodeRecord, ProcessId, RecordConfig, RecordContext,
+    RecordOutput, RecordReading, RecordRequest, RecordStamp, RecordState, RegisterTrust, RegisterVersion, ReplicaId,
     StorageId, StoreId, VersionedRecord,
 };
 
@@ -113,7 +113,7 @@ pub(super) struct Machine {
     disk: Disk,
     /// The disk after each pending write, in order.
     pending_disks: Vec<Disk>,
-    pub keeper: RecordKeeper,
+    pub writer: CounterWriter,
     pub boot_id: BootId,
     pub timeout_count: u8,
     /// Unlike the boot ID, it changes when a process is resumed from a snapshot. It serves as the entropy.
@@ -146,7 +146,7 @@ pub(super) struct Store {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Call {
     run_id: u64,
-    ticket: RecordTicket,
+    call_id: CounterCallId,
     /// `None` for a batch of register calls.
     request: Option<RecordRequest>,
     /// The history of the sender's disk when it sent the call.
@@ -206,7 +206,7 @@ impl RecordWorld {
                 TimeOutCall(index),
                 BeginStop(index),
             ]);
-            actions.extend(machine.keeper.may_call_registers().then_some(SendBatch(index)));
+            actions.extend(machine.writer.may_call_registers().then_some(SendBatch(index)));
             for kept_write_count in 0..=machine.pending_disks.len() {
                 actions.extend([false, true].map(|has_marker| Restart {
                     machine: index,
@@ -245,26 +245,26 @@ impl RecordWorld {
     pub(super) fn apply_action(&mut self, action: RecordAction) -> Result<(), String> {
         match action {
             RecordAction::StartDueWork(index) => {
-                let outputs = self.call_keeper(index, RecordKeeper::start_due_work).1;
+                let outputs = self.call_writer(index, CounterWriter::start_due_work).1;
                 self.perform_outputs(index, outputs);
             }
             RecordAction::Flush(index) => {
                 let machine = self.get_machine(index);
                 machine.disk = machine.get_cached_disk().clone();
                 machine.pending_disks.clear();
-                machine.keeper.handle_saves_durable();
+                machine.writer.handle_saves_durable();
             }
             RecordAction::ExecuteCall(index) => self.execute_call(index),
             RecordAction::DeliverReply(index) => return self.deliver_reply(index).map(drop),
             RecordAction::UpdateMetadata(index) => self.update_metadata(index),
             RecordAction::SendBatch(index) => {
-                let ticket = self.get_machine(index).keeper.create_ticket(NOW);
-                self.send_call(index, ticket, None);
+                let call_id = self.get_machine(index).writer.create_call_id(NOW);
+                self.send_call(index, call_id, None);
             }
             RecordAction::TimeOutCall(index) => {
                 let machine = self.get_machine(index);
                 machine.timeout_count += 1;
-                machine.keeper.handle_timeout(NOW);
+                machine.writer.handle_timeout(NOW);
             }
             RecordAction::Restart { machine: index, has_marker, kept_write_count } => {
                 let machine = self.get_machine(index);
@@ -283,7 +283,7 @@ impl RecordWorld {
                 self.was_snapshot_started = true;
                 self.replace_machine(index, Some(machine));
             }
-            RecordAction::BeginStop(index) => self.get_machine(index).keeper.begin_stop(),
+            RecordAction::BeginStop(index) => self.get_machine(index).writer.begin_stop(),
             RecordAction::BackUpStore => self.store_backup = Some(self.stores[0].clone()),
             RecordAction::RestoreStore => {
                 self.stores[0] = self.store_backup.take().ok_or("the store has no backup")?;
@@ -302,10 +302,10 @@ impl RecordWorld {
     fn boot_machine(&mut self, index: MachineIndex, disk: Disk, has_marker: bool) {
         self.run_count += 1;
         let (run_id, boot_id) = (self.run_count, BootId(self.run_count));
-        let keeper = RecordKeeper::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
+        let writer = CounterWriter::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
         self.replace_machine(
             index,
-            Some(Machine { disk, pending_disks: Vec::new(), keeper, boot_id, timeout_count: 0, run_id }),
+            Some(Machine { disk, pending_disks: Vec::new(), writer, boot_id, timeout_count: 0, run_id }),
         );
     }
 
@@ -327,17 +327,17 @@ impl RecordWorld {
             }
             (disk.store_id, disk.is_upgraded) = (store_id, true);
         }
-        machine.keeper.set_config(create_config(&machine.disk, machine.boot_id));
+        machine.writer.set_config(create_config(&machine.disk, machine.boot_id));
     }
 
-    fn call_keeper<T>(
+    fn call_writer<T>(
         &mut self,
         index: MachineIndex,
-        call: impl FnOnce(&mut RecordKeeper, &mut RecordContext) -> T,
+        call: impl FnOnce(&mut CounterWriter, &mut RecordContext) -> T,
     ) -> (T, Vec<RecordOutput>) {
         let (machine, mut outputs) = (self.get_machine(index), Vec::new());
         let mut context = RecordContext { now: NOW, unix_ms: 0, nonce: machine.run_id, outputs: &mut outputs };
-        (call(&mut machine.keeper, &mut context), outputs)
+        (call(&mut machine.writer, &mut context), outputs)
     }
 
     fn perform_outputs(&mut self, index: MachineIndex, outputs: Vec<RecordOutput>) {
@@ -347,23 +347,23 @@ impl RecordWorld {
                     disk.history.record_proposals(&state.proposed_stamps);
                     disk.state = state;
                 }),
-                RecordOutput::Call { ticket, request } => self.send_call(index, ticket, Some(request)),
-                RecordOutput::DistrustDisk(_) => {
-                    self.get_machine(index).write_disk(|disk| disk.history.distrust_disk())
+                RecordOutput::Call { call_id, request } => self.send_call(index, call_id, Some(request)),
+                RecordOutput::InvalidateDisk(_) => {
+                    self.get_machine(index).write_disk(|disk| disk.history.invalidate_disk())
                 }
             }
         }
     }
 
-    fn send_call(&mut self, index: MachineIndex, ticket: RecordTicket, request: Option<RecordRequest>) {
+    fn send_call(&mut self, index: MachineIndex, call_id: CounterCallId, request: Option<RecordRequest>) {
         let machine = self.get_machine(index);
         let (run_id, history) = (machine.run_id, machine.get_cached_disk().history.clone());
-        self.calls.push(Call { run_id, ticket, request, history, outcome: None });
+        self.calls.push(Call { run_id, call_id, request, history, outcome: None });
     }
 
     fn execute_call(&mut self, index: usize) {
         let call = &mut self.calls[index];
-        let store = &mut self.stores[call.ticket.key.store_id.0 as usize];
+        let store = &mut self.stores[call.call_id.key.store_id.0 as usize];
         match &call.request {
             Some(RecordRequest::Write { expected_version, record })
                 if *expected_version == store.record.as_ref().map(|stored| compute_version(stored.stamp)) =>
@@ -385,7 +385,7 @@ impl RecordWorld {
         self.machines.iter().position(|machine| machine.as_ref().is_some_and(|machine| machine.run_id == run_id))
     }
 
-    /// Returns the keeper's decision if the call is a batch.
+    /// Returns the writer's decision if the call is a batch.
     pub(super) fn deliver_reply(&mut self, call_index: usize) -> Result<Option<RegisterTrust>, String> {
         let index = self.find_caller(call_index).ok_or("the caller has ended")?;
         let call = self.calls.remove(call_index);
@@ -393,20 +393,20 @@ impl RecordWorld {
         let stored =
             store.record.clone().map(|record| VersionedRecord { version: compute_version(record.stamp), record });
         let reading = RecordReading { stored, has_identity: !store.is_revoked };
-        let (trust, outputs) = self.call_keeper(index, |keeper, context| match call.request {
-            None => Some(keeper.handle_reading(context, call.ticket, reading)),
+        let (trust, outputs) = self.call_writer(index, |writer, context| match call.request {
+            None => Some(writer.handle_reading(context, call.call_id, reading)),
             Some(_) => {
-                keeper.handle_reply(context, call.ticket, Some(reading));
+                writer.handle_reply(context, call.call_id, Some(reading));
                 None
             }
         });
-        let is_current_store = call.ticket.key.store_id == self.get_machine(index).disk.store_id;
+        let is_current_store = call.call_id.key.store_id == self.get_machine(index).disk.store_id;
         self.check_alarms(index, store, &outputs)?;
         self.perform_outputs(index, outputs);
         if trust == Some(RegisterTrust::Trusted) {
             self.check_trusted_replies(index, &call, store, is_current_store)?;
         }
-        if is_current_store && self.get_machine(index).keeper.get_store_loss().is_none() {
+        if is_current_store && self.get_machine(index).writer.get_store_loss().is_none() {
             self.get_machine(index).write_disk(|disk| disk.history.record_reading(store));
         }
         Ok(trust)

@@ -86,7 +86,7 @@ fn group_moves_back_to_a_node_that_an_old_part_of_the_log_names() {
     group.run(Action::Deliver(0));
     assert_eq!(group.get_status(B).role, Role::Follower);
     group.campaign_alone(B);
-    assert_eq!(group.get_blocked_reason(B), Some(BlockedReason::Old));
+    assert_eq!(group.get_blocked_reason(B), Some(BlockedReason::RolledBack));
     group.release(Hold::AppendsFrom(A));
     group.run(Action::PairWith { leader: A, follower: B });
     group.assert_paired(A);

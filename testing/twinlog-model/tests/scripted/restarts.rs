@@ -67,7 +67,7 @@ fn survivor_on_a_copy_from_before_its_fence_neither_votes_nor_campaigns() {
         group.campaign_alone(node);
         group.assert_serves_nothing(node);
     }
-    assert_eq!(group.get_blocked_reason(A), Some(BlockedReason::Old));
+    assert_eq!(group.get_blocked_reason(A), Some(BlockedReason::RolledBack));
 }
 
 #[test]

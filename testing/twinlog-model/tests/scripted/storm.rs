@@ -63,7 +63,7 @@ fn timeouts_of_a_slow_witness_do_not_raise_the_term() {
 }
 
 #[test]
-fn deposed_leader_backs_off_until_its_rival_has_fenced() {
+fn deposed_leader_backs_off_until_its_competitor_has_fenced() {
     let mut group = TestGroup::start_paired();
     group.run(Action::Disconnect(A, B));
     group.hold(Hold::Requests(B));
@@ -82,7 +82,7 @@ fn deposed_leader_backs_off_until_its_rival_has_fenced() {
 }
 
 #[test]
-fn candidate_takes_over_after_the_back_off_if_its_rival_never_fences() {
+fn candidate_takes_over_after_the_back_off_if_its_competitor_never_fences() {
     let mut group = TestGroup::start_paired();
     group.run(Action::Disconnect(A, B));
     group.hold(Hold::Requests(B));

@@ -25,8 +25,8 @@ fn run_rack_cut(node_count: u32) -> Result<Statistics, Violation> {
     assert!(register_call_count <= 3 * u64::from(group_count), "{statistics:?}");
 
     simulation.run_for(SECOND)?;
-    let settled_statistics = simulation.take_statistics();
-    assert_eq!(settled_statistics.get_count("witness_reads") + settled_statistics.get_count("witness_cas"), 0);
+    let converged_statistics = simulation.take_statistics();
+    assert_eq!(converged_statistics.get_count("witness_reads") + converged_statistics.get_count("witness_cas"), 0);
     simulation.end_fault(cut);
     wait_until_paired(&mut simulation)?;
     Ok(statistics)

@@ -23,7 +23,7 @@ fn survivor_on_an_old_disk_serves_nothing_and_returns_on_its_own_disk() {
         back_up_survivor(simulation)?;
         let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
         simulation.run_for(SECOND * 5)?;
-        assert_eq!(get_verification(simulation, NODE_A), Some(Verification::Old));
+        assert_eq!(get_verification(simulation, NODE_A), Some(Verification::RolledBack));
         assert_refuses_service(simulation, NODE_A)?;
         simulation.end_fault(swap);
         wait_until_solo(simulation, NODE_A)
@@ -41,7 +41,7 @@ fn both_replicas_on_old_disks_serve_nothing() -> TestResult {
         .for_each(|node_id| simulation.inject_fault(Fault::Rollback { node_id, reboots: true }, SECOND));
     simulation.run_for(SECOND * 6)?;
     for node_id in node_ids {
-        assert_eq!(get_verification(&simulation, node_id), Some(Verification::Old));
+        assert_eq!(get_verification(&simulation, node_id), Some(Verification::RolledBack));
         assert_refuses_service(&mut simulation, node_id)?;
     }
     assert_eq!(simulation.take_statistics().get_count("rollbacks_that_only_the_record_shows"), 1);
@@ -71,7 +71,7 @@ fn survivor_yields_to_a_copy_that_took_over_during_its_pause_and_returns_after_i
         simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
         let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
         simulation.run_for(SECOND * 10)?;
-        let reason = simulation.get_record_keeper(NODE_A).and_then(|keeper| keeper.get_inactive_reason());
+        let reason = simulation.get_counter_writer(NODE_A).and_then(|writer| writer.get_inactive_reason());
         assert!(simulation.has_copy_dialed(copy) && matches!(reason, Some(InactiveReason::Superseded { .. })));
         assert_refuses_service(simulation, NODE_A)?;
         simulation.end_fault(copy);
@@ -91,7 +91,7 @@ fn fenced_replica_does_not_act_on_a_restored_register() {
             simulation.start_fault(Fault::RestoreStore);
             simulation.end_fault(absence);
             simulation.run_for(SECOND * 3)?;
-            assert!(simulation.get_record_keeper(NODE_B).is_some_and(|keeper| keeper.get_store_loss().is_some()));
+            assert!(simulation.get_counter_writer(NODE_B).is_some_and(|writer| writer.get_store_loss().is_some()));
             assert_refuses_service(simulation, NODE_B)
         });
     }
@@ -131,7 +131,7 @@ fn survivor_with_a_full_disk_returns_after_a_copy_has_taken_over() {
         simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
         let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
         let is_active = |simulation: &Simulation| {
-            simulation.get_record_keeper(NODE_A).is_some_and(|keeper| keeper.get_inactive_reason().is_none())
+            simulation.get_counter_writer(NODE_A).is_some_and(|writer| writer.get_inactive_reason().is_none())
         };
         simulation.run_until("the copy has taken over", SETTLE_TIMEOUT, |simulation| Ok(!is_active(simulation)))?;
         simulation.end_fault(copy);

@@ -21,9 +21,9 @@ fn submit_held_appends() -> (TestClient, usize) {
 #[test]
 fn append_is_refused_after_a_refresh_that_began_after_it() {
     let (mut client, index) = submit_held_appends();
-    let ticket = client.dispatcher.begin_refresh();
+    let refresh_id = client.dispatcher.begin_refresh();
     let later_index = client.submit(create_append(0).with_idempotency_key("later payment"));
-    client.dispatcher.finish_refresh(ticket);
+    client.dispatcher.finish_refresh(refresh_id);
     client.perform_effects();
     client.assert_error(index, ErrorCode::UpgradeNotFinalized, Outcome::NotApplied);
     assert!(get_append(&client.receive_one_call(NODE_A)).idempotency_key.is_empty());
@@ -35,9 +35,9 @@ fn append_is_refused_after_a_refresh_that_began_after_it() {
 #[test]
 fn appends_are_sent_in_order_once_the_metadata_has_the_version() {
     let (mut client, _) = submit_held_appends();
-    let ticket = client.dispatcher.begin_refresh();
+    let refresh_id = client.dispatcher.begin_refresh();
     set_format_version(&mut client, 2);
-    client.dispatcher.finish_refresh(ticket);
+    client.dispatcher.finish_refresh(refresh_id);
     client.perform_effects();
     let calls = client.receive_calls(NODE_A);
     assert_eq!(calls.iter().map(|call| &get_append(call).idempotency_key).collect::<Vec<_>>(), ["payment", ""]);

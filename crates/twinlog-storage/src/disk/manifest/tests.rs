@@ -60,7 +60,7 @@ pub(crate) fn create_sample_replica() -> StoredReplica {
     let checkpoint = Checkpoint {
         sequence: WriteSequence(32),
         hard_state: "hard state".into(),
-        disk_status: DiskStatus::Old,
+        disk_status: DiskStatus::RolledBack,
         summary,
         state: "state".into(),
         start_offset: 33,
@@ -76,7 +76,7 @@ pub(crate) fn create_sample_replica() -> StoredReplica {
 }
 
 fn create_sample_manifest() -> Manifest {
-    let archived = ArchivedReplica {
+    let quarantined = QuarantinedReplica {
         sequence: WriteSequence(36),
         group_id: GroupId(37),
         layout: Arc::new(create_sample_layout()),
@@ -88,7 +88,7 @@ fn create_sample_manifest() -> Manifest {
         wal_start: WalStart { file_number: 38, sequence: WriteSequence(39) },
         durable_sequence: WriteSequence(40),
         replicas: vec![empty_replica, create_sample_replica()],
-        archived_replicas: vec![Arc::new(archived)],
+        quarantined_replicas: vec![Arc::new(quarantined)],
         node_state: Bytes::new(),
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, Epoch, GroupId, LogIndex, LogSummary};
 
-use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, WalStart};
+use super::{Checkpoint, Manifest, QuarantinedReplica, StagedData, StoredReplica, WalStart};
 use crate::disk::{
     data_file::Extent,
     key_run::{Geometry, KeyRun},
@@ -23,7 +23,7 @@ twinlog_format::implement_serde!(
     Checkpoint => CheckpointV1,
     DiskStatus => DiskStatusV1,
     StagedData => StagedDataV1,
-    ArchivedReplica => ArchivedReplicaV1,
+    QuarantinedReplica => QuarantinedReplicaV1,
     Layout => LayoutV1,
     Segment => SegmentV1,
     Extent => ExtentV1,
@@ -35,7 +35,7 @@ struct ManifestV1 {
     wal_start: WalStart,
     durable_sequence: WriteSequence,
     replicas: Vec<StoredReplica>,
-    archived_replicas: Vec<Arc<ArchivedReplica>>,
+    quarantined_replicas: Vec<Arc<QuarantinedReplica>>,
     #[serde(skip)]
     node_state: Bytes,
 }
@@ -73,7 +73,7 @@ struct CheckpointV1 {
 enum DiskStatusV1 {
     Intact,
     Unverified,
-    Old,
+    RolledBack,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,8 +85,8 @@ struct StagedDataV1 {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "ArchivedReplica")]
-struct ArchivedReplicaV1 {
+#[serde(remote = "QuarantinedReplica")]
+struct QuarantinedReplicaV1 {
     sequence: WriteSequence,
     group_id: GroupId,
     layout: Arc<Layout>,

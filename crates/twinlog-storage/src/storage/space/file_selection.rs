@@ -23,8 +23,8 @@ pub(in crate::storage) fn select_files_to_move(
     for extent in manifest.replicas.iter().flat_map(|replica| replica.layout.get_retained_extents()) {
         *live_bytes_by_file.entry(extent.file_id).or_default() += extent.length;
     }
-    // The extents of an archived replica never move.
-    for extent in manifest.archived_replicas.iter().flat_map(|replica| replica.layout.get_extents()) {
+    // The extents of a quarantined replica never move.
+    for extent in manifest.quarantined_replicas.iter().flat_map(|replica| replica.layout.get_extents()) {
         live_bytes_by_file.remove(&extent.file_id);
     }
     let mut candidates = Vec::new();

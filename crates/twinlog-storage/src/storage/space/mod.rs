@@ -17,7 +17,7 @@ use super::transfer::count_exclusive_bytes;
 use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, data_file, manifest, parse_file_number};
 use crate::timer::Timer;
-use crate::{FileSystem, GroupLog, Lane, PAGE_BYTES, StorageConfig};
+use crate::{FileSystem, GroupLog, JobClass, PAGE_BYTES, StorageConfig};
 
 /// Another program can use up the space at any time, so an idle node measures it too.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -283,7 +283,7 @@ impl Storage {
             let unwritten_memtable_bytes = memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed));
             (unwritten_memtable_bytes, reserve_file::measure_space(disk))
         };
-        self.start_job(Lane::Background, "check free space", measure, move |storage, (memtable_bytes, result)| {
+        self.start_job(JobClass::Background, "check free space", measure, move |storage, (memtable_bytes, result)| {
             let space = &mut storage.space;
             space.is_checking = false;
             space.timer.ensure_started(CHECK_INTERVAL);
@@ -339,7 +339,7 @@ impl Storage {
             reserve_file::resize_file(disk, size)
         };
         let trial_write_at = self.space.trial_write_at;
-        self.start_job(Lane::Background, "resize reserve file", resize, move |storage, result| {
+        self.start_job(JobClass::Background, "resize reserve file", resize, move |storage, result| {
             let space = &mut storage.space;
             space.is_resizing_reserve = false;
             match result {
@@ -392,7 +392,7 @@ impl Storage {
         if self.space.reserve_bytes == Some(0) || std::mem::replace(&mut self.space.is_resizing_reserve, true) {
             return;
         }
-        self.start_job(Lane::Background, "delete reserve file", reserve_file::remove_file, |storage, result| {
+        self.start_job(JobClass::Background, "delete reserve file", reserve_file::remove_file, |storage, result| {
             let space = &mut storage.space;
             space.is_resizing_reserve = false;
             match result {

@@ -17,7 +17,7 @@ use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
-use crate::{DecodeError, Event, FormatVersion, Lane, OpenMode, Storage, WriteSequence};
+use crate::{DecodeError, Event, FormatVersion, JobClass, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -462,7 +462,7 @@ impl Storage {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
             (downloads, stage_chunks(disk, pace, format_version, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
         };
-        self.start_job(Lane::Background, "stage chunks", stage, move |storage, (downloads, result)| {
+        self.start_job(JobClass::Background, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
             receiver.buffered_bytes -= batch_bytes;
             let position = receiver.staging_file_ids.iter().position(|file_id| *file_id == first_file_id);

@@ -15,7 +15,7 @@ use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
 use crate::collector::EntryCollector;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::timer::Timer;
-use crate::{Event, GroupLog, Lane, Storage, StorageError, TransferOutcome};
+use crate::{Event, GroupLog, JobClass, Storage, StorageError, TransferOutcome};
 
 const PROBE_TICK_COUNT: u32 = 4;
 /// Further requests are dropped, and their senders repeat them.
@@ -256,7 +256,7 @@ impl Storage {
             let message = if is_partial { Message::PartialChunk(header) } else { Message::Chunk(header) };
             Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
-        self.start_job(Lane::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
+        self.start_job(JobClass::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
             storage.transfers.sender.running_job_count -= 1;
             match result {
                 Ok(message) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    DiskVerdict, InactiveReason, RecordConfig, RecordKey, RecordStamp, RecordState, RecordTicket, StoreLoss,
+    CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordStamp, RecordState, StoreLoss,
     VersionedRecord,
 };
 use crate::MonotonicTime;
@@ -19,7 +19,7 @@ pub(super) const MAX_FAILED_CLAIMS: u8 = 3;
 ///
 /// In each loop iteration, call [`Self::handle_timeout`] and then [`Self::start_due_work`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct RecordKeeper {
+pub struct CounterWriter {
     pub(super) config: RecordConfig,
     pub(super) state: RecordState,
     pub(super) standing: Standing,
@@ -53,7 +53,7 @@ pub(super) enum Standing {
     /// The store has held only this process's values since `first_counter`.
     Claimed { first_counter: u64 },
     /// Another copy of the disk has written the record. It was seen to change `change_count` times.
-    Superseded { verdict: DiskVerdict, takeover_at: MonotonicTime, change_count: u8 },
+    Superseded { verdict: DiskCheckResult, takeover_at: MonotonicTime, change_count: u8 },
     /// The other copy runs, and has the better claim. Only a restart ends this.
     Duplicate,
 }
@@ -71,11 +71,11 @@ pub(super) struct PendingCall {
     pub is_read: bool,
 }
 
-impl RecordKeeper {
-    /// Creates the keeper of a process from the last saved `state`. `is_disk_vouched_for` is true if the restart
+impl CounterWriter {
+    /// Creates the writer of a process from the last saved `state`. `is_disk_vouched_for` is true if the restart
     /// marker matched the disk, or the disk is new. The process may then work with its peers without the store.
     pub fn new(config: RecordConfig, state: RecordState, is_disk_vouched_for: bool) -> Self {
-        let mut keeper = Self {
+        let mut writer = Self {
             config,
             state,
             standing: if is_disk_vouched_for {
@@ -96,8 +96,8 @@ impl RecordKeeper {
             is_stopping: false,
             is_disk_full: false,
         };
-        keeper.set_config(config);
-        keeper
+        writer.set_config(config);
+        writer
     }
 
     /// Applies new cluster metadata. A new store identity (R13) starts a new record.
@@ -121,9 +121,9 @@ impl RecordKeeper {
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
 
-    /// Returns the ticket for a reading that is requested at `now`, such as that of a batch of register calls.
-    pub fn create_ticket(&self, now: MonotonicTime) -> RecordTicket {
-        RecordTicket { key: self.get_key(), newest_stamp: self.get_newest_stamp(), sent_at: now }
+    /// Returns the call_id for a reading that is requested at `now`, such as that of a batch of register calls.
+    pub fn create_call_id(&self, now: MonotonicTime) -> CounterCallId {
+        CounterCallId { key: self.get_key(), newest_stamp: self.get_newest_stamp(), sent_at: now }
     }
 
     /// Returns why the process must not dial its peers. It answers those that dial it, which its replicas can do

@@ -37,7 +37,7 @@ pub(crate) struct UnflushedWrite {
 }
 
 /// Everything in a shard but its groups. A group's methods borrow it beside the group.
-pub(crate) struct Host {
+pub(crate) struct ShardContext {
     pub config: ShardConfig,
     pub process_id: ProcessId,
     pub metadata: Arc<api::ClusterMetadata>,
@@ -64,7 +64,7 @@ pub(crate) struct Host {
     /// Groups that the current loop iteration must advance.
     pub ready_groups: VecDeque<GroupId>,
     /// Groups that are reconciled at every tick until they have settled.
-    pub unsettled_groups: BTreeSet<GroupId>,
+    pub unconverged_groups: BTreeSet<GroupId>,
     /// Groups whose followers have not been sent the current commit index, and when they will be.
     pub commit_notice_groups: VecDeque<(MonotonicTime, GroupId)>,
     pub replica_deadlines: BTreeSet<(MonotonicTime, GroupId)>,
@@ -74,7 +74,7 @@ pub(crate) struct Host {
     pub replica_outputs: Vec<consensus::Output>,
 }
 
-impl Host {
+impl ShardContext {
     pub fn get_node_id(&self) -> NodeId {
         self.process_id.replica_id.node_id
     }

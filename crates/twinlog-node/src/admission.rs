@@ -11,14 +11,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const CAPACITY_UNITS: usize = 256;
 const BYTES_PER_UNIT: usize = 2048;
 /// A stream submits about this much work before other streams have their turn.
-pub(crate) const TURN_UNITS: usize = 64;
+pub(crate) const CALL_BATCH_UNITS: usize = 64;
 
 /// Held by calls until the event loop takes them.
-pub(crate) type IntakePermit = OwnedSemaphorePermit;
+pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
 
-pub(crate) struct Intake(Arc<Semaphore>);
+pub(crate) struct AdmissionSemaphore(Arc<Semaphore>);
 
-impl Default for Intake {
+impl Default for AdmissionSemaphore {
     fn default() -> Self {
         Self(Arc::new(Semaphore::new(CAPACITY_UNITS)))
     }
@@ -29,9 +29,9 @@ pub(crate) fn estimate_work_units(encoded_bytes: usize) -> usize {
     1 + encoded_bytes / BYTES_PER_UNIT
 }
 
-impl Intake {
+impl AdmissionSemaphore {
     /// Waits until the event loop's queue has room for `unit_count`, or is empty.
-    pub async fn acquire_permit(&self, unit_count: usize) -> IntakePermit {
+    pub async fn acquire_permit(&self, unit_count: usize) -> AdmissionPermit {
         let permit = self.0.clone().acquire_many_owned(unit_count.min(CAPACITY_UNITS) as u32).await;
         permit.expect("the semaphore is never closed")
     }

@@ -1,0 +1,53 @@
+# Open problems
+
+Every known fault, failing seed and missed target, with its figure.
+
+## Damage, disk space and pairing
+
+- A salvaged replica can overwrite its intact peer.
+- A node that restarts on a full disk can stay full after a trim (`full-disks.md`).
+- Seeds 113874, 129737, 136803, 138269, 200286 and 203602 do not pair again.
+
+## Verdicts that need an operator
+
+- A witness stall, one 404 from S3 or a wrong prefix can stop a healthy cluster. Node records fill etcd.
+
+## Clocks
+
+- The wrong time source of one rack expires idempotency keys.
+
+## Formats and upgrades
+
+- An older command line drops metadata fields, and an older node forwards appends without their key.
+
+## The front end of a node
+
+- A node forwards across a dead link until the deadline. Readers are not charged for their replies.
+
+## Clients
+
+- 200 clients with TLS collapse: 22 to 44% of the calls fail.
+
+## Probes and failure detection
+
+- Solo p50 at 600 machines is 3.3 times the healthy one (target 1.4).
+
+## Catch-up and background I/O
+
+- Catch-up p99 is 20 to 25 ms (target 10).
+
+## Slow nodes
+
+- One slow disk in 24 takes p99 from 3 to 59 ms.
+
+## Cost on the commit path
+
+- 40 µs of node CPU per payment at 400,000/s (target 20).
+
+## Cost in storage
+
+- 2,490 bytes written per payment (target 2,000).
+
+## Not built
+
+- The archive, `History`, named logs, consumers, the Python package and the fleet features.
