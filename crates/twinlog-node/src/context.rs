@@ -4,6 +4,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -84,18 +85,28 @@ impl NodeContext {
 
     /// Executes `call` on this node's shard.
     pub async fn execute_locally(&self, call: Call, charge: Charge) -> call_reply::Result {
+        let arrival_time = Instant::now();
         let _permit = self.admission.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
         let (reply, result) = oneshot::channel();
         self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply, _permit });
         let mut result = result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()));
-        self.add_store_error(&mut result);
+        self.complete_result(&mut result, arrival_time.elapsed());
         result
     }
 
-    /// Tells the caller of a group that cannot serve why the witness store fails, which the shard does not know.
-    pub fn add_store_error(&self, result: &mut call_reply::Result) {
-        if let call_reply::Result::Error(error) = result
-            && matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded)
+    /// Adds to a result of the shard what the shard does not know: the call's `duration`, the address of the leader,
+    /// and why the witness store fails.
+    pub fn complete_result(&self, result: &mut call_reply::Result, duration: Duration) {
+        if let Some(header) = result.get_header_mut() {
+            header.leader_time_us = u32::try_from(duration.as_micros()).unwrap_or(u32::MAX).max(1);
+        }
+        let call_reply::Result::Error(error) = result else { return };
+        if let Some((node_id, metadata)) = error.leader_node_id.zip(self.metadata.get_current())
+            && let Some(node) = metadata.find_node(node_id)
+        {
+            error.leader_address.clone_from(&node.client_address);
+        }
+        if matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded)
             && let Some(store_error) = self.witness.get_latest_error()
         {
             error.message = format!("{}; {store_error}", error.message);

@@ -50,7 +50,9 @@ impl ErrorCode {
             Self::InvalidArgument => Code::InvalidArgument,
             Self::UnknownGroup => Code::NotFound,
             Self::PermissionDenied => Code::PermissionDenied,
-            Self::NotLeader | Self::Unavailable | Self::InsufficientCopies => Code::Unavailable,
+            Self::NotLeader | Self::Unavailable | Self::InsufficientCopies | Self::ForwardingRefused => {
+                Code::Unavailable
+            }
             Self::Overloaded | Self::DiskFull | Self::TooManyUnconfirmed => Code::ResourceExhausted,
             Self::DeadlineExceeded => Code::DeadlineExceeded,
             Self::GenerationMismatch
@@ -125,7 +127,14 @@ mod tests {
     fn status_round_trip_preserves_every_field() {
         let error = Error { logged: true, failed_index: 3, ..Error::not_applied(ErrorCode::Overdraft, "record 3") }
             .with_leader_hint(Some(0))
-            .with_header(ReplyHeader { group: 1, generation: 2, term: 3, subterm: 4, leader_node_id: 5 });
+            .with_header(ReplyHeader {
+                group: 1,
+                generation: 2,
+                term: 3,
+                subterm: 4,
+                leader_node_id: 5,
+                leader_time_us: 6,
+            });
         let status = Status::from(error.clone());
         assert_eq!(status.code(), Code::FailedPrecondition);
         assert_eq!(status.message(), "not applied: record 3 (OVERDRAFT)");

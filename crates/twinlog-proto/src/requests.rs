@@ -180,6 +180,18 @@ impl call_reply::Result {
             Self::Scan(reply) => reply.header,
         }
     }
+
+    /// Like [`Self::get_header`], for a change.
+    pub fn get_header_mut(&mut self) -> Option<&mut ReplyHeader> {
+        match self {
+            Self::Error(error) => error.header.as_mut(),
+            Self::Append(reply) => reply.header.as_mut(),
+            Self::Get(reply) => reply.header.as_mut(),
+            Self::Read(reply) => reply.header.as_mut(),
+            Self::Trim(reply) => reply.header.as_mut(),
+            Self::Scan(reply) => reply.header.as_mut(),
+        }
+    }
 }
 
 /// Implements `From<$request>` for a call's request, and `TryFrom` of a call's result for `$reply`.

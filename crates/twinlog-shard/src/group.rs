@@ -133,6 +133,8 @@ impl Group {
             term: epoch.term.0,
             subterm: epoch.subterm.0,
             leader_node_id: self.replica.get_leader().map_or(context.get_node_id(), |leader| leader.node_id).0,
+            // The driver knows when the call arrived.
+            leader_time_us: 0,
         }
     }
 

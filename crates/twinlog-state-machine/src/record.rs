@@ -1,7 +1,7 @@
 //! Records as readers see them.
 
 use bytes::Bytes;
-use twinlog_proto::limits::MAX_MESSAGE_BYTES;
+use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADERS, MAX_MESSAGE_BYTES, MAX_WRITER_BYTES};
 use twinlog_proto::v1 as api;
 
 use crate::command::iterate_headers;
@@ -11,6 +11,14 @@ use crate::{Command, LoggedChange};
 const MAX_ENCODING_OVERHEAD_BYTES: usize = 72;
 /// Leaves room for the other fields of a reply.
 const MAX_ENCODED_RECORD_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
+/// The three tags and lengths of an `api::Header`.
+const MAX_HEADER_OVERHEAD_BYTES: usize = 9;
+
+const _: () = {
+    let overhead_bytes = MAX_ENCODING_OVERHEAD_BYTES + MAX_WRITER_BYTES + MAX_HEADERS * MAX_HEADER_OVERHEAD_BYTES;
+    let append_bytes = MAX_APPEND_BYTES + MAX_APPEND_RECORDS * (overhead_bytes + "-9223372036854775808".len());
+    assert!(append_bytes <= MAX_ENCODED_RECORD_BYTES, "the largest append, with its balances, must fit into one reply");
+};
 
 /// A committed record. Its bytes share larger buffers, so copy whatever is kept for long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,10 +97,13 @@ impl ReplySize {
     /// Counts a further record.
     pub fn add_record(&mut self, record: &Record) {
         let RecordAttributes { writer, headers, .. } = &record.attributes;
-        let content_bytes = record.key.len() + record.value.len() + headers.len();
+        let mut content_bytes = record.key.len() + record.value.len();
+        for (key, value) in iterate_headers(headers) {
+            content_bytes += key.len() + value.len();
+            self.max_encoded_bytes += MAX_HEADER_OVERHEAD_BYTES;
+        }
         self.content_bytes += content_bytes;
-        // Protobuf at most doubles the size of stored headers.
-        self.max_encoded_bytes += content_bytes + headers.len() + writer.len() + MAX_ENCODING_OVERHEAD_BYTES;
+        self.max_encoded_bytes += content_bytes + writer.len() + MAX_ENCODING_OVERHEAD_BYTES;
     }
 
     /// Returns whether the keys, values and headers take at most `max_bytes`, and the reply fits into a gRPC message.

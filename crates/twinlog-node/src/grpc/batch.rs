@@ -167,7 +167,7 @@ impl BatchSession {
     fn handle_shard_reply(&mut self, reply: CallReply, now: Instant) {
         let index = reply.id as usize;
         let (Some(pending), Some(mut result)) = (self.pending_calls.get_mut(index), reply.result) else { return };
-        self.context.add_store_error(&mut result);
+        self.context.complete_result(&mut result, now - pending.arrival_time);
         match pending.forwardable_copy.take_if(|_| is_forwardable(&result)) {
             Some(call) => {
                 let (context, arrival_time) = (self.context.clone(), pending.arrival_time);

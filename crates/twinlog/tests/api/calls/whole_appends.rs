@@ -94,3 +94,21 @@ async fn largest_appends_and_values_fit_into_one_reply() {
     assert_eq!(stub.get(create_get(3)).await.unwrap().into_inner().results.len(), 3);
     assert_refused(stub.get(create_get(4)).await, ErrorCode::InvalidArgument);
 }
+
+#[tokio::test]
+async fn default_limits_do_not_cut_an_append_that_consists_of_headers() {
+    let cluster = TestCluster::start(2, 2).await;
+    let mut stub = connect_stub(&cluster, 1);
+    let record_bytes = limits::MAX_APPEND_BYTES / limits::MAX_APPEND_RECORDS;
+    for header_count in [1, limits::MAX_HEADERS] {
+        let add_header = |record: NewRecord, _| record.with_header("h", vec![0; record_bytes / header_count - 2]);
+        let record = (0..header_count).fold(NewRecord::add_to_balance("k", -(1 << 50), None), add_header);
+        let append = create_append(vec![record; limits::MAX_APPEND_RECORDS]);
+        let from_offset = stub.append(append).await.unwrap().into_inner().first_offset;
+        let read = stub.read(create_read(from_offset)).await.unwrap().into_inner();
+        let mut stream = stub.subscribe(SubscribeRequest { from_offset, ..Default::default() }).await.unwrap();
+        for reply in [read, stream.get_mut().message().await.unwrap().unwrap()] {
+            assert_eq!((reply.records.len(), reply.incomplete), (limits::MAX_APPEND_RECORDS, false));
+        }
+    }
+}
