@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn every_old_or_silent_node_blocks_the_upgrade_and_is_named() {
-        let reports = [(0, create_report(0, 1, 2)), (1, create_report(1, 0, 0)), (2, Err("refused".into()))].into();
+        let reports = [(0, create_report(0, 1, 3)), (1, create_report(1, 0, 0)), (2, Err("refused".into()))].into();
         let mut metadata = create_metadata(1);
         let message = raise_format_version(&mut metadata, &reports).unwrap_err().to_string();
         assert!(message.contains("node 1 runs twinlog 0.1.0") && message.contains("node 2 does not answer (refused)"));
@@ -119,12 +119,12 @@ mod tests {
 
     #[test]
     fn version_rises_once() {
-        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 1, 2))).collect();
-        let mut metadata = create_metadata(1);
-        for previous_version in [1, 2] {
-            let expected = Finalization { previous_version, format_version: 2 };
+        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 3))).collect();
+        let mut metadata = create_metadata(2);
+        for previous_version in [2, 3] {
+            let expected = Finalization { previous_version, format_version: 3 };
             assert_eq!(raise_format_version(&mut metadata, &reports).unwrap(), expected);
-            assert_eq!(metadata, create_metadata(2));
+            assert_eq!(metadata, create_metadata(3));
         }
     }
 
@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn metadata_of_a_later_release_is_not_edited() {
-        let message = check_editable(&create_metadata(3)).unwrap_err().to_string();
-        assert!(message.contains("format version 3 is not supported"), "{message}");
+        let message = check_editable(&create_metadata(99)).unwrap_err().to_string();
+        assert!(message.contains("format version 99 is not supported"), "{message}");
     }
 }

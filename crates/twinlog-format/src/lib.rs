@@ -9,15 +9,17 @@ pub enum FormatVersion {
     V1 = 1,
     /// Release 0.2.
     V2 = 2,
+    /// Release 0.3.
+    V3 = 3,
 }
 
 impl FormatVersion {
     /// The oldest version at which this release can run.
     pub const OLDEST: Self = Self::V1;
     /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
     /// Every supported version, in ascending order.
-    pub const ALL: [Self; 2] = [Self::V1, Self::V2];
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 
     /// Returns the number that stands for this version in files and messages.
     pub const fn get_number(self) -> u32 {

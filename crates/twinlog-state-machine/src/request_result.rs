@@ -107,7 +107,7 @@ pub(crate) fn encode_balances(format_version: FormatVersion, balances: &[i64]) -
     for balance in balances {
         match format_version {
             FormatVersion::V1 => output.extend(balance.to_le_bytes()),
-            FormatVersion::V2 => put_signed_varint(&mut output, *balance),
+            FormatVersion::V2 | FormatVersion::V3 => put_signed_varint(&mut output, *balance),
         }
     }
     output
@@ -117,6 +117,6 @@ pub(crate) fn encode_balances(format_version: FormatVersion, balances: &[i64]) -
 pub(crate) fn encode_refusal(format_version: FormatVersion, refusal: Refusal) -> Vec<u8> {
     match format_version {
         FormatVersion::V1 => api::Error { logged: true, ..refusal.to_error() }.encode_to_vec(),
-        FormatVersion::V2 => refusal.encode(),
+        FormatVersion::V2 | FormatVersion::V3 => refusal.encode(),
     }
 }

@@ -89,7 +89,7 @@ async fn invalid_or_older_metadata_is_not_adopted() {
     type Change = fn(&mut ClusterMetadata);
     let cases: [(Change, &str); 5] = [
         (|metadata| metadata.cluster_id ^= 1, "the data directory belongs to cluster"),
-        (|metadata| metadata.format_version = 3, "format version 3 is not supported"),
+        (|metadata| metadata.format_version = 99, "format version 99 is not supported"),
         (|metadata| metadata.groups[1].primary_node_id = 77, "group 1 is placed on nodes 77"),
         (|metadata| metadata.groups.truncate(1), "hash_ranges"),
         (|metadata| metadata.nodes[1].node_id = 0, "node 0 is listed twice"),

@@ -208,6 +208,11 @@ mod tests {
     }
 
     #[test]
+    fn version_3_has_its_golden_bytes() {
+        assert_golden_frame(FormatVersion::V3, "0000000000000001000005000000000000000c0000002200000025ffc2fa3d");
+    }
+
+    #[test]
     fn unknown_version_is_refused() {
         let mut frame = create_frame(&[], FormatVersion::NEWEST);
         frame.truncate(frame.len() - 4);

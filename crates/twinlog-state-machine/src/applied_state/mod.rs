@@ -86,7 +86,7 @@ impl AppliedState {
     #[inline]
     fn apply_header(&mut self, index: LogIndex, header: &CommandHeader<'_>, command: &Command<'_>) {
         if header.format_version >= FormatVersion::V2 {
-            self.format_version = header.format_version;
+            self.format_version = FormatVersion::V2;
             self.last_timestamp_ms = self.last_timestamp_ms.max(header.timestamp_ms);
         }
         let Some(tag) = header.get_producer() else { return };

@@ -117,14 +117,14 @@ impl Manifest {
     fn decode(version: FormatVersion, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {
             FormatVersion::V1 => decode_value(bytes),
-            FormatVersion::V2 => v2::decode_manifest(bytes),
+            FormatVersion::V2 | FormatVersion::V3 => v2::decode_manifest(bytes),
         }
     }
 
     fn encode(&self, version: FormatVersion) -> Bytes {
         match version {
             FormatVersion::V1 => encode_value(self),
-            FormatVersion::V2 => v2::encode_manifest(self),
+            FormatVersion::V2 | FormatVersion::V3 => v2::encode_manifest(self),
         }
     }
 

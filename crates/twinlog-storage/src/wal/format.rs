@@ -76,7 +76,7 @@ impl WalRecord<&[Entry]> {
             Self::HardState(hard_state) => put_value(output, &(KIND_HARD_STATE, hard_state)),
             Self::Replace(replica) => match version {
                 FormatVersion::V1 => put_value(output, &(KIND_REPLACE_V1, replica)),
-                FormatVersion::V2 => {
+                FormatVersion::V2 | FormatVersion::V3 => {
                     output.put_u8(KIND_REPLACE_V2);
                     v2::put_replica(output, replica);
                 }

@@ -90,7 +90,7 @@ impl Geometry {
     pub(super) fn get_page_capacity(&self) -> usize {
         match self.format_version {
             FormatVersion::V1 => self.page_bytes as usize - CHECKSUM_BYTES,
-            FormatVersion::V2 => self.page_bytes as usize - V2_PAGE_FOOTER_BYTES,
+            FormatVersion::V2 | FormatVersion::V3 => self.page_bytes as usize - V2_PAGE_FOOTER_BYTES,
         }
     }
 

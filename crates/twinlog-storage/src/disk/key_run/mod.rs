@@ -62,7 +62,7 @@ impl KeyRun {
 
     /// Returns whether a copy of the run in `format_version` would have stored summaries that this one lacks.
     pub fn needs_rewrite(&self, format_version: FormatVersion) -> bool {
-        self.has_damaged_summary || self.geometry.format_version < format_version
+        self.has_damaged_summary || self.geometry.format_version < format_version.min(FormatVersion::V2)
     }
 
     pub fn drop_summaries(&mut self) {

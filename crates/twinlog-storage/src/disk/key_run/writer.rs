@@ -89,8 +89,8 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
         let config = &file.disk.config;
         let geometry = match *format_version {
             FormatVersion::V1 => Geometry::new_v1(0),
-            format_version => Geometry {
-                format_version,
+            FormatVersion::V2 | FormatVersion::V3 => Geometry {
+                format_version: FormatVersion::V2,
                 page_bytes: config.index_page_bytes,
                 partition_page_count: config.index_partition_page_count,
                 total_page_bytes: 0,

@@ -95,8 +95,10 @@ fn create_sample_manifest() -> Manifest {
 
 #[test]
 fn node_state_has_its_golden_bytes() {
-    let bytes = Manifest { node_state: "node state".into(), ..Manifest::default() }.encode(FormatVersion::V2);
-    assert_golden_bytes(FormatVersion::V2, "manifest-node-state", &bytes);
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        let bytes = Manifest { node_state: "node state".into(), ..Manifest::default() }.encode(version);
+        assert_golden_bytes(version, "manifest-node-state", &bytes);
+    }
 }
 
 #[test]
