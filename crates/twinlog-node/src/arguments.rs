@@ -38,9 +38,12 @@ pub struct NodeArguments {
     /// The memory budget in MiB [default: 953, which is 1 GB]
     #[arg(long, value_name = "MB")]
     memory_budget_mb: Option<u32>,
-    /// Declare that the data directory was restored from a copy, so that it catches up before it votes
+    /// Declare that the data directory was restored from a copy, so that it catches up before it votes. For one start
     #[arg(long)]
     old_disk: bool,
+    /// Give up the data directory with this storage ID, which the error about a changed mount names
+    #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
+    abandon_storage: Option<u64>,
     /// Allow listening beyond loopback without TLS. Any host can then read, write and administer
     #[arg(long)]
     insecure: bool,
@@ -84,6 +87,7 @@ impl NodeArguments {
             fault_file: self.fault_file.or(config.fault_file),
             insecure: self.insecure || config.insecure,
             is_old_disk: self.old_disk,
+            abandoned_storage_id: self.abandon_storage,
             witness: self.witness.apply_to(config.witness),
             tls: self.tls.merge_with(config.tls),
             log: self.log.merge_with(config.log),

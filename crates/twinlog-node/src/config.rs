@@ -48,6 +48,9 @@ pub struct NodeConfig {
     /// Declares that the data directory was restored from a copy (R10). It applies to one restore, so it is only a flag.
     #[serde(skip)]
     pub is_old_disk: bool,
+    /// The storage ID of a data directory that may be replaced although a mount has changed. It is only a flag.
+    #[serde(skip)]
+    pub abandoned_storage_id: Option<u64>,
     /// The mean time between two checks of the store for newer cluster metadata.
     #[serde(with = "humantime_serde")]
     pub metadata_poll_interval: Duration,
@@ -80,6 +83,7 @@ impl Default for NodeConfig {
             fault_file: None,
             insecure: false,
             is_old_disk: false,
+            abandoned_storage_id: None,
             metadata_poll_interval: Duration::from_secs(10),
             client_threads: std::thread::available_parallelism()
                 .is_ok_and(|count| count.get() >= MIN_CPUS_FOR_CLIENT_THREAD)

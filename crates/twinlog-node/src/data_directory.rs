@@ -10,6 +10,7 @@ use std::{
 use crate::NodeError;
 
 const MOUNT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const ERROR_INTERVAL: Duration = Duration::from_secs(60);
 /// The file that every formatted data directory has.
 const NODE_FILE_NAME: &str = "node";
 const ROOT_USER_ID: u32 = 0;
@@ -30,28 +31,27 @@ pub(crate) fn check_directory_owner(data_directory: &Path) -> Result<(), NodeErr
     }
 }
 
-/// Returns a future that fails once `data_directory` names another directory than it does now. The supervisor then
-/// restarts the node on that directory, instead of leaving it on the one that a late mount has hidden.
-pub(crate) fn watch_data_directory(
-    data_directory: PathBuf,
-) -> Result<impl Future<Output = Result<(), NodeError>>, NodeError> {
-    let opened_id = read_directory_id(&data_directory)
-        .map_err(|error| NodeError::Fatal(format!("data_dir {}: {error}", data_directory.display())))?;
-    Ok(async move {
+/// Logs an error once `data_directory` names another directory than it does now. The node goes on in the one that it
+/// has opened: that may hold the only copy of a write, and no later process could reach it.
+pub(crate) fn watch_data_directory(data_directory: PathBuf) -> impl Future<Output = ()> {
+    let opened_id = read_directory_id(&data_directory).ok();
+    async move {
         loop {
             tokio::time::sleep(MOUNT_CHECK_INTERVAL).await;
             let path = data_directory.clone();
             // An error shows no other directory, and storage reports a disk that has failed.
             if let Ok(Ok(current_id)) = tokio::task::spawn_blocking(move || read_directory_id(&path)).await
-                && current_id != opened_id
+                && Some(current_id) != opened_id
             {
-                return Err(NodeError::Fatal(format!(
-                    "data_dir {} was replaced or mounted after the start; restart the node to use it",
-                    data_directory.display()
-                )));
+                tracing::error!(
+                    data_dir = %data_directory.display(),
+                    "data_dir was replaced or mounted after the start, and the node still writes to the hidden \
+                     directory; stop the node, unmount the disk, and move the directory onto it"
+                );
+                tokio::time::sleep(ERROR_INTERVAL).await;
             }
         }
-    })
+    }
 }
 
 /// Returns the device and the inode of `path`.

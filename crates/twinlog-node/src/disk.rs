@@ -47,11 +47,13 @@ pub(crate) fn open_storage(
     Ok((storage, recovery))
 }
 
+/// Returns the absolute form of `path`, without following links.
+pub(crate) fn resolve_path(path: &Path) -> Result<PathBuf, NodeError> {
+    let result = std::path::absolute(path).map(|path| path.components().collect());
+    result.map_err(|error| NodeError::InvalidConfig(format!("path {path:?}: {error}")))
+}
+
 fn resolve_marker_path(config: &NodeConfig) -> Result<PathBuf, NodeError> {
-    let resolve_path = |path: &Path| {
-        let result = std::path::absolute(path).map(|path| path.components().collect::<PathBuf>());
-        result.map_err(|error| NodeError::InvalidConfig(format!("path {path:?}: {error}")))
-    };
     let data_directory = resolve_path(&config.data_dir)?;
     let Some(marker_file) = &config.marker_file else {
         let directory = Some(PathBuf::from(SHARED_MEMORY_DIRECTORY)).filter(|directory| directory.is_dir());

@@ -24,6 +24,7 @@ mod memory_usage;
 mod metadata;
 mod metrics;
 mod monitoring;
+mod mount_check;
 mod node;
 mod old_disk_flag;
 mod peer;

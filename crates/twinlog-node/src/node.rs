@@ -32,6 +32,7 @@ use crate::{
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
+    mount_check::{MountCheck, find_path_in_file_system},
     peer::{PeerIdentity, PeerTransport},
     watched_file_system::DiskActivity,
 };
@@ -46,7 +47,6 @@ pub struct Node {
     metrics_address: Option<SocketAddr>,
     shard_task: AbortOnDropHandle<Result<(), NodeError>>,
     server_task: AbortOnDropHandle<Result<(), NodeError>>,
-    directory_task: AbortOnDropHandle<Result<(), NodeError>>,
     _auxiliary_tasks: JoinSet<()>,
     _client_threads: ClientThreads,
 }
@@ -75,11 +75,19 @@ impl Node {
         let storage_config = config.clone();
         let disk_activity = Arc::<DiskActivity>::default();
         let activity = disk_activity.clone();
+        let find_directory_path = || {
+            find_path_in_file_system(&config.data_dir)
+                .map_err(|error| NodeError::Fatal(format!("data_dir {}: {error}", config.data_dir.display())))
+        };
+        let directory_path = find_directory_path()?;
         let recovery_task =
             tokio::task::spawn_blocking(move || open_storage(&storage_config, options, disk_faults, activity));
         let (storage, recovery) = convert_task_result(recovery_task.await)?;
-
-        let directory_task = AbortOnDropHandle::new(tokio::spawn(watch_data_directory(config.data_dir.clone())?));
+        if find_directory_path()? != directory_path {
+            return Err(NodeError::Fatal("a mount of data_dir changed during the start".into()));
+        }
+        let mount_check = MountCheck::new(&config, node_id.0, recovery.storage_id, directory_path, witness.clone());
+        auxiliary_tasks.spawn(watch_data_directory(config.data_dir.clone()));
 
         // Listening starts after recovery, so that peers and clients are refused until the node can answer.
         let client_threads = ClientThreads::start(config.client_threads.into()).map_err(NodeError::SpawnThread)?;
@@ -124,7 +132,7 @@ impl Node {
             config,
             context: context.clone(),
             network,
-            witness,
+            mount_check,
             storage,
             replicas: recovery.replicas,
             disk_status: recovery.disk_status,
@@ -137,7 +145,6 @@ impl Node {
             ),
             context,
             metrics_address,
-            directory_task,
             _auxiliary_tasks: auxiliary_tasks,
             _client_threads: client_threads,
         })
@@ -171,7 +178,6 @@ impl Node {
             () = hand_over_groups => {}
             result = &mut self.shard_task => return convert_task_result(result),
             result = &mut self.server_task => return convert_task_result(result),
-            result = &mut self.directory_task => return convert_task_result(result),
         }
         match timeout(DRAIN_TIMEOUT, &mut self.server_task).await {
             Ok(result) => convert_task_result(result)?,
@@ -233,7 +239,7 @@ struct ShardLauncher {
     config: NodeConfig,
     context: Arc<NodeContext>,
     network: Network,
-    witness: Witness,
+    mount_check: MountCheck,
     storage: Storage,
     replicas: Vec<RecoveredReplica>,
     disk_status: DiskStatus,
@@ -260,6 +266,8 @@ impl ShardLauncher {
             boot_id,
         };
         let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
+        let witness = self.mount_check.create_checked_witness();
+        let mount_task = AbortOnDropHandle::new(tokio::spawn(self.mount_check.run_check(metadata_receiver.clone())));
         let _controller = start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver)
             .map_err(NodeError::SpawnThread)?;
         let version_source = cache.clone();
@@ -289,11 +297,12 @@ impl ShardLauncher {
             disk_status: self.disk_status,
         };
         let shard = Shard::new(setup, clock.read_time());
-        let event_loop = EventLoop::new(shard, clock, self.context, peers, self.witness);
+        let event_loop = EventLoop::new(shard, clock, self.context, peers, witness);
         tokio::select! {
             biased;
             result = event_loop.run(event_receiver) => result,
             result = metadata_task => convert_task_result(result),
+            result = mount_task => convert_task_result(result),
         }
     }
 }

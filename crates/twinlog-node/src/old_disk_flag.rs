@@ -1,7 +1,10 @@
-//! Makes `--old-disk` apply once, also if it stays in a unit file (R10).
+//! Applies `--old-disk` (R10), and refuses a start at which the flag may only have been left in place.
 //!
-//! A file in the data directory lists the processes that were started with the flag. If one of them was the last to
-//! flush the WAL, the replicas have already been marked old: those marks are in the first flush of a process.
+//! Such a flag cannot be told from one for a further restore. Ignoring it could lose writes, and applying it again
+//! would cost a lone survivor a forced recovery.
+//!
+//! A file in the data directory names the process that was started with the flag. If that was the last to flush the
+//! WAL, the replicas have already been marked old: those marks are in the first flush of a process.
 
 use std::{fs, io::ErrorKind, os::unix::fs::FileExt, path::Path};
 
@@ -12,7 +15,7 @@ use crate::{NodeConfig, NodeError};
 
 const FILE_NAME: &str = "old-disk-applied";
 
-/// Marks the disk as old if the flag asks for that and has not been applied yet. `boot_id` is this process's.
+/// Marks the disk as old if the flag asks for that. `boot_id` is this process's.
 pub(crate) fn apply_old_disk_flag(
     config: &NodeConfig,
     boot_id: BootId,
@@ -30,24 +33,17 @@ pub(crate) fn apply_old_disk_flag(
     }
     let previous_writer = format_boot_id(storage.get_previous_writer());
     let is_repeated = fs::read_to_string(&path).is_ok_and(|text| text.lines().any(|line| line == previous_writer));
-    if !is_repeated {
-        recovery.disk_status = DiskStatus::RolledBack;
-        recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::RolledBack);
-    } else if recovery.disk_status == DiskStatus::Unverified && storage.get_node_state().is_empty() {
-        // Neither a marker nor a record (R17) can tell a flag that was left in place from a further restore.
+    if is_repeated {
         return Err(NodeError::InvalidConfig(format!(
             "--old-disk was already applied to data_dir {}; start without it, or delete {} if the directory has been \
              restored again",
             config.data_dir.display(),
             path.display()
         )));
-    } else {
-        tracing::warn!("--old-disk is ignored, because the previous start has applied it; remove the flag");
     }
-    // This process may end before its first flush, and the previous one is then still the last writer.
-    let own_boot_id = format_boot_id(boot_id);
-    let other_boot_id = if is_repeated { &previous_writer } else { &own_boot_id };
-    write_in_place(&path, &format!("{own_boot_id}\n{other_boot_id}\n"))
+    recovery.disk_status = DiskStatus::RolledBack;
+    recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::RolledBack);
+    write_in_place(&path, &format!("{}\n", format_boot_id(boot_id)))
         .map_err(|error| NodeError::Fatal(format!("cannot write {}: {error}", path.display())))
 }
 
@@ -93,9 +89,7 @@ mod tests {
         assert_eq!(start_process(&unflagged, true), Ok(DiskStatus::Intact));
         assert_eq!(start_process(&flagged, false), Ok(DiskStatus::RolledBack));
         assert_eq!(start_process(&flagged, true), Ok(DiskStatus::RolledBack));
-        for flushes in [false, true, false] {
-            assert_eq!(start_process(&flagged, flushes), Ok(DiskStatus::Intact));
-        }
+        assert!(start_process(&flagged, true).unwrap_err().contains("--old-disk was already applied"));
 
         fs::remove_file(marker_file).unwrap();
         assert!(start_process(&flagged, true).unwrap_err().contains("--old-disk was already applied"));

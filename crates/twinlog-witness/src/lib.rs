@@ -8,6 +8,7 @@
 mod backend;
 mod codec;
 mod config;
+mod directory_record;
 mod metadata;
 mod node_record;
 mod race_check;
@@ -21,6 +22,7 @@ pub use backend::{
     cas::{self, get_cas_process_status},
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
+pub use directory_record::DirectoryRecord;
 pub use metadata::{MetadataSummary, StoredMetadata};
 pub use node_record::RecordSchedule;
 pub use scheduler::{

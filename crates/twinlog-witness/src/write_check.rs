@@ -6,6 +6,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::{Key, Operation, Outcome, Store, StoreError, Witness, codec::encode_value};
@@ -82,10 +83,12 @@ impl Witness {
         if last_write_time.is_some_and(|time| time.elapsed() < max_age) {
             return Ok(());
         }
-        let key = Key::Named(format!("write-checks/{node_id}"));
+        self.replace_value(Key::Named(format!("write-checks/{node_id}")), encode_value(&node_id)).await
+    }
+
+    /// Writes `value`, unless a concurrent write of `key` is applied first.
+    pub(crate) async fn replace_value(&self, key: Key, value: Bytes) -> Result<(), StoreError> {
         let version = self.read_value(key.clone()).await?.map(|stored| stored.version);
-        // The write finds another value only if a concurrent check was applied.
-        let write = Operation::new_conditional_write(version, encode_value(&node_id));
-        self.execute_with_retries(vec![(key, write)]).await.map(drop)
+        self.execute_with_retries(vec![(key, Operation::new_conditional_write(version, value))]).await.map(drop)
     }
 }

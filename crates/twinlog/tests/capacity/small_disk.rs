@@ -6,32 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use crate::support::TestCluster;
-
-/// Set in the process that runs inside the namespace.
-const NAMESPACE_VARIABLE: &str = "TWINLOG_TEST_IN_MOUNT_NAMESPACE";
-
-/// Runs the test `test_name` again in a private mount namespace, where this call runs `scenario`.
-///
-/// Without root it needs a user namespace. If the system allows neither, the test fails.
-pub fn run_in_mount_namespace(test_name: &str, scenario: impl Future<Output = ()>) {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
-        tokio::runtime::Runtime::new().unwrap().block_on(scenario);
-        return;
-    }
-    let has_mount_privilege =
-        Command::new("unshare").args(["--mount", "true"]).output().expect("the test needs unshare").status.success();
-    let mut command = Command::new("unshare");
-    if !has_mount_privilege {
-        command.arg("--map-root-user");
-    }
-    command.arg("--mount").arg(std::env::current_exe().unwrap()).args(["--exact", test_name]);
-    let output = command.env(NAMESPACE_VARIABLE, "1").output().unwrap();
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(
-        output.status.success() && stdout.contains("1 passed"),
-        "{test_name} failed in its mount namespace, which needs root or unprivileged user namespaces:\n{stdout}\n{stderr}"
-    );
-}
+pub use crate::support::run_in_mount_namespace;
 
 /// The tmpfs that holds the data directory of one node.
 pub struct SmallDisk {

@@ -3,12 +3,13 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Child,
+    process::{Child, Command},
     time::Duration,
 };
 
+use rustix::process::Signal;
 use twinlog_harness::{
-    local::{PortReservation, ProcessEntry, spawn_process},
+    local::{PortReservation, ProcessEntry, ProcessHandle, spawn_process},
     wait::wait_until,
     workload::{Endpoint, FaultSpec},
 };
@@ -210,6 +211,20 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
+    pub async fn wait_for_log(&self, expected_text: &str) {
+        let is_logged = async || fs::read_to_string(&self.log_file).unwrap().contains(expected_text);
+        wait_until(expected_text, CONDITION_TIMEOUT, is_logged).await.unwrap();
+    }
+
+    /// Copies the directory `source` while the process is paused.
+    pub async fn copy_directory(&self, source: &Path, destination: &Path) {
+        let handle = ProcessHandle::find_process(self.child.id()).unwrap();
+        handle.send_signal(Signal::STOP);
+        wait_until("SIGSTOP to take effect", CONDITION_TIMEOUT, async || handle.is_stopped()).await.unwrap();
+        assert!(Command::new("cp").arg("-r").args([source, destination]).status().unwrap().success());
+        handle.send_signal(Signal::CONT);
+    }
+
     /// Waits until the process has failed, and returns its log.
     pub async fn wait_for_failure(&mut self) -> String {
         let has_exited = async || self.child.try_wait().unwrap().is_some();

@@ -4,6 +4,7 @@ mod addresses;
 mod clones;
 mod disks;
 mod fixture;
+mod mounts;
 mod recoveries;
 mod starts;
 mod stores;

@@ -51,14 +51,14 @@ async fn survivor_resumes_after_a_start_without_its_disk() {
     wait_for_balance(&command.address, 100).await;
 }
 
-/// The peer refills the empty mount point meanwhile, and the pair then names that directory instead of the disk.
+/// No mount table shows this exchange of directories, so the peer refills the empty one as it would a new disk.
 #[tokio::test(flavor = "multi_thread")]
-async fn disk_that_is_mounted_below_a_running_node_is_untouched_and_rejoins() {
+async fn directory_that_replaces_that_of_a_running_node_hides_no_write() {
     let cluster = TestCluster::start(2, 1).await;
     let reboot = cluster.inject("kill --target node:0 --reboot").await;
     cluster.set_balance(1, 100).await;
     let disk = unmount_disk(&cluster);
-    let mut process = NodeCommand::new(cluster.get_node(0)).start_process();
+    let process = NodeCommand::new(cluster.get_node(0)).start_process();
     let is_paired = |status: &NodeStatus| status.replicas[0].state() == GroupState::Paired;
     cluster.wait_for_node(&cluster.get_node(1).address, is_paired).await;
 
@@ -69,38 +69,52 @@ async fn disk_that_is_mounted_below_a_running_node_is_untouched_and_rejoins() {
         files
     };
     let expected_files = list_files(&disk);
+    let peer_kill = cluster.inject("kill --target node:1").await;
+    cluster.set_balance(0, 60).await;
     mount_disk(&cluster, disk);
-    assert!(process.wait_for_failure().await.contains("was replaced or mounted after the start"));
+    process.wait_for_log("was replaced or mounted after the start").await;
+    cluster.set_balance(0, 30).await;
+    cluster.undo_fault(peer_kill).await.unwrap();
+    cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
+    drop(process);
     assert!(list_files(&cluster.get_node(0).data_dir) == expected_files, "the process has written to the disk");
 
     cluster.undo_fault(reboot).await.unwrap();
     cluster.wait_for_node(&cluster.get_node(0).address, has_joined).await;
-    wait_for_balance(&cluster.get_node(0).address, 100).await;
+    wait_for_balance(&cluster.get_node(0).address, 30).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn old_disk_flag_applies_once_if_it_stays_in_the_command() {
+async fn old_disk_flag_that_stays_in_the_command_is_refused() {
     let cluster = TestCluster::start(2, 1).await;
     cluster.inject("kill --target node:0").await;
     cluster.set_balance(1, 100).await;
     let peer_pause = cluster.inject("pause --target node:1").await;
     let mut command = NodeCommand::new(cluster.get_node(0));
     command.add_argument("--old-disk");
-    let mut process = command.start_process();
+    command.add_argument("--set=witness.record_budget=1");
+    let process = command.start_process();
     cluster.wait_until_old(0).await;
     cluster.undo_fault(peer_pause).await.unwrap();
     cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
 
     cluster.inject("kill --target node:1").await;
+    cluster.set_balance(0, 60).await;
+    let copy = cluster.get_directory().join("copy");
+    process.copy_directory(&cluster.get_node(0).data_dir, &copy).await;
     cluster.set_balance(0, 30).await;
-    for is_reboot in [false, true] {
-        drop(process);
-        if is_reboot {
-            fs::remove_file(cluster.get_node(0).marker_file.as_ref().unwrap()).unwrap();
-        }
-        process = command.start_process();
-        wait_for_balance(&command.address, 30).await;
-    }
+    drop(process);
+
+    // The copy lacks a write, and the long period of the node's record keeps that from showing it.
+    fs::remove_file(cluster.get_node(0).marker_file.as_ref().unwrap()).unwrap();
+    let disk = cluster.replace_directory(cluster.get_node(0), &copy);
+    let mut process = command.start_process();
+    assert!(process.wait_for_failure().await.contains("--old-disk was already applied"));
+
+    cluster.replace_directory(cluster.get_node(0), &disk);
+    command.start_process().wait_for_failure().await;
+    let _process = NodeCommand::new(cluster.get_node(0)).start_process();
+    wait_for_balance(&command.address, 30).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

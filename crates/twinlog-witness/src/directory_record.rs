@@ -1,0 +1,68 @@
+//! Where each node's data directory is. The store keeps that, because a disk that is not mounted cannot tell.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use twinlog_consensus::StorageId;
+
+use crate::{
+    Key, Operation, Outcome, Store, StoreError, Witness,
+    codec::{decode_value, encode_value},
+};
+
+/// The data directory on which a node last ran.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryRecord {
+    pub storage_id: StorageId,
+    /// The absolute form of the setting `data_dir`.
+    pub configured_path: String,
+    /// The directory's path from the root of its file system. A mount at or above `configured_path` changes it.
+    pub path_in_file_system: String,
+}
+
+impl Witness {
+    /// Returns the record of `node_id`, or `None` if it is missing or invalid.
+    pub async fn read_directory_record(&self, node_id: u32) -> Result<Option<DirectoryRecord>, StoreError> {
+        let key = get_directory_key(node_id);
+        let stored = self.read_value(key.clone()).await?;
+        Ok(stored.and_then(|stored| decode_value(&key, &stored.value).ok()))
+    }
+
+    /// Replaces the record of `node_id`.
+    pub async fn write_directory_record(&self, node_id: u32, record: &DirectoryRecord) -> Result<(), StoreError> {
+        self.replace_value(get_directory_key(node_id), encode_value(record)).await
+    }
+
+    /// Returns a client of the same store whose requests and probes wait until `permission` is set.
+    pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>) -> Self {
+        Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission }))
+    }
+}
+
+fn get_directory_key(node_id: u32) -> Key {
+    Key::Named(format!("directories/{node_id}"))
+}
+
+struct DelayedStore {
+    store: Arc<dyn Store>,
+    permission: Arc<SetOnce<()>>,
+}
+
+#[async_trait]
+impl Store for DelayedStore {
+    async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.permission.wait().await;
+        self.store.execute(operations).await
+    }
+
+    async fn probe(&self) -> Result<(), StoreError> {
+        self.permission.wait().await;
+        self.store.probe().await
+    }
+
+    async fn refuses_cas_on_absent_key(&self) -> bool {
+        self.store.refuses_cas_on_absent_key().await
+    }
+}
