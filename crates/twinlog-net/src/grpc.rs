@@ -10,6 +10,8 @@ use tonic::{
 
 use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse_address};
 
+/// Starts the user agent of every channel, since release 0.3.
+pub const USER_AGENT_PRODUCT: &str = "twinlog/";
 /// The HTTP/2 flow control windows bound the bytes that were received but not processed.
 const CLIENT_STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The largest that HTTP/2 allows, so that unread subscriptions do not stop the other calls of their connection.
@@ -33,7 +35,7 @@ impl Network {
     /// Returns a channel to `address` (`HOST:PORT`) that connects at its first call, and again after an error.
     /// It sends no keepalive, so replace a channel whose calls time out. Needs a Tokio runtime.
     pub fn create_channel(&self, address: &str, identity: ServerIdentity) -> Result<Channel, NetError> {
-        Ok(self.connect_lazily(create_endpoint(address)?, address, identity))
+        Ok(self.connect_lazily(self.create_endpoint(address)?, address, identity))
     }
 
     /// Like [`Self::create_channel`]. While a call is open, a connection that is silent for `interval` sends a
@@ -45,7 +47,7 @@ impl Network {
         interval: Duration,
         timeout: Duration,
     ) -> Result<Channel, NetError> {
-        let endpoint = create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
+        let endpoint = self.create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
         Ok(self.connect_lazily(endpoint, address, identity))
     }
 
@@ -56,16 +58,19 @@ impl Network {
             async move { network.connect(&address, identity).await.map(TokioIo::new) }
         }))
     }
-}
 
-fn create_endpoint(address: &str) -> Result<Endpoint, NetError> {
-    parse_address(address)?;
-    Ok(Endpoint::from_shared(format!("http://{address}"))
-        .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
-        .connect_timeout(CONNECT_TIMEOUT)
-        .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
-        .max_frame_size(MAX_HTTP2_FRAME_BYTES))
+    fn create_endpoint(&self, address: &str) -> Result<Endpoint, NetError> {
+        parse_address(address)?;
+        let product = self.product.as_deref().unwrap_or_default();
+        let user_agent = format!("{USER_AGENT_PRODUCT}{} {product}", env!("CARGO_PKG_VERSION"));
+        Ok(Endpoint::from_shared(format!("http://{address}"))
+            .and_then(|endpoint| endpoint.user_agent(user_agent.trim_end()))
+            .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_HTTP2_FRAME_BYTES))
+    }
 }
 
 /// Returns a server builder with twinlog's HTTP/2 limits. Pass a [`crate::Listener`] to `serve_with_incoming`.

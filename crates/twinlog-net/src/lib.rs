@@ -21,7 +21,9 @@ pub use config::{load_toml_file, parse_address};
 pub use connection::{Connection, ConnectionInfo};
 pub use error::NetError;
 pub use fault::FaultInjector;
-pub use grpc::{MAX_STREAMS_PER_CONNECTION, create_grpc_server, get_connection_info, require_permission};
+pub use grpc::{
+    MAX_STREAMS_PER_CONNECTION, USER_AGENT_PRODUCT, create_grpc_server, get_connection_info, require_permission,
+};
 pub use listener::{ConnectionLimits, Listener};
 pub use logging::{LogFormat, LogOptions, initialize_logging};
 pub use network::Network;

@@ -28,7 +28,7 @@ use crate::{
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
     forwarding::Forwarder,
-    grpc::serve_clients,
+    grpc::{create_node_product, serve_clients},
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
@@ -197,9 +197,9 @@ fn create_context(
     witness: Witness,
 ) -> NodeContext {
     NodeContext {
+        forwarder: Forwarder::new(network.clone().with_product(create_node_product(info.node_id)), metadata.clone()),
         info,
         events,
-        forwarder: Forwarder::new(network.clone(), metadata.clone()),
         metadata,
         witness,
         budgets: ClientBudgets::new(&config.limits),

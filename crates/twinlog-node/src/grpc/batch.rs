@@ -17,7 +17,7 @@ use twinlog_shard::ClientId;
 use super::{
     Caller,
     call_batches::{CallBatch, read_call_batches},
-    decoding::{decode_call, estimate_call_bytes},
+    decoding::{decode_call, decode_call_id, estimate_call_bytes},
     framing::{MessageReader, encode_message},
 };
 use crate::{
@@ -124,11 +124,11 @@ impl BatchSession {
 
     fn refuse_calls(&mut self, encoded_calls: Vec<Bytes>, error: &Error) -> Result<(), Error> {
         for encoded_call in encoded_calls {
-            let call = decode_call(encoded_call)?;
-            if let Some(request) = &call.request {
-                self.context.metrics.record_error(CallKind::from_request(request), error);
+            let id = decode_call_id(&encoded_call)?;
+            if let Ok(Call { request: Some(request), .. }) = decode_call(encoded_call) {
+                self.context.metrics.record_error(CallKind::from_request(&request), error);
             }
-            self.queue_reply(call.id, call_reply::Result::Error(error.clone()));
+            self.queue_reply(id, call_reply::Result::Error(error.clone()));
         }
         Ok(())
     }
@@ -142,7 +142,13 @@ impl BatchSession {
     ) -> Result<(), Error> {
         for encoded_call in encoded_calls {
             let encoded_bytes = encoded_call.len();
-            let mut call = decode_call(encoded_call)?;
+            let mut call = match decode_call(encoded_call.clone()) {
+                Ok(call) => call,
+                Err(error) => {
+                    self.queue_reply(decode_call_id(&encoded_call)?, call_reply::Result::Error(error));
+                    continue;
+                }
+            };
             let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
             match self.caller.admit_call(&self.context, &mut call, charged_bytes) {
                 Ok(kind) => {

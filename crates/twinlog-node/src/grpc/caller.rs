@@ -7,6 +7,7 @@ use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::limits::MAX_WRITER_BYTES;
 use twinlog_proto::v1::{AppendRequest, Call, Error, ErrorCode, call::Request, call_reply};
 
+use super::origin::Origin;
 use crate::{
     budget::{Budget, Charge, MAX_LONG_CALLS_PER_CONNECTION, Priority},
     context::NodeContext,
@@ -20,6 +21,7 @@ const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
 #[derive(Clone)]
 pub(super) struct Caller {
     pub connection: ConnectionInfo,
+    pub origin: Origin,
     pub budget: Arc<Budget>,
     pub stalled_reader_timeout: Duration,
     _stream_charge: Arc<Charge>,
@@ -32,6 +34,7 @@ impl Caller {
         let budget = context.budgets.create_stream_budget(connection.remote_address.ip());
         let caller = Self {
             connection,
+            origin: Origin::Client,
             _stream_charge: Arc::new(budget.force_charge(STREAM_OVERHEAD_BYTES)),
             budget,
             stalled_reader_timeout: context.budgets.get_stalled_reader_timeout(),
@@ -73,8 +76,12 @@ impl Caller {
         if let Some(Request::Append(append)) = &mut call.request {
             self.set_writer(append);
         }
-        let request = call.request.as_ref();
-        let kind = CallKind::from_request(request.ok_or_else(|| Error::invalid_argument("the call has no request"))?);
+        let request = call.request.as_ref().ok_or_else(|| Error::invalid_argument("the call has no request"))?;
+        let kind = CallKind::from_request(request);
+        if self.origin != Origin::Client {
+            let result = self.origin.check_request(request, &*context.get_metadata()?);
+            result.inspect_err(|error| context.metrics.record_error(kind, error))?;
+        }
         let permission = match kind {
             CallKind::Append => Permission::Append,
             CallKind::Get | CallKind::Read | CallKind::Scan => Permission::Read,

@@ -1,44 +1,38 @@
-//! Decodes requests without letting a small message expand into a large allocation.
-//!
-//! An empty record takes 2 bytes on the wire and about 100 in memory. So the elements of a large request are
-//! counted before it is decoded, and the calls of a `BatchRequest` are decoded one at a time.
+//! Decodes requests that have passed the check of their fields. The calls of a `BatchRequest` are decoded one at a time.
 
 use bytes::Bytes;
-use prost::{
-    DecodeError, Message,
-    encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
-};
+use prost::Message;
 use twinlog_proto::{
-    limits::{MAX_APPEND_RECORDS, MAX_BATCH_CALLS, MAX_CONDITIONS, MAX_GET_KEYS, MAX_HEADERS},
+    limits::MAX_BATCH_CALLS,
     v1::{Call, Condition, Error, Header, NewRecord, call::Request},
 };
 
-/// A request with more fields is refused undecoded. Below it, validation names the limit that is exceeded.
-const MAX_REQUEST_FIELDS: usize = 16_384;
+use super::schema::{CALL_SCHEMA, Schema, create_decode_error, create_unknown_field_error, read_field};
+
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
 const CALL_OVERHEAD_BYTES: usize = 512;
 /// The field `BatchRequest.calls`.
 const CALLS_FIELD: u32 = 1;
-/// The field `Call.append`.
-const APPEND_FIELD: u32 = 3;
-/// The fields `Call.append` and `Call.get`, whose messages have repeated fields.
-const REQUEST_FIELDS: [u32; 2] = [APPEND_FIELD, 4];
-/// The field `AppendRequest.records`.
-const RECORDS_FIELD: u32 = 2;
-/// The field `NewRecord.headers`.
-const HEADERS_FIELD: u32 = 6;
+
+/// What the refusal of a `Call` needs of it.
+#[derive(Message)]
+struct CallId {
+    #[prost(uint64, tag = 1)]
+    id: u64,
+}
 
 /// Returns the encoded calls of a `BatchRequest`.
 pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
-    let mut calls = Vec::new();
-    let mut call_count = 0;
-    visit_fields(message, |field, payload| {
-        call_count += usize::from(field == CALLS_FIELD);
-        if field == CALLS_FIELD && call_count <= MAX_BATCH_CALLS {
-            calls.push(message.slice_ref(payload));
+    let (mut calls, mut call_count) = (Vec::new(), 0);
+    let mut unread_bytes = &message[..];
+    while !unread_bytes.is_empty() {
+        match read_field(&mut unread_bytes).map_err(create_decode_error)? {
+            (CALLS_FIELD, Some(payload)) if call_count < MAX_BATCH_CALLS => calls.push(message.slice_ref(payload)),
+            (CALLS_FIELD, Some(_)) => {}
+            (number, _) => return Err(create_unknown_field_error("BatchRequest", number)),
         }
-        Ok(())
-    })?;
+        call_count += 1;
+    }
     if call_count > MAX_BATCH_CALLS {
         return Err(Error::invalid_argument(format!(
             "the batch has {call_count} calls, and the limit is {MAX_BATCH_CALLS}"
@@ -49,32 +43,17 @@ pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
 
 /// Decodes one call of a batch.
 pub(super) fn decode_call(message: Bytes) -> Result<Call, Error> {
-    if can_exceed_field_limit(&message) {
-        let (mut field_count, mut header_count) = (0, 0);
-        visit_fields(&message, |field, payload| {
-            header_count += if field == APPEND_FIELD { count_headers(payload)? } else { 0 };
-            field_count += if REQUEST_FIELDS.contains(&field) { count_fields(payload)? } else { 0 };
-            Ok(())
-        })?;
-        check_field_count(field_count)?;
-        check_header_count(header_count)?;
-    }
-    Call::decode(message).map_err(create_decode_error)
+    decode_request(&CALL_SCHEMA, message)
 }
 
-/// Decodes the request of a unary call that a `Call` can carry.
-pub(super) fn decode_call_request<T: Message + Default + Into<Request>>(message: Bytes) -> Result<Request, Error> {
-    if can_exceed_field_limit(&message) && matches!(T::default().into(), Request::Append(_)) {
-        check_header_count(count_headers(&message)?)?;
-    }
-    decode_request::<T>(message).map(T::into)
+/// Returns the ID of one call of a batch, without decoding its request.
+pub(super) fn decode_call_id(message: &[u8]) -> Result<u64, Error> {
+    Ok(CallId::decode(message).map_err(create_decode_error)?.id)
 }
 
-/// Decodes a request without nested repeated fields.
-pub(super) fn decode_request<T: Message + Default>(message: Bytes) -> Result<T, Error> {
-    if can_exceed_field_limit(&message) {
-        check_field_count(count_fields(&message)?)?;
-    }
+/// Decodes a request whose type has `schema`.
+pub(super) fn decode_request<T: Message + Default>(schema: &Schema, message: Bytes) -> Result<T, Error> {
+    schema.check_message(&message)?;
     T::decode(message).map_err(create_decode_error)
 }
 
@@ -93,81 +72,20 @@ pub(super) fn estimate_call_bytes(request: Option<&Request>, encoded_bytes: usiz
     CALL_OVERHEAD_BYTES + encoded_bytes + element_bytes
 }
 
-/// A field takes at least 2 bytes.
-fn can_exceed_field_limit(message: &[u8]) -> bool {
-    message.len() > 2 * MAX_REQUEST_FIELDS
-}
-
-fn check_field_count(field_count: usize) -> Result<(), Error> {
-    if field_count <= MAX_REQUEST_FIELDS {
-        return Ok(());
-    }
-    Err(Error::invalid_argument(format!(
-        "the request has {field_count} elements, and the limits are {MAX_APPEND_RECORDS} records, \
-         {MAX_CONDITIONS} conditions and {MAX_GET_KEYS} keys"
-    )))
-}
-
-fn check_header_count(header_count: usize) -> Result<(), Error> {
-    if header_count <= MAX_APPEND_RECORDS * MAX_HEADERS {
-        return Ok(());
-    }
-    Err(Error::invalid_argument(format!(
-        "the request has {header_count} headers, and the limit is {MAX_HEADERS} for each record"
-    )))
-}
-
-/// Returns the number of headers in all records of an encoded `AppendRequest`.
-fn count_headers(append: &[u8]) -> Result<usize, Error> {
-    let mut header_count = 0;
-    visit_fields(append, |field, record| {
-        if field != RECORDS_FIELD {
-            return Ok(());
-        }
-        visit_fields(record, |field, _| {
-            header_count += usize::from(field == HEADERS_FIELD);
-            Ok(())
-        })
-    })?;
-    Ok(header_count)
-}
-
-fn count_fields(message: &[u8]) -> Result<usize, Error> {
-    let mut field_count = 0;
-    visit_fields(message, |_, _| {
-        field_count += 1;
-        Ok(())
-    })?;
-    Ok(field_count)
-}
-
-/// Calls `visit` with the number and the payload of each length-delimited field of `message`.
-fn visit_fields(mut message: &[u8], mut visit: impl FnMut(u32, &[u8]) -> Result<(), Error>) -> Result<(), Error> {
-    while !message.is_empty() {
-        let (field, wire_type) = decode_key(&mut message).map_err(create_decode_error)?;
-        let mut payload = message;
-        skip_field(wire_type, field, &mut message, DecodeContext::default()).map_err(create_decode_error)?;
-        if wire_type == WireType::LengthDelimited {
-            let payload_bytes = decode_varint(&mut payload).map_err(create_decode_error)?;
-            visit(field, &payload[..payload_bytes as usize])?;
-        }
-    }
-    Ok(())
-}
-
-fn create_decode_error(error: DecodeError) -> Error {
-    Error::invalid_argument(error.to_string())
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use twinlog_proto::limits::MAX_APPEND_RECORDS;
     use twinlog_proto::v1::{AppendRequest, BatchRequest, GetRequest};
 
     use super::*;
 
     fn decode_batch(calls: Vec<Call>) -> Result<Vec<Call>, Error> {
         split_batch(&BatchRequest { calls }.encode_to_vec().into())?.into_iter().map(decode_call).collect()
+    }
+
+    fn decode_append(append: &AppendRequest) -> Result<AppendRequest, Error> {
+        decode_request(CALL_SCHEMA.get_field_schema(3).unwrap(), append.encode_to_vec().into())
     }
 
     fn create_call(request: impl Into<Request>) -> Call {
@@ -185,7 +103,7 @@ mod tests {
     fn excessive_element_counts_are_refused() {
         let append = AppendRequest::new(vec![NewRecord::default(); 20_000]);
         let errors = [
-            decode_request::<AppendRequest>(append.encode_to_vec().into()).unwrap_err(),
+            decode_append(&append).unwrap_err(),
             decode_batch(vec![create_call(append)]).unwrap_err(),
             decode_batch(vec![create_call(GetRequest::new(vec![""; 20_000]))]).unwrap_err(),
             decode_batch(vec![Call::default(); 20_000]).unwrap_err(),
@@ -199,7 +117,7 @@ mod tests {
     fn excessive_header_count_is_refused() {
         let append =
             AppendRequest::new([NewRecord { headers: vec![Header::default(); 40_000], ..NewRecord::default() }]);
-        let unary_error = decode_call_request::<AppendRequest>(append.encode_to_vec().into()).unwrap_err();
+        let unary_error = decode_append(&append).unwrap_err();
         for error in [unary_error, decode_batch(vec![create_call(append)]).unwrap_err()] {
             assert!(error.message.contains("has 40000 headers"), "{error}");
         }
@@ -210,8 +128,13 @@ mod tests {
         fn arbitrary_bytes_decode_like_the_generated_code(bytes in proptest::collection::vec(0..40u8, 0..12)) {
             let bytes = Bytes::from(bytes);
             let actual = split_batch(&bytes).and_then(|calls| calls.into_iter().map(decode_call).collect());
-            if let Ok(expected) = BatchRequest::decode(bytes) {
-                prop_assert_eq!(actual, Ok(expected.calls));
+            match (BatchRequest::decode(&bytes[..]), actual) {
+                (Ok(expected), Ok::<Vec<_>, _>(actual)) => prop_assert_eq!(actual, expected.calls),
+                // The generated code has dropped a field.
+                (Ok(expected), Err(error)) => {
+                    prop_assert!(expected.encoded_len() < bytes.len() && error.message.contains("does not know"))
+                }
+                (Err(_), actual) => prop_assert!(actual.is_err()),
             }
         }
     }

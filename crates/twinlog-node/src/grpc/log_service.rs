@@ -23,9 +23,11 @@ use twinlog_proto::{
 use super::{
     Caller,
     batch::BatchSession,
-    decoding::{decode_call_request, decode_request, estimate_call_bytes},
+    decoding::{decode_request, estimate_call_bytes},
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
+    origin::Origin,
     response::{create_streaming_response, create_unary_response},
+    schema::{CALL_SCHEMA, GET_METADATA_SCHEMA, SUBSCRIBE_SCHEMA},
     subscription::create_subscription,
 };
 use crate::{
@@ -73,25 +75,26 @@ impl LogService {
         let timeout_ms = parse_timeout_ms(&head.headers);
 
         let response = match head.uri.path().rsplit('/').next().unwrap_or_default() {
-            "Append" => self.serve_unary::<api::AppendRequest, api::AppendReply>(caller, reader, timeout_ms).await?,
-            "Get" => self.serve_unary::<api::GetRequest, api::GetReply>(caller, reader, timeout_ms).await?,
-            "Read" => self.serve_unary::<api::ReadRequest, api::ReadReply>(caller, reader, timeout_ms).await?,
-            "Scan" => self.serve_unary::<api::ScanRequest, api::ScanReply>(caller, reader, timeout_ms).await?,
-            "Trim" => self.serve_unary::<api::TrimRequest, api::TrimReply>(caller, reader, timeout_ms).await?,
+            "Append" => self.serve_unary::<api::AppendRequest, api::AppendReply>(3, caller, reader, timeout_ms).await?,
+            "Get" => self.serve_unary::<api::GetRequest, api::GetReply>(4, caller, reader, timeout_ms).await?,
+            "Read" => self.serve_unary::<api::ReadRequest, api::ReadReply>(5, caller, reader, timeout_ms).await?,
+            "Scan" => self.serve_unary::<api::ScanRequest, api::ScanReply>(7, caller, reader, timeout_ms).await?,
+            "Trim" => self.serve_unary::<api::TrimRequest, api::TrimReply>(6, caller, reader, timeout_ms).await?,
             "Subscribe" => {
                 caller.check_budget(Priority::NewSubscription, 0)?;
                 caller.admit_long_call(&self.context)?;
-                let request = decode_request(read_only_message(reader).await?)?;
+                let request = decode_request(&SUBSCRIBE_SCHEMA, read_only_message(reader).await?)?;
                 create_streaming_response(create_subscription(self.context, caller.clone(), request).boxed(), caller)
             }
             "Batch" => {
                 caller.admit_long_call(&self.context)?;
+                caller.origin = Origin::from_request(&head.headers, caller.connection.role);
                 let (output, messages) = mpsc::unbounded_channel();
                 tokio::spawn(BatchSession::new(self.context, caller.clone(), output).run(reader));
                 create_streaming_response(UnboundedReceiverStream::new(messages).map_ok(Into::into).boxed(), caller)
             }
             "GetMetadata" => {
-                decode_request::<api::GetMetadataRequest>(read_only_message(reader).await?)?;
+                decode_request::<api::GetMetadataRequest>(&GET_METADATA_SCHEMA, read_only_message(reader).await?)?;
                 // A client needs the metadata in order to write.
                 caller.check_budget(Priority::Call, metadata.encoded_len())?;
                 create_unary_response(encode_message(&*metadata, &caller.budget), caller)
@@ -103,6 +106,7 @@ impl LogService {
 
     async fn serve_unary<T, R>(
         &self,
+        call_field: u32,
         mut caller: Caller,
         reader: MessageReader,
         timeout_ms: u32,
@@ -113,7 +117,8 @@ impl LogService {
     {
         let message = read_only_message(reader).await?;
         let encoded_bytes = message.len();
-        let request = decode_call_request::<T>(message)?;
+        let request =
+            decode_request::<T>(CALL_SCHEMA.get_field_schema(call_field).expect("a request"), message)?.into();
         if matches!(&request, call::Request::Read(read) if read.wait_ms > 0) {
             caller.admit_long_call(&self.context)?;
         }

@@ -7,7 +7,9 @@ mod caller;
 mod decoding;
 mod framing;
 mod log_service;
+mod origin;
 mod response;
+mod schema;
 mod subscription;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use tonic_health::{
 use twinlog_net::{Listener, Permission, create_grpc_server, require_permission};
 use twinlog_proto::{FILE_DESCRIPTOR_SET, v1::admin_server::AdminServer};
 
+pub(crate) use self::origin::create_node_product;
 use self::{admin_service::AdminService, caller::Caller, log_service::LogService};
 use crate::{NodeError, context::NodeContext};
 

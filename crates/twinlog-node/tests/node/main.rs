@@ -6,4 +6,5 @@ mod connection_limits;
 mod forwarding;
 mod lifecycle;
 mod limits;
+mod other_releases;
 mod roles;
