@@ -84,3 +84,18 @@ can still submit about 450,000 appends/s, three times what the benchmark asks of
 reordering, expiry and lost replies. It checks that each append is applied at most once, in order and as reported, and
 that no state leaks. I broke the client in three ways to see it fail: forgetting unknown attempts, omitting
 `after_sequence`, and moving an unknown call to a new producer. Each was caught within the first 10 seeds.
+
+## The generation of a retry
+
+0.2.0 gave every deduplicated append the generation that the client had last seen, at first 1, and kept it after an attempt
+with an unknown outcome. The aim was that no retry crosses a forced recovery. But the client cannot tell a recovery during
+the call from one a month ago. So its first append to a recovered group failed for good whenever it met a failover.
+
+| Option | Result |
+|---|---|
+| Start from `generations` of the metadata | Leaves the fault for 20 s after a recovery, and for a client whose metadata is older. |
+| Ask for the generation before the first append | One more round trip, and the answer is stale again after the next recovery. |
+| An append that accepts any generation keeps doing so (chosen) | No such failure. A recovery keeps or loses an append with its key or sequence, so no log has it twice. |
+
+A caller who wants a retry to stop at a recovery sets `generation`, as with a generated client. The simulator now checks
+"at most once" and "not applied" against the log of each generation, and that the client never changes a caller's generation.

@@ -59,7 +59,8 @@ pub struct PendingCall {
     unresolved_attempt_count: u32,
     /// The sequence from the client's own producer, if the call has one.
     pub assigned_sequence: Option<u64>,
-    /// The caller accepts any generation, so the client sets the one that it last saw.
+    /// The caller accepts any generation, but the client's producer must name one. Each attempt has the newest that the
+    /// client has seen. A forced recovery keeps or loses an append together with its sequence, so no log has it twice.
     pub has_assigned_generation: bool,
     pub reserved_bytes: u32,
     pub callback: Option<Callback>,

@@ -131,12 +131,9 @@ impl Dispatcher {
             Request::Append(append) => {
                 append.group = Some(group);
                 let needs_producer = self.assign_producer && !append.is_deduplicated();
-                let is_deduplicated = needs_producer || append.is_deduplicated();
                 let required_generation = append.get_required_generation();
-                // For a node of release 0.1, a producer's generation 0 means any.
                 append.generation = required_generation.unwrap_or(0);
-                // The caller's own producer always requires one, since another process may have sent the request before.
-                call.has_assigned_generation = is_deduplicated && required_generation.is_none();
+                call.has_assigned_generation = needs_producer && required_generation.is_none();
                 if needs_producer {
                     state.producer.assign_sequence(call_id, &mut call);
                 }
@@ -191,8 +188,7 @@ impl Dispatcher {
     fn start_routed_attempt(&mut self, group: u32, call_id: CallId) {
         let state = &mut self.groups[group as usize];
         let call = self.calls.get_mut(&call_id).expect("a waiting call is pending");
-        // After an unknown attempt the generation stays, so that a retry fails after a forced recovery.
-        let sets_generation = call.has_assigned_generation && !call.has_unknown_outcome();
+        let sets_generation = call.has_assigned_generation;
         let assigned_sequence = call.assigned_sequence;
         if let Some(append) = call.get_append_mut() {
             if sets_generation {

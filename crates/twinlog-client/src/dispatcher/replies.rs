@@ -34,9 +34,7 @@ fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
         ErrorCode::SequenceGap if has_assigned_sequence => Recovery::Resend,
         ErrorCode::ProducerExpired if has_assigned_sequence => Recovery::ReplaceProducer,
         ErrorCode::DataDamaged if has_assigned_sequence && error.producer_start_index > 0 => Recovery::ReplaceProducer,
-        ErrorCode::GenerationMismatch if call.has_assigned_generation && !call.has_unknown_outcome() => {
-            Recovery::Resend
-        }
+        ErrorCode::GenerationMismatch if call.has_assigned_generation => Recovery::Resend,
         _ => return None,
     };
     call.can_resend().then_some(recovery)

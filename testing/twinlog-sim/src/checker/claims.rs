@@ -1,5 +1,6 @@
 //! Checks what the client library tells its caller about a call, over all the attempts that it made.
 
+use twinlog_consensus::Generation;
 use twinlog_proto::v1::{AppendReply, Error, call::Request, call_reply::Result as CallResult};
 
 use super::{Checker, OperationId, read_operation_id};
@@ -28,7 +29,8 @@ impl Checker {
             matches!(call, Some(Request::Append(submitted)) if submitted.group == append.group
                 && submitted.records == append.records
                 && submitted.conditions == append.conditions
-&& submitted.idempotency_key == append.idempotency_key
+                && submitted.idempotency_key == append.idempotency_key
+                && [0, append.generation].contains(&submitted.generation)
                 && submitted.min_copies == append.min_copies)
         });
         let call_id = call_id.ok_or_else(|| violation!(RequestOutcome, "no caller submitted {append:?}"))?;
@@ -69,10 +71,11 @@ impl Checker {
 
     fn check_success_claim(&mut self, operation_id: OperationId, reply: &AppendReply) -> Result<(), Violation> {
         let operation = &self.operations[operation_id];
-        let committed_offset = operation.committed_offset;
+        let generation = reply.header.unwrap_or_default().generation;
+        let history = self.groups[operation.group].histories.get(&Generation(generation));
+        let committed_offset = history.and_then(|history| operation.find_committed_offset(history));
         require!(committed_offset == Some(reply.first_offset), RequestOutcome, "it is at offset {committed_offset:?}");
         let Some(client) = operation.ordering_client else { return Ok(()) };
-        let generation = reply.header.unwrap_or_default().generation;
         let offsets = self.acknowledged_offsets.entry((client, operation.group, generation)).or_default();
         let (previous, next) = (offsets.range(..operation_id).next_back(), offsets.range(operation_id..).next());
         require!(
@@ -88,9 +91,9 @@ impl Checker {
     fn check_error_claim(&mut self, operation_id: OperationId, error: &Error) -> Result<(), Violation> {
         let operation = &mut self.operations[operation_id];
         if error.is_not_applied() {
-            let committed_offset = operation.committed_offset;
+            let committed_offset = operation.find_contradicting_offset(&self.groups[operation.group], error);
             require!(committed_offset.is_none(), RequestOutcome, "it is at offset {committed_offset:?}");
-            operation.is_finally_refused = true;
+            operation.record_final_refusal(error);
         } else {
             require!(!operation.transmissions.is_empty(), RequestOutcome, "it was never sent, so it is not applied");
         }

@@ -214,7 +214,10 @@ fn check_append(
         return Err(violation!(RequestOutcome, "no client sent the append at offset {offset}"));
     };
     let Request::Append(request) = &operation.request else { unreachable!("the pattern above matched an append") };
-    let earlier_offset = operation.committed_offset.replace(offset);
+    let entry_id = *history.entry_ids.last().expect("the history ends with the entry of the command");
+    let generation = entry_id.generation.0;
+    let earlier_offset = operation.find_committed_offset(history);
+    operation.commits.push((entry_id, offset));
     // The history checks that the earlier outcome has expired.
     let is_key_reused = history.idempotency_keys.count_bindings(&request.idempotency_key) > 0;
     require!(
@@ -223,15 +226,14 @@ fn check_append(
         "the append at offset {offset} repeats {earlier_offset:?}"
     );
     require!(
-        operation.possible_attempt_count > 0 && (!operation.is_finally_refused || is_key_reused),
+        operation.possible_attempt_count > 0 && (generation > operation.max_refused_generation || is_key_reused),
         RequestOutcome,
         "the append at offset {offset} was reported as not applied"
     );
     let sent_requests =
         if operation.transmissions.is_empty() { slice::from_ref(request) } else { &operation.transmissions };
-    let generation = history.entry_ids.last().map_or(0, |id| id.generation.0);
     let is_allowed = |sent: &AppendRequest| {
-        sent.generation == generation
+        sent.get_required_generation().is_none_or(|required| required == generation)
             && (sent.after_sequence <= sent.confirmed_sequence
                 || history.has_outcome(ProducerId::from_name(&sent.producer_id), sent.after_sequence))
     };

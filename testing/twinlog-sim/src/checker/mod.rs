@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{Entry, Epoch, Generation, NodeId};
-use twinlog_proto::v1::{AppendRequest, call::Request};
+use twinlog_proto::v1::{AppendRequest, Error, call::Request};
 
 pub(crate) use commit::NodeView;
 pub(crate) use history::{EntryId, History};
@@ -64,10 +64,34 @@ struct Operation {
     first_attempt: Option<(Generation, u64)>,
     /// The attempts that reached a shard and were not answered "not applied".
     possible_attempt_count: u32,
-    /// The first offset of an append that has committed.
-    committed_offset: Option<u64>,
-    /// A refusal was logged, or a dispatcher has told its caller "not applied".
-    is_finally_refused: bool,
+    /// The entry and the first offset of each commit of an append. It can commit again if a forced recovery has lost it.
+    commits: Vec<(EntryId, u64)>,
+    /// The append must not commit up to this generation: a refusal was logged, or a dispatcher has reported "not applied".
+    max_refused_generation: u64,
+}
+
+impl Operation {
+    fn find_committed_offset(&self, history: &History) -> Option<u64> {
+        self.commits.iter().find(|(entry_id, _)| history.contains(*entry_id)).map(|(_, offset)| *offset)
+    }
+
+    /// Returns the offset of a commit that contradicts `refusal`. A logged refusal describes only its generation's log.
+    fn find_contradicting_offset(&self, group: &GroupModel, refusal: &Error) -> Option<u64> {
+        let generation = Generation(get_refused_generation(refusal));
+        match group.histories.get(&generation) {
+            Some(history) => self.find_committed_offset(history),
+            None => self.commits.first().map(|(_, offset)| *offset),
+        }
+    }
+
+    fn record_final_refusal(&mut self, refusal: &Error) {
+        self.max_refused_generation = self.max_refused_generation.max(get_refused_generation(refusal));
+    }
+}
+
+/// Returns the generation of a logged refusal, and `u64::MAX` for any other.
+fn get_refused_generation(refusal: &Error) -> u64 {
+    refusal.header.filter(|_| refusal.logged).map_or(u64::MAX, |header| header.generation)
 }
 
 impl Checker {
@@ -110,8 +134,8 @@ impl Checker {
             ordering_client: None,
             first_attempt: None,
             possible_attempt_count: 0,
-            committed_offset: None,
-            is_finally_refused: false,
+            commits: Vec::new(),
+            max_refused_generation: 0,
         });
         operation_id
     }

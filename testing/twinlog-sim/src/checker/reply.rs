@@ -62,7 +62,9 @@ impl Checker {
         let call_id = self.operations[attempt.operation_id].call_id;
         if let CallResult::Error(error) = result {
             self.operations[call_id].possible_attempt_count -= u32::from(error.is_not_applied());
-            self.operations[call_id].is_finally_refused |= error.logged;
+            if error.logged {
+                self.operations[call_id].record_final_refusal(error);
+            }
         }
         let operation = &self.operations[attempt.operation_id];
         let group = &self.groups[operation.group];
@@ -252,13 +254,13 @@ fn check_error(
     attempt: &Attempt,
     error: &Error,
 ) -> Result<(), Violation> {
+    let committed_offset = operation.find_contradicting_offset(group, error);
     require!(
-        operation.committed_offset.is_none()
+        committed_offset.is_none()
             || (operation.possible_attempt_count > 0 && !error.logged)
             || group.is_key_reused(request),
         RequestOutcome,
-        "the request is committed at offset {:?}",
-        operation.committed_offset
+        "the request is committed at offset {committed_offset:?}"
     );
     let (generation, history) = group.get_newest_history();
     let is_justified = match (error.code(), request) {

@@ -101,22 +101,42 @@ fn create_generation_mismatch(generation: u64) -> CallResult {
 }
 
 #[test]
-fn generation_changes_only_for_a_call_without_an_unknown_attempt() {
+fn payment_without_a_generation_names_none_in_any_attempt() {
+    for assign_producer in [true, false] {
+        let mut client = TestClient::with_config(&ClientConfig { assign_producer, ..Default::default() });
+        client.submit(create_append(0).with_idempotency_key("order-17"));
+        assert_eq!(get_append(&client.receive_one_call(NODE_A)).get_required_generation(), None);
+        client.stop_node(NODE_A);
+        assert_eq!(get_append(&client.receive_one_call(NODE_B)).get_required_generation(), None);
+    }
+}
+
+#[test]
+fn append_with_an_assigned_producer_keeps_its_sequence_and_adopts_the_generation() {
     let mut client = TestClient::new();
-    let unknown_index = client.submit(create_append(0));
-    client.receive_one_call(NODE_A);
+    let index = client.submit(create_append(0));
+    let first_attempt = client.receive_one_call(NODE_A);
     client.stop_node(NODE_A);
-    client.submit(create_append(0));
-    let calls = client.receive_calls(NODE_B);
-    client.send_reply(NODE_B, &calls[1], create_generation_mismatch(2));
-    client.send_reply(NODE_B, &calls[0], create_refusal(ErrorCode::Overloaded));
+    let retry = client.receive_one_call(NODE_B);
+    client.send_reply(NODE_B, &retry, create_generation_mismatch(2));
     client.advance_time(10);
     let retry = client.receive_one_call(NODE_B);
-    assert_eq!((get_append(&retry).sequence, get_append(&retry).generation), (1, 1));
-    client.send_reply(NODE_B, &retry, create_generation_mismatch(2));
-    client.assert_error(unknown_index, ErrorCode::GenerationMismatch, Outcome::Unknown);
-    let retry = client.receive_one_call(NODE_B);
-    assert_eq!((get_append(&retry).sequence, get_append(&retry).generation), (2, 2));
+    assert_eq!(get_append(&retry), &AppendRequest { generation: 2, ..get_append(&first_attempt).clone() });
+    client.send_reply(NODE_B, &retry, create_success(NODE_B, 5));
+    assert_eq!(client.get_result(index), Some(create_success(NODE_B, 5)));
+}
+
+#[test]
+fn generation_of_the_caller_never_changes() {
+    for request in [create_append(0), create_append(0).with_idempotency_key("order-17")] {
+        let mut client = TestClient::new();
+        let index = client.submit(AppendRequest { generation: 1, ..request });
+        client.receive_one_call(NODE_A);
+        client.stop_node(NODE_A);
+        let retry = client.receive_one_call(NODE_B);
+        client.send_reply(NODE_B, &retry, create_generation_mismatch(2));
+        client.assert_error(index, ErrorCode::GenerationMismatch, Outcome::Unknown);
+    }
 }
 
 #[test]
