@@ -65,6 +65,8 @@ pub enum ClusterError {
     UpgradeNotConfirmed { format_version: u32, reasons: Vec<String> },
     #[error("the metadata changed concurrently in each of {attempt_count} attempts to edit it")]
     EditConflict { attempt_count: usize },
+    #[error("nothing was changed: another command has just changed the retention policy; run this one again")]
+    RetentionChanged,
     #[error("node {node_id} is in rack {rack:?}, expected one of {expected_racks:?}")]
     WrongRack { node_id: u32, rack: String, expected_racks: Vec<String> },
     #[error("node {node_id} is the last active node of rack {rack:?}; add another node to that rack first")]

@@ -21,25 +21,9 @@ pub(crate) async fn record_generations(
 ) {
     while requests.changed().await.is_ok() {
         let generations = requests.borrow_and_update().clone();
-        if let Err(error) = edit_metadata(&witness, &cache, &generations).await {
+        if let Err(error) = cache.complete_stored_metadata(&witness, &generations).await {
             tracing::warn!(error, ?generations, "cannot record the generations of a forced recovery yet");
         }
         cache.request_refresh();
     }
-}
-
-async fn edit_metadata(witness: &Witness, cache: &MetadataCache, generations: &Generations) -> Result<(), String> {
-    let stored = witness.get_metadata().await.map_err(|error| error.to_string())?.ok_or("the store has no metadata")?;
-    let cached = cache.get_current().unwrap_or_default();
-    let mut metadata = stored.metadata.clone();
-    if (metadata.cluster_id, metadata.store_id) != (cached.cluster_id, cached.store_id)
-        || metadata.version < cached.version
-    {
-        return Err(format!("the store's metadata (version {}) does not continue this node's", metadata.version));
-    }
-    if metadata.raise_generations(generations) {
-        metadata.version += 1;
-        witness.replace_metadata(&stored, metadata).await.map_err(|error| error.to_string())?;
-    }
-    Ok(())
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,7 @@ use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::Witness;
 
-use crate::NodeError;
+use crate::{NodeError, generations::Generations};
 
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +40,8 @@ pub(crate) struct MetadataCache {
     update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
     refresh_request: Notify,
+    /// Whether the store's metadata may lack fields that this node has restored.
+    needs_store_repair: AtomicBool,
     /// Why the latest poll or check of the store failed.
     store_error: Mutex<Option<String>>,
 }
@@ -66,6 +71,7 @@ impl MetadataCache {
             update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
             refresh_request: Notify::new(),
+            needs_store_repair: AtomicBool::new(false),
             store_error: Mutex::new(None),
         })
     }
@@ -134,6 +140,8 @@ impl MetadataCache {
             }
             Some(current) => check_successor(&current, &metadata).map_err(Error::invalid_argument)?,
         }
+        let predecessor = self.get_current().unwrap_or_default();
+        let has_restored_fields = metadata.restore_dropped_fields(&predecessor);
         self.node_file.raise_format_version(format_version);
         // A store that was rebuilt from the cache of a node that had missed the upgrade names the previous version.
         metadata.format_version = self.node_file.get_format_version().get_number();
@@ -142,8 +150,48 @@ impl MetadataCache {
         })?;
         let cluster_id = format_args!("{:016x}", metadata.cluster_id);
         tracing::info!(cluster_id, version = metadata.version, "adopted cluster metadata");
+        log_retention_change(&predecessor, &metadata);
         self.current.send_replace(Some(Arc::new(metadata)));
+        if has_restored_fields {
+            tracing::warn!(
+                "the new metadata lacks the idempotency window or a generation, as after a command of twinlog 0.1; \
+                 this node keeps their values and writes them to the store"
+            );
+            self.needs_store_repair.store(true, SeqCst);
+            self.request_refresh();
+        }
         Ok(())
+    }
+
+    /// Adds `generations` and the fields that this node has restored to the store's metadata. Returns false if a
+    /// concurrent edit has prevented that.
+    pub async fn complete_stored_metadata(&self, witness: &Witness, generations: &Generations) -> Result<bool, String> {
+        let cached = self.get_current().unwrap_or_default();
+        let stored =
+            witness.get_metadata().await.map_err(|error| error.to_string())?.ok_or("the store has no metadata")?;
+        let mut metadata = stored.metadata.clone();
+        if (metadata.cluster_id, metadata.store_id) != (cached.cluster_id, cached.store_id)
+            || metadata.version < cached.version
+        {
+            return Err(format!("the store's metadata (version {}) does not continue this node's", metadata.version));
+        }
+        metadata.restore_dropped_fields(&cached);
+        metadata.raise_generations(generations);
+        if metadata == stored.metadata {
+            return Ok(true);
+        }
+        metadata.version += 1;
+        let written = witness.replace_metadata(&stored, metadata).await.map_err(|error| error.to_string())?;
+        Ok(written.is_some())
+    }
+
+    async fn repair_store(&self, witness: &Witness) {
+        if self.needs_store_repair.swap(false, SeqCst) {
+            let result = self.complete_stored_metadata(witness, &Generations::new()).await;
+            if result != Ok(true) {
+                self.needs_store_repair.store(true, SeqCst);
+            }
+        }
     }
 
     /// A process that was given another node's ID by mistake must not join, or it would replace that node's replicas.
@@ -169,6 +217,9 @@ impl MetadataCache {
                 tracing::error!(error, "cannot use the witness store; groups cannot fail over while this lasts");
             }
             self.set_store_error(error.clone());
+            if error.is_none() && self.may_write_store() {
+                self.repair_store(&witness).await;
+            }
             last_error = error;
             let interval = match self.get_current() {
                 Some(_) => poll_interval,
@@ -191,11 +242,15 @@ impl MetadataCache {
         result
     }
 
+    /// A copy of a data directory at another address must not write the store.
+    fn may_write_store(&self) -> bool {
+        self.get_current().is_some_and(|metadata| self.check_address(&metadata).is_ok())
+    }
+
     /// Does what a failover needs: a read, and a write unless one has succeeded within `max_write_age`.
     async fn use_store(self: &Arc<Self>, witness: &Witness, max_write_age: Duration) -> Result<(), String> {
         self.refresh_from_store(witness).await?;
-        // A copy at another address must not write the store.
-        if self.get_current().is_none_or(|metadata| self.check_address(&metadata).is_err()) {
+        if !self.may_write_store() {
             return Ok(());
         }
         let result = witness.check_writes(self.node_id, max_write_age).await;
@@ -219,6 +274,22 @@ impl MetadataCache {
             Some(stored) => self.adopt_metadata(stored.metadata).await.map_err(|error| error.message),
             None => Ok(()),
         }
+    }
+}
+
+fn log_retention_change(predecessor: &ClusterMetadata, metadata: &ClusterMetadata) {
+    let (previous_policy, policy) = (predecessor.retention.unwrap_or_default(), metadata.retention.unwrap_or_default());
+    if predecessor.version > 0 && policy != previous_policy {
+        tracing::warn!(
+            max_age_ms = policy.max_age_ms,
+            max_bytes = policy.max_bytes,
+            idempotency_window_ms = policy.get_idempotency_window().as_millis(),
+            previous_max_age_ms = previous_policy.max_age_ms,
+            previous_max_bytes = previous_policy.max_bytes,
+            previous_idempotency_window_ms = previous_policy.get_idempotency_window().as_millis(),
+            metadata_version = metadata.version,
+            "the retention policy has changed; an age or a size of 0 is no limit"
+        );
     }
 }
 

@@ -100,6 +100,7 @@ impl ShardConfig {
         require_minimum("link_timeout", self.link_timeout, self.fence_timeout)?;
         require_minimum("maintenance_interval", self.maintenance_interval, self.heartbeat_interval)?;
         require_minimum("max_clock_offset", self.max_clock_offset, Duration::from_millis(10))?;
+        require_minimum("producer_idle_timeout", self.producer_idle_timeout, Duration::from_millis(1))?;
         require_minimum("max_producers_per_group", self.max_producers_per_group, 1)?;
         require_minimum("max_pending_call_bytes", self.max_pending_call_bytes, 1 << 10)?;
         require_minimum("replication_window_bytes", self.replication_window_bytes, 1 << 10)?;

@@ -1,4 +1,4 @@
-//! Previews and logs changes of the retention policy.
+//! Previews changes of the retention policy.
 
 use std::time::Duration;
 
@@ -32,23 +32,5 @@ impl Group {
         let suggested_ms = context.clock.estimate_unix_ms(context.now).saturating_sub(policy.max_age_ms);
         let limits = RetentionLimits { min_timestamp_ms: Some(suggested_ms.max(age_limit.timestamp_ms)), max_bytes };
         log.estimate_retention_offset(limits).max(log.get_end_offset_at(age_limit.index))
-    }
-}
-
-impl ShardContext {
-    /// Logs the retention policy of the current metadata if it differs from that of `previous_metadata`.
-    pub(crate) fn log_retention_change(&self, previous_metadata: &api::ClusterMetadata) {
-        let previous_policy = previous_metadata.retention.unwrap_or_default();
-        let policy = self.metadata.retention.unwrap_or_default();
-        if policy != previous_policy {
-            tracing::warn!(
-                max_age_ms = policy.max_age_ms,
-                max_bytes = policy.max_bytes,
-                previous_max_age_ms = previous_policy.max_age_ms,
-                previous_max_bytes = previous_policy.max_bytes,
-                metadata_version = self.metadata.version,
-                "the retention policy has changed; 0 is no limit"
-            );
-        }
     }
 }

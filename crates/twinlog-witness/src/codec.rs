@@ -10,14 +10,24 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Key, WitnessError};
 
-/// Both format versions of a cluster use this layout.
 const LAYOUT_VERSION: u8 = 1;
+/// The same layout under a number that releases 0.1 and 0.2 refuse to read.
+const GUARDED_LAYOUT_VERSION: u8 = 3;
 const NONCE_BYTES: usize = 16;
 
 /// Encodes `contents` with a fresh nonce.
 pub(crate) fn encode_value<T: Serialize>(contents: &T) -> Bytes {
+    encode_with_layout(LAYOUT_VERSION, contents)
+}
+
+/// Like [`encode_value`], for a value that no program of a release before 0.3 may read, and therefore replace.
+pub(crate) fn encode_guarded_value<T: Serialize>(contents: &T) -> Bytes {
+    encode_with_layout(GUARDED_LAYOUT_VERSION, contents)
+}
+
+fn encode_with_layout<T: Serialize>(layout_version: u8, contents: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(96);
-    buffer.push(LAYOUT_VERSION);
+    buffer.push(layout_version);
     buffer.extend(rand::random::<[u8; NONCE_BYTES]>());
     let mut buffer = postcard::to_extend(contents, buffer).expect("plain structures are encodable into a vector");
     buffer.extend(xxh3_64(&buffer).to_le_bytes());
@@ -31,8 +41,9 @@ pub(crate) fn decode_value<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Resu
         .split_last_chunk::<8>()
         .filter(|(body, _)| body.len() > NONCE_BYTES)
         .ok_or_else(|| create_error(format!("its {} bytes are fewer than the header", value.len())))?;
-    if body[0] != LAYOUT_VERSION {
-        return Err(create_error(format!("layout version {} is not the supported version {LAYOUT_VERSION}", body[0])));
+    let supported_versions = [LAYOUT_VERSION, GUARDED_LAYOUT_VERSION];
+    if !supported_versions.contains(&body[0]) {
+        return Err(create_error(format!("layout version {} is not one of {supported_versions:?}", body[0])));
     }
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
         return Err(create_error("its checksum does not match".into()));

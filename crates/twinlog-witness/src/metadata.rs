@@ -3,17 +3,21 @@
 //! Stores limit the size of a value, and every node polls the metadata's version. So the encoded
 //! metadata is split into immutable chunks, and a small head value names them. An update writes new
 //! chunks, replaces the head with a compare-and-swap, and then deletes the old chunks.
+//!
+//! An update decodes and encodes the metadata, which drops unknown fields. This release refuses such an update.
+//! Earlier releases do not, so from format version 3 on they cannot read the head.
 
 use bytes::{Bytes, BytesMut};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::StoreId;
+use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_proto::v1::ClusterMetadata;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Key, Operation, Outcome, ValueVersion, Witness, WitnessError,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, encode_guarded_value, encode_value},
 };
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -32,6 +36,21 @@ pub struct MetadataSummary {
 pub struct StoredMetadata {
     pub metadata: ClusterMetadata,
     head: StoredHead,
+    /// The size of the stored fields that `metadata` lacks.
+    unknown_field_bytes: usize,
+}
+
+impl StoredMetadata {
+    fn check_replaceable(&self) -> Result<(), WitnessError> {
+        let reason = if self.metadata.format_version > FormatVersion::NEWEST.get_number() {
+            UnsupportedFormatVersion(self.metadata.format_version).to_string()
+        } else if self.unknown_field_bytes > 0 {
+            format!("it has {} bytes of unknown fields", self.unknown_field_bytes)
+        } else {
+            return Ok(());
+        };
+        Err(WitnessError::MetadataOfLaterRelease(reason))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,8 +99,11 @@ impl Witness {
     pub async fn get_metadata(&self) -> Result<Option<StoredMetadata>, WitnessError> {
         let mut current_head = self.read_head().await?;
         while let Some(head) = current_head {
-            if let Some(metadata) = self.read_chunks(&head.head).await? {
-                return Ok(Some(StoredMetadata { metadata, head }));
+            if let Some(encoded) = self.read_chunks(&head.head).await?
+                && let Ok(metadata) = ClusterMetadata::decode(&*encoded)
+            {
+                let unknown_field_bytes = encoded.len().saturating_sub(metadata.encoded_len());
+                return Ok(Some(StoredMetadata { metadata, head, unknown_field_bytes }));
             }
             // A concurrent update deletes the chunks, but only after it has replaced the head.
             current_head = self.read_head().await?;
@@ -111,6 +133,7 @@ impl Witness {
         expected: &StoredMetadata,
         metadata: ClusterMetadata,
     ) -> Result<Option<StoredMetadata>, WitnessError> {
+        expected.check_replaceable()?;
         let store_id = StoreId(metadata.store_id);
         if store_id != expected.head.head.summary.store_id {
             self.create_identities([store_id].into_iter()).await?;
@@ -143,11 +166,13 @@ impl Witness {
         for (key, chunk) in head.list_chunk_keys().zip(encoded.chunks(CHUNK_BYTES)) {
             self.execute_with_retries(vec![(key, Operation::Create { value: encoded.slice_ref(chunk) })]).await?;
         }
-        let operation = Operation::new_conditional_write(expected_version, encode_value(&head));
+        let is_guarded = metadata.allows_format_version(FormatVersion::V3);
+        let value = if is_guarded { encode_guarded_value(&head) } else { encode_value(&head) };
+        let operation = Operation::new_conditional_write(expected_version, value);
         // After an error the head may still be written, so the chunks must stay.
         match self.execute_with_retries(vec![(get_head_key(), operation)]).await?.pop() {
             Some(Outcome::Written(version)) if self.check_identity(store_id).await? => {
-                Ok(Some(StoredMetadata { metadata, head: StoredHead { head, version } }))
+                Ok(Some(StoredMetadata { metadata, head: StoredHead { head, version }, unknown_field_bytes: 0 }))
             }
             _ => {
                 self.delete_chunks(&head).await;
@@ -164,13 +189,13 @@ impl Witness {
     }
 
     /// Returns `None` if a chunk is missing or damaged.
-    async fn read_chunks(&self, head: &Head) -> Result<Option<ClusterMetadata>, WitnessError> {
+    async fn read_chunks(&self, head: &Head) -> Result<Option<BytesMut>, WitnessError> {
         let mut encoded = BytesMut::new();
         for key in head.list_chunk_keys() {
             let Some(chunk) = self.read_value(key).await? else { return Ok(None) };
             encoded.extend_from_slice(&chunk.value);
         }
-        Ok((xxh3_64(&encoded) == head.checksum).then(|| ClusterMetadata::decode(encoded).ok()).flatten())
+        Ok((xxh3_64(&encoded) == head.checksum).then_some(encoded))
     }
 
     async fn delete_chunks(&self, head: &Head) {
@@ -183,7 +208,53 @@ impl Witness {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::MemoryStore;
+
+    async fn create_store(format_version: u32) -> (Witness, StoredMetadata) {
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        let stored = witness.create_metadata(ClusterMetadata { format_version, ..Default::default() }).await;
+        (witness, stored.unwrap().unwrap())
+    }
+
+    async fn assert_replacement_refused(witness: &Witness, expected_text: &str) {
+        let stored = witness.get_metadata().await.unwrap().unwrap();
+        let successor = ClusterMetadata { version: 9, ..stored.metadata.clone() };
+        let message = witness.replace_metadata(&stored, successor).await.unwrap_err().to_string();
+        assert!(message.contains(expected_text), "{message}");
+        assert_eq!(witness.get_metadata().await.unwrap(), Some(stored));
+    }
+
+    #[tokio::test]
+    async fn metadata_of_a_later_format_version_is_not_replaced() {
+        assert_replacement_refused(&create_store(99).await.0, "format version 99").await;
+    }
+
+    #[tokio::test]
+    async fn metadata_with_an_unknown_field_is_not_replaced() {
+        // Field 15 at the top level, in `retention` and in an element of `nodes`.
+        for field in [&[0x78, 1][..], &[0x42, 2, 0x78, 1], &[0x2a, 2, 0x78, 1]] {
+            let (witness, stored) = create_store(3).await;
+            let encoded = [&stored.metadata.encode_to_vec(), field].concat();
+            let head = Head { upload_id: 1, checksum: xxh3_64(&encoded), ..stored.head.head };
+            let operations = vec![
+                (head.list_chunk_keys().next().unwrap(), Operation::Create { value: encoded.into() }),
+                (get_head_key(), Operation::new_conditional_write(Some(stored.head.version), encode_value(&head))),
+            ];
+            witness.execute_with_retries(operations).await.unwrap();
+            assert_replacement_refused(&witness, "2 bytes of unknown fields").await;
+        }
+    }
+
+    #[tokio::test]
+    async fn head_has_the_layout_of_earlier_releases_only_before_format_version_3() {
+        for (format_version, expected_layout) in [(2, 1), (3, 3)] {
+            let (witness, _) = create_store(format_version).await;
+            assert_eq!(witness.read_value(get_head_key()).await.unwrap().unwrap().value[0], expected_layout);
+        }
+    }
 
     #[test]
     fn head_that_release_0_1_0_wrote_is_read() {

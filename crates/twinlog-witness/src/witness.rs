@@ -42,6 +42,8 @@ pub enum WitnessError {
     InvalidValue { key: Key, reason: String },
     #[error("the witness store does not honour conditional writes: {0}")]
     ConditionIgnored(String),
+    #[error("the metadata is not edited, because that would drop the fields of a later release: {0}")]
+    MetadataOfLaterRelease(String),
 }
 
 /// Typed access to the registers and the cluster metadata in a store. Clones share connections.

@@ -13,7 +13,8 @@ use tonic_reflection::pb::v1::{
 };
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
-use twinlog_proto::v1::{ClusterMetadata, SubscribeRequest, admin_client::AdminClient};
+use twinlog_proto::v1::{ClusterMetadata, GetMetadataRequest, SubscribeRequest, admin_client::AdminClient};
+use twinlog_witness::WitnessConfig;
 
 use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
 
@@ -116,6 +117,29 @@ async fn newer_metadata_does_not_lower_the_format_version() {
     let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);
     let published = stub.get_metadata(twinlog_proto::v1::GetMetadataRequest {}).await.unwrap().into_inner();
     assert_eq!(published.format_version, cluster.metadata.format_version);
+}
+
+#[tokio::test]
+async fn fields_that_an_edit_has_dropped_are_kept_and_return_to_the_store() {
+    let cluster = TestCluster::start(2, false).await;
+    let config = WitnessConfig { endpoints: cluster.witness.get_addresses(), ..WitnessConfig::default() };
+    let witness = config.connect(&Network::default()).unwrap();
+    let mut expected =
+        ClusterMetadata { version: 100, generations: [(u32::MAX, 4)].into(), ..cluster.metadata.clone() };
+    expected.retention.get_or_insert_default().idempotency_window_ms = 30 * 86_400_000;
+    for metadata in [expected.clone(), ClusterMetadata { version: 101, ..cluster.metadata.clone() }] {
+        let stored = witness.get_metadata().await.unwrap().unwrap();
+        witness.replace_metadata(&stored, metadata.clone()).await.unwrap().unwrap();
+        assert!(cluster.admin.distribute_metadata(&metadata, |_| true).await.is_empty());
+    }
+    let published =
+        cluster.nodes[0].create_client().get_metadata(GetMetadataRequest::default()).await.unwrap().into_inner();
+    assert_eq!(published, ClusterMetadata { version: published.version.max(101), ..expected.clone() });
+    expected.version = 102;
+    wait_until("the store has the fields again", || {
+        Box::pin(async { witness.get_metadata().await.unwrap().unwrap().metadata == expected })
+    })
+    .await;
 }
 
 #[tokio::test]

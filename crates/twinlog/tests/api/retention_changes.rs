@@ -45,6 +45,10 @@ async fn ambiguous_limit_is_refused() {
         ("--retention-age 500us", "below 1 ms"),
         ("--retention-age 84m", "write min or months"),
         ("--retention-age 1y6m", "write min or months"),
+        ("--idempotency-window 0s --yes", "no window or no limit"),
+        ("--idempotency-window 0 --yes", "no window or no limit"),
+        ("--idempotency-window 500us --yes", "below 1 ms"),
+        ("--idempotency-window 1y6m", "write min or months"),
     ] {
         assert_change_refused(&cluster, arguments, expected_text);
     }
@@ -73,11 +77,15 @@ async fn change_that_deletes_records_counts_them_needs_yes_and_is_logged() {
     assert_eq!(client.get_offset_range(0).await.unwrap(), 10..100);
 
     assert_eq!(run_retention(&cluster, "--retention-age 1ms --yes").unwrap()["deleted_record_count"], 90);
+    wait_until_logged(&cluster, &[" max_age_ms=1 "]).await;
+}
+
+async fn wait_until_logged(cluster: &TestCluster, fields: &[&str]) {
     for node in &cluster.get_layout().processes[..2] {
         let is_logged = async || {
             let text = fs::read_to_string(&node.log_file).unwrap();
-            text.lines()
-                .any(|line| line.contains("the retention policy has changed") && line.contains(" max_age_ms=1 "))
+            let mut lines = text.lines().filter(|line| line.contains("the retention policy has changed"));
+            lines.any(|line| fields.iter().all(|field| line.contains(field)))
         };
         wait_until("the node to log the policy", CONDITION_TIMEOUT, is_logged).await.unwrap();
     }
@@ -99,4 +107,8 @@ async fn only_a_shorter_idempotency_window_needs_yes() {
     run_retention(&cluster, "--idempotency-window 30d").unwrap();
     assert_change_refused(&cluster, "--idempotency-window 7d", "would fall from 30d to 7d");
     assert_eq!(run_retention(&cluster, "--idempotency-window 1h --yes").unwrap()["idempotency_window_ms"], 3_600_000);
+    wait_until_logged(&cluster, &[" idempotency_window_ms=2592000000 ", " previous_idempotency_window_ms=604800000 "])
+        .await;
+    wait_until_logged(&cluster, &[" idempotency_window_ms=3600000 ", " previous_idempotency_window_ms=2592000000 "])
+        .await;
 }

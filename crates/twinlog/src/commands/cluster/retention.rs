@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
-use twinlog_cluster::{MetadataChange, RetentionImpact};
+use twinlog_cluster::RetentionImpact;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{Error, RetentionPolicy};
 
@@ -35,28 +35,34 @@ pub struct Arguments {
 #[derive(clap::Args)]
 pub struct RetentionArguments {
     /// Drop records that are older than this, such as 90d. 0s turns the limit off
-    #[arg(long, value_name = "DURATION", value_parser = parse_age)]
-    retention_age: Option<RetentionAge>,
+    #[arg(long, value_name = "DURATION", value_parser = parse_limit)]
+    retention_age: Option<DurationLimit>,
     /// Drop a group's oldest records beyond this size, such as 20GB. 0 turns the limit off
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     retention_size: Option<ByteSize>,
     /// Remember an idempotency key for at least this long, even if its record is trimmed. 7d in a new cluster
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    idempotency_window: Option<Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = parse_window)]
+    idempotency_window: Option<DurationLimit>,
 }
 
 #[derive(Clone, Copy)]
-struct RetentionAge {
+struct DurationLimit {
     duration: Duration,
     /// True for the unit `m`, which is minutes, and easily meant as months.
     has_ambiguous_unit: bool,
 }
 
-fn parse_age(text: &str) -> anyhow::Result<RetentionAge> {
+fn parse_limit(text: &str) -> anyhow::Result<DurationLimit> {
     let duration = humantime::parse_duration(text)?;
-    ensure!(duration.is_zero() || duration.as_millis() > 0, "the age is below 1 ms");
+    ensure!(duration.is_zero() || duration.as_millis() > 0, "the duration is below 1 ms");
     let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
-    Ok(RetentionAge { duration, has_ambiguous_unit })
+    Ok(DurationLimit { duration, has_ambiguous_unit })
+}
+
+fn parse_window(text: &str) -> anyhow::Result<DurationLimit> {
+    let window = parse_limit(text)?;
+    ensure!(!window.duration.is_zero(), "0 could mean no window or no limit: write a duration, such as 1s or 100years");
+    Ok(window)
 }
 
 fn parse_size(text: &str) -> anyhow::Result<ByteSize> {
@@ -69,23 +75,24 @@ fn parse_size(text: &str) -> anyhow::Result<ByteSize> {
 }
 
 impl RetentionArguments {
-    /// Fails if the age may have been meant as months.
-    pub fn check_age_unit(&self) -> anyhow::Result<()> {
-        let is_ambiguous = self.retention_age.is_some_and(|age| age.has_ambiguous_unit && !age.duration.is_zero());
-        ensure!(!is_ambiguous, "--retention-age has the unit m, which means minutes: write min or months");
+    /// Fails if a duration may have been meant as months.
+    pub fn check_units(&self) -> anyhow::Result<()> {
+        for (flag, limit) in
+            [("--retention-age", self.retention_age), ("--idempotency-window", self.idempotency_window)]
+        {
+            let is_ambiguous = limit.is_some_and(|limit| limit.has_ambiguous_unit && !limit.duration.is_zero());
+            ensure!(!is_ambiguous, "{flag} has the unit m, which means minutes: write min or months");
+        }
         Ok(())
     }
 
     /// Returns `policy` with each limit that is set replaced.
     pub fn apply_to(&self, policy: RetentionPolicy) -> RetentionPolicy {
-        let convert_to_ms = |duration: Duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
-        let convert_age = |age: RetentionAge| convert_to_ms(age.duration);
-        // 0 would select the default.
-        let convert_window = |window: Duration| convert_to_ms(window).max(1);
+        let convert_to_ms = |limit: DurationLimit| u64::try_from(limit.duration.as_millis()).unwrap_or(u64::MAX);
         RetentionPolicy {
-            max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_age),
+            max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_to_ms),
             max_bytes: self.retention_size.map_or(policy.max_bytes, |size| size.as_u64()),
-            idempotency_window_ms: self.idempotency_window.map_or(policy.idempotency_window_ms, convert_window),
+            idempotency_window_ms: self.idempotency_window.map_or(policy.idempotency_window_ms, convert_to_ms),
         }
     }
 }
@@ -102,10 +109,10 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let impact = editor.admin.preview_retention(&metadata, policy).await;
     if policy != current_policy && !arguments.dry_run {
         if !arguments.yes {
-            check_harmless(&arguments.retention, policy, impact)?;
             check_window_is_kept(current_policy.get_idempotency_window(), window)?;
+            check_harmless(&arguments.retention, policy, impact)?;
         }
-        editor.apply_changes(&[MetadataChange::SetRetention(policy)]).await?;
+        editor.replace_retention(current_policy, policy).await?;
     }
     if output.json {
         let mut result = serde_json::to_value(impact)?;
@@ -132,7 +139,7 @@ fn check_harmless(limits: &RetentionArguments, policy: RetentionPolicy, impact: 
         describe_policy(policy),
         describe_impact(impact)
     );
-    limits.check_age_unit().map_err(|error| anyhow!("nothing was changed: {error}, or add --yes"))
+    limits.check_units().map_err(|error| anyhow!("nothing was changed: {error}, or add --yes"))
 }
 
 /// Fails for a shorter window, which can make the repeat of a trimmed request apply a second time.
