@@ -23,7 +23,7 @@ use crate::{
     wait::wait_until,
 };
 
-const GREETING: &str = "twinlog load machine 1";
+const GREETING: &str = "twinlog load machine 2";
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 /// Bounds the wait for any message beyond the duration of the load.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(300);

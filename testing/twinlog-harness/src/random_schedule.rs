@@ -13,7 +13,7 @@ use crate::{
     bench::{BenchOptions, run_on_new_cluster},
     checker::CheckResult,
     local::{ClusterOptions, ClusterSetup},
-    workload::{ClusterShape, FaultKind, FaultSpec, Load, Mix, Target, WITNESS_PROCESS_COUNT, Workload},
+    workload::{ClientKind, ClusterShape, FaultKind, FaultSpec, Load, Mix, Target, WITNESS_PROCESS_COUNT, Workload},
 };
 
 const DURATION_S: f64 = 10.0;
@@ -61,6 +61,7 @@ impl RandomSchedule {
         let load = Load {
             rate: rng.random_range(500..3000).into(),
             clients: rng.random_range(1..=3),
+            client: ClientKind::Library,
             key_count: [200, 1000, 100_000][rng.random_range(0..3)],
             zipf_exponent: [0.0, 0.9][rng.random_range(0..2)],
             hot_key_shift_s: 3.0,

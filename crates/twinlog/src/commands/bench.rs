@@ -14,6 +14,10 @@ use twinlog_net::{listen_for_termination, raise_open_file_limit};
 use super::check::print_checked_result;
 use crate::arguments::{ClusterArguments, OutputArguments};
 
+/// From this share of missed calls on, a p99 is the timeout and not a latency.
+const WARNING_MISS_PERCENT: f64 = 1.0;
+const FAILURE_MISS_PERCENT: f64 = 90.0;
+
 /// Run the load and the faults of a workload file, verify the history and report the figures
 ///
 /// Without --endpoints, the workload's cluster is started in --dir or in a temporary directory, and stopped at
@@ -80,7 +84,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         std::fs::write(path, serde_json::to_vec_pretty(&report)?).with_context(|| describe_write_error(path))?;
     }
     arguments.history.iter().try_for_each(|path| history.write_file(path))?;
-    print_checked_result(&report, &report.verdict, arguments.output)
+    let result = print_checked_result(&report, &report.verdict, arguments.output);
+    let miss_percent = report.get_miss_percent();
+    if miss_percent >= WARNING_MISS_PERCENT {
+        eprintln!("warning: {miss_percent:.1}% of the calls failed or timed out: {:?}", report.errors);
+    }
+    if miss_percent >= FAILURE_MISS_PERCENT && report.verdict.violation_count == 0 {
+        bail!("nearly every call has failed, so the run has verified almost nothing");
+    }
+    result
 }
 
 fn describe_write_error(path: &Path) -> String {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use twinlog_harness::history::Outcome;
+use twinlog_harness::bench::FaultDriver;
+use twinlog_harness::history::{Outcome, StreamRole};
+use twinlog_harness::workload::ClientKind;
 
 use crate::scenario::*;
 use crate::support::TestCluster;
@@ -119,4 +121,20 @@ async fn clients_that_reach_one_rack_are_served_through_forwarding() {
     let history = script.await;
     let mut operations = get_started_operations(&history, history.faults[0].effective_us[0].clone());
     assert!(operations.any(|sent| sent.kind.is_write() && sent.outcome == Outcome::Succeeded && sent.node_id == 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unary_clients_keep_a_valid_history_through_the_loss_of_their_node() {
+    let cluster = TestCluster::start_pair().await;
+    let mut workload = create_workload();
+    (workload.load.client, workload.load.repeat_share) = (ClientKind::Unary, 0.1);
+    (workload.load.mix.append, workload.load.mix.payment) = (0.2, 0.3);
+    let script = async |driver: &FaultDriver<'_>| cluster.make_node_0_survivor(driver).await.map(drop);
+    let outcome = cluster.run_workload(&workload, script).await;
+    assert!(outcome.report.verdict.verified_records > 0, "{}", outcome.report.verdict);
+    // Each of the two clients starts at another node.
+    let load_streams = outcome.history.streams.iter().filter(|stream| stream.role == StreamRole::Load);
+    let solo_streams = load_streams
+        .filter(|stream| stream.operations.iter().any(|operation| operation.outcome == Outcome::SucceededSingleCopy));
+    assert_eq!(solo_streams.count(), 2);
 }

@@ -85,6 +85,8 @@ fn bench_writes_every_report_key_and_a_history_that_check_judges() {
         ("", "client_cpu_us_per_operation disk_reads_per_operation written_bytes_per_write"),
         ("/operations/append", "offered succeeded failed unknown conflicts p50_ms p99_ms p999_ms max_ms"),
         ("/operations/get", "offered succeeded p99_ms"),
+        ("", "steal_percent"),
+        ("/load_machines/0", "p50_ms p99_ms steal_percent"),
         ("/timeline/2", "at_s succeeded missed append_p99_ms single_copy_acks witness_operations"),
         ("/faults/0", "at_s max_stall_ms two_copy_restore_ms witness_reads witness_cas witness_probes"),
     ];
@@ -109,6 +111,19 @@ fn bench_writes_every_report_key_and_a_history_that_check_judges() {
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("LostWrite"));
 }
 
+#[test]
+fn bench_warns_and_fails_if_nearly_every_call_fails() {
+    let directory = create_workload_directory();
+    let cut = r#"at_s = 1, duration_s = 1, kind = "cut", from = "rack-a", to = "rack-b""#;
+    let workload = WORKLOAD.replace(cut, r#"at_s = 0, duration_s = 9, kind = "pause", target = "nodes""#);
+    fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let output = create_command(directory.path(), "bench --workload workload.toml --json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let messages = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && report["violation_count"] == 0, "{report}");
+    assert!(messages.contains("warning: ") && messages.contains("nearly every call has failed"), "{messages}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn load_machines_merge_into_one_verified_history_on_a_used_cluster() {
     let cluster = TestCluster::start(2, 8).await;
@@ -121,6 +136,7 @@ async fn load_machines_merge_into_one_verified_history_on_a_used_cluster() {
     let report = run_json_command(directory.path(), &format!("{bench} --load-machines 2 --listen {address}"));
     get_stdout(other_machine.wait_with_output().unwrap());
     assert_eq!(report["operations"]["append"]["offered"], first_report["operations"]["append"]["offered"]);
+    assert!(report["load_machines"][1]["p99_ms"].as_f64() > Some(0.0), "{report}");
     assert!(report["max_clock_error_ms"].as_f64() > Some(0.0));
     assert!(report["verified_records"].as_u64() >= report["operations"]["append"]["succeeded"].as_u64());
 }

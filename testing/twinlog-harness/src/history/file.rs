@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ClusterSettings, FaultRecord, History};
 use crate::workload::Workload;
 
-const MAGIC: &[u8] = b"twinlog history 2\n";
+const MAGIC: &[u8] = b"twinlog history 3\n";
 
 #[derive(Serialize, Deserialize)]
 struct Header {

@@ -48,6 +48,8 @@ pub struct Stream {
     pub clock_error_us: u64,
     /// The CPU time of the stream's thread, client library included, from the end of the warm-up.
     pub cpu_us: u64,
+    /// The share of the machine's CPU time that its host withheld, from the end of the warm-up.
+    pub steal_percent: Option<f64>,
     pub operations: Vec<Operation>,
     /// The number of errors by code.
     pub error_counts: BTreeMap<String, u64>,
@@ -67,7 +69,7 @@ pub enum StreamRole {
     Scanner,
 }
 
-/// One call and its result, in 56 bytes.
+/// One call and its result, in 64 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Operation {
     pub kind: OperationKind,
@@ -84,6 +86,8 @@ pub struct Operation {
     pub duration_us: u32,
     /// The time from the scheduled time to `start_us`.
     pub delay_us: u32,
+    /// The time that the leader states for the last attempt, or 0 if it states none.
+    pub leader_time_us: u32,
     /// The first offset of a write, or the group's next offset that a read reported.
     pub offset: u64,
     /// The leader that answered.

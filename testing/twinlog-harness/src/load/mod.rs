@@ -7,12 +7,14 @@ mod preload;
 mod recorder;
 mod repeats;
 mod side_streams;
+mod steal_time;
 mod thread_share;
+mod unary;
 
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -35,7 +37,9 @@ pub use self::{
 use self::{
     generator::{OperationGenerator, PlannedOperation},
     recorder::{CallTime, MIX_READ_RECORDS, Recorder},
+    steal_time::CpuTicks,
     thread_share::ThreadShare,
+    unary::UnaryClient,
 };
 use crate::{
     clock::PreciseTimer,
@@ -43,6 +47,7 @@ use crate::{
     lock_mutex,
     records::get_account_key,
     wait::wait_until,
+    workload::ClientKind,
 };
 
 /// A client wakes up at most this often, and then sends everything that is due. The wait counts as latency.
@@ -94,14 +99,26 @@ impl Progress {
 
 /// Offers this machine's share of the load to the cluster, and returns its streams once every call has a result.
 pub async fn run_load(context: &Arc<LoadContext>) -> Result<Vec<Stream>> {
-    let (client_context, direct_context) = (context.clone(), context.clone());
+    let direct_context = context.clone();
     let run_direct_calls = async move || side_streams::run_direct_calls(&direct_context).await;
-    let (mut streams, direct_stream) = tokio::try_join!(
-        run_clients(context, async move || Ok(client_context.create_client())),
-        run_on_own_thread("load-direct".into(), run_direct_calls)
-    )?;
+    let (mut streams, direct_stream) =
+        tokio::try_join!(run_cluster_clients(context), run_on_own_thread("load-direct".into(), run_direct_calls))?;
     streams.push(direct_stream);
     Ok(streams)
+}
+
+async fn run_cluster_clients(context: &Arc<LoadContext>) -> Result<Vec<Stream>> {
+    let (plan, shared) = (&context.plan, context.clone());
+    if plan.workload.load.client == ClientKind::Library {
+        return run_clients(context, async move || Ok(shared.create_client())).await;
+    }
+    let client_count = plan.workload.load.clients.div_ceil(plan.machine_count);
+    let next_rotation = Arc::new(AtomicUsize::new((plan.machine_index * client_count) as usize));
+    let connect = async move || {
+        let rotation = next_rotation.fetch_add(1, Ordering::Relaxed);
+        Ok(UnaryClient::new(shared.network.clone(), &shared.plan.metadata, rotation))
+    };
+    run_clients(context, connect).await
 }
 
 /// Runs this machine's clients. Each of their threads calls `connect`.
@@ -116,7 +133,15 @@ pub async fn run_clients<S: Submitter>(
         run_on_own_thread(name, async move || run_client(&context, share, connect().await?).await)
     };
     let core_count = std::thread::available_parallelism()?.get() as u32;
-    try_join_all(ThreadShare::list_shares(plan, core_count).into_iter().map(start_thread)).await
+    let read_first_ticks = async {
+        context.cancellation.run_until_cancelled(context.clock.sleep_until(plan.workload.get_time_us(0.0))).await;
+        Ok(CpuTicks::read_current())
+    };
+    let threads = try_join_all(ThreadShare::list_shares(plan, core_count).into_iter().map(start_thread));
+    let (mut streams, first_ticks) = tokio::try_join!(threads, read_first_ticks)?;
+    let steal_percent = first_ticks.and_then(|start| CpuTicks::read_current()?.compute_steal_percent(start));
+    streams.iter_mut().for_each(|stream| stream.steal_percent = steal_percent);
+    Ok(streams)
 }
 
 /// Runs the future that `create_future` returns on a new thread with a single-threaded runtime.

@@ -228,8 +228,9 @@ impl Recorder {
                 None
             }
         };
-        let ReplyHeader { term, leader_node_id, generation, .. } = header.unwrap_or_default();
+        let ReplyHeader { term, leader_node_id, generation, leader_time_us, .. } = header.unwrap_or_default();
         (operation.term, operation.node_id) = (term as u32, leader_node_id as u16);
+        operation.leader_time_us = leader_time_us;
         if let Some(cursor) = self.cursors.get_mut(operation.group as usize) {
             cursor.start_offset = cursor.start_offset.max(start_offset);
             cursor.end_offset = cursor.end_offset.max(operation.offset);

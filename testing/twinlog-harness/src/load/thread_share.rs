@@ -6,10 +6,13 @@
 use twinlog_proto::v1::ClusterMetadata;
 
 use super::LoadPlan;
+use crate::workload::ClientKind;
 
 pub const MAX_THREADS_PER_CLIENT: u32 = 8;
 /// A call costs about 6 µs in the client library and the kernel, so this keeps a thread under half busy.
-const MAX_THREAD_RATE: f64 = 75_000.0;
+const MAX_LIBRARY_THREAD_RATE: f64 = 75_000.0;
+/// A unary call costs about ten times as much.
+const MAX_UNARY_THREAD_RATE: f64 = 7_500.0;
 
 /// The operations that one thread sends.
 #[derive(Clone, Copy, Debug)]
@@ -24,7 +27,11 @@ impl ThreadShare {
     pub fn list_shares(plan: &LoadPlan, core_count: u32) -> Vec<Self> {
         let load = &plan.workload.load;
         let peak_rate = load.steps.iter().map(|step| step.rate).fold(load.rate, f64::max);
-        let needed_count = (peak_rate / f64::from(load.clients) / MAX_THREAD_RATE).ceil() as u32;
+        let max_thread_rate = match load.client {
+            ClientKind::Library => MAX_LIBRARY_THREAD_RATE,
+            ClientKind::Unary => MAX_UNARY_THREAD_RATE,
+        };
+        let needed_count = (peak_rate / f64::from(load.clients) / max_thread_rate).ceil() as u32;
         let affordable_count = core_count.div_ceil(2) / load.clients.div_ceil(plan.machine_count);
         let thread_count = needed_count.min(affordable_count).clamp(1, MAX_THREADS_PER_CLIENT);
         (plan.machine_index..load.clients)

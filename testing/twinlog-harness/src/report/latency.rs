@@ -19,12 +19,15 @@ pub struct LatencySummary {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// From a call's arrival at the leader to its reply. `None` if no reply states that time.
+    pub leader_p99_ms: Option<f64>,
 }
 
 /// Accumulates a [`LatencySummary`].
 #[derive(Clone, Debug)]
 pub struct LatencyRecorder {
     histogram: Histogram<u32>,
+    leader_histogram: Histogram<u32>,
     /// Indexed by [`Outcome`].
     outcome_counts: [u64; 5],
     max_us: u64,
@@ -32,7 +35,8 @@ pub struct LatencyRecorder {
 
 impl Default for LatencyRecorder {
     fn default() -> Self {
-        Self { histogram: Histogram::new(3).expect("3 digits are valid"), outcome_counts: [0; 5], max_us: 0 }
+        let histogram = Histogram::new(3).expect("3 digits are valid");
+        Self { leader_histogram: histogram.clone(), histogram, outcome_counts: [0; 5], max_us: 0 }
     }
 }
 
@@ -43,7 +47,15 @@ impl LatencyRecorder {
         self.max_us = self.max_us.max(latency_us);
     }
 
+    /// Ignores a `leader_time_us` of 0, which means that the reply states none.
+    pub fn record_leader_time(&mut self, leader_time_us: u32) {
+        if leader_time_us > 0 {
+            self.leader_histogram.record(leader_time_us.into()).expect("the histogram resizes itself");
+        }
+    }
+
     pub fn merge_from(&mut self, other: &Self) {
+        self.leader_histogram.add(&other.leader_histogram).expect("the histogram resizes itself");
         self.histogram.add(&other.histogram).expect("the histogram resizes itself");
         self.outcome_counts.iter_mut().zip(other.outcome_counts).for_each(|(count, other_count)| *count += other_count);
         self.max_us = self.max_us.max(other.max_us);
@@ -52,6 +64,7 @@ impl LatencyRecorder {
     pub fn build_summary(&self) -> LatencySummary {
         let get_count = |outcome: Outcome| self.outcome_counts[outcome as usize];
         let get_percentile_ms = |quantile| self.histogram.value_at_quantile(quantile).min(self.max_us) as f64 / 1e3;
+        let leader_p99_ms = self.leader_histogram.value_at_quantile(0.99) as f64 / 1e3;
         LatencySummary {
             offered: self.histogram.len(),
             succeeded: get_count(Outcome::Succeeded) + get_count(Outcome::SucceededSingleCopy),
@@ -62,6 +75,7 @@ impl LatencyRecorder {
             p99_ms: get_percentile_ms(0.99),
             p999_ms: get_percentile_ms(0.999),
             max_ms: self.max_us as f64 / 1e3,
+            leader_p99_ms: (!self.leader_histogram.is_empty()).then_some(leader_p99_ms),
         }
     }
 }

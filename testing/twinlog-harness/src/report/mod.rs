@@ -54,6 +54,8 @@ pub struct Report {
     pub appends_by_group: BTreeMap<&'static str, LatencySummary>,
     pub send_delay_p99_ms: f64,
     pub max_clock_error_ms: f64,
+    pub steal_percent: Option<f64>,
+    pub load_machines: Vec<LoadMachineReport>,
     pub direct_calls: u64,
     pub scanned_records: u64,
     pub errors: BTreeMap<String, u64>,
@@ -62,6 +64,14 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub floor: Option<ComparisonReport>,
+}
+
+/// The appends and payments of one load machine.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadMachineReport {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub steal_percent: Option<f64>,
 }
 
 /// The figures of one second.
@@ -119,6 +129,13 @@ impl Measurements {
 }
 
 impl Report {
+    /// Returns the share of the measured operations that failed or stayed unknown.
+    pub fn get_miss_percent(&self) -> f64 {
+        let miss_count: u64 = self.operations.values().map(|summary| summary.failed + summary.unknown).sum();
+        let offered_count: u64 = self.operations.values().map(|summary| summary.offered).sum();
+        100.0 * miss_count as f64 / offered_count.max(1) as f64
+    }
+
     pub fn build_report(history: &History, measurements: &Measurements, verdict: CheckResult) -> Self {
         let workload = &history.workload;
         let stalls: Vec<_> = history.faults.iter().map(|record| find_longest_stall(history, record)).collect();
@@ -162,6 +179,12 @@ impl Report {
                 witness_probes,
             }
         };
+        let describe_machine = |(machine, latency): (&u32, &LatencyRecorder)| {
+            let LatencySummary { p50_ms, p99_ms, .. } = latency.build_summary();
+            let mut streams = history.streams.iter().filter(|stream| stream.machine == *machine);
+            LoadMachineReport { p50_ms, p99_ms, steal_percent: streams.find_map(|stream| stream.steal_percent) }
+        };
+        let load_machines: Vec<_> = totals.machines.iter().map(describe_machine).collect();
         Self {
             workload: workload.name.clone(),
             nodes: measurements.node_count,
@@ -192,6 +215,8 @@ impl Report {
             send_delay_p99_ms: totals.send_delay.build_summary().p99_ms,
             max_clock_error_ms: history.streams.iter().map(|stream| stream.clock_error_us).max().unwrap_or(0) as f64
                 / 1e3,
+            steal_percent: load_machines.first().and_then(|machine| machine.steal_percent),
+            load_machines,
             direct_calls: get_operations(StreamRole::Direct).count() as u64,
             scanned_records: scanned_ranges.map(|range| range.offsets.end - range.offsets.start).sum(),
             node_counters,

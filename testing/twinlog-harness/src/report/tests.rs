@@ -10,8 +10,12 @@ fn create_operation(kind: OperationKind, outcome: Outcome, scheduled_ms: u32, se
     Operation { kind, outcome, start_us: u64::from(sent_ms) * 1000, delay_us, duration_us, ..Operation::default() }
 }
 
-/// The demo has a warm-up of 1 s, and a cut from 3 s to 7 s after the start of the load.
 fn build_demo_report(operations: Vec<Operation>) -> Report {
+    build_report_of_streams(vec![Stream { operations, ..Stream::default() }])
+}
+
+/// The demo has a warm-up of 1 s, and a cut from 3 s to 7 s after the start of the load.
+fn build_report_of_streams(streams: Vec<Stream>) -> Report {
     let workload = Workload::parse_toml(include_str!("../../../../workloads/demo.toml")).unwrap();
     let fault = workload.faults[0].resolve_targets(4, 0).unwrap();
     let (span_us, restored_us) = (3_000_000..7_000_000, Some(7_500_000));
@@ -19,7 +23,7 @@ fn build_demo_report(operations: Vec<Operation>) -> Report {
         workload,
         settings: ClusterSettings::default(),
         faults: vec![FaultRecord { fault, span_us, effective_us: Vec::new(), copy_us: None, restored_us }],
-        streams: vec![Stream { operations, ..Stream::default() }],
+        streams,
         groups: Vec::new(),
     };
     Report::build_report(&history, &Measurements::default(), CheckResult::default())
@@ -81,4 +85,18 @@ fn stall_covers_writes_in_flight_at_the_fault_and_splits_the_phases() {
     assert_eq!((report.faults[0].max_stall_ms, report.faults[0].two_copy_restore_ms), (300.0, Some(500.0)));
     assert_eq!(PHASE_NAMES.map(|name| report.phases[name].max_ms), [900.0, 800.0, 4.0, 190.0]);
     assert_eq!(report.single_copy_acks, 3);
+}
+
+#[test]
+fn slow_load_machine_is_reported_apart_from_the_time_at_the_leader() {
+    let create_stream = |(machine, end_ms, leader_time_us, steal_percent)| {
+        let append = create_operation(OperationKind::Append, Outcome::Succeeded, 2000, 2000, end_ms);
+        let operations = vec![Operation { leader_time_us, ..append }];
+        Stream { machine, operations, steal_percent: Some(steal_percent), ..Stream::default() }
+    };
+    let report = build_report_of_streams([(0, 2003, 1500, 0.5), (1, 2300, 2000, 48.0)].map(create_stream).into());
+    let machines: Vec<_> = report.load_machines.iter().map(|machine| (machine.p99_ms, machine.steal_percent)).collect();
+    assert_eq!((machines, report.steal_percent), (vec![(3.0, Some(0.5)), (300.0, Some(48.0))], Some(0.5)));
+    assert_eq!(report.operations["append"].leader_p99_ms, Some(2.0));
+    assert_eq!(report.phases["healthy"].leader_p99_ms, Some(2.0));
 }

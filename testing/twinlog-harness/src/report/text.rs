@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{LatencySummary, Report};
+use super::{LatencySummary, LoadMachineReport, Report};
 
 impl LatencySummary {
     /// The column names of this type's `Display` output.
@@ -12,7 +12,7 @@ impl LatencySummary {
 
 impl fmt::Display for LatencySummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { offered, succeeded, failed, unknown, conflicts, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        let Self { offered, succeeded, failed, unknown, conflicts, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
         write!(formatter, "{offered:>10} {succeeded:>10} {failed:>8} {unknown:>8} {conflicts:>9} ")?;
         write!(formatter, "{p50_ms:>9.2} {p99_ms:>9.2} {p999_ms:>9.2} {max_ms:>9.2}")
     }
@@ -72,6 +72,15 @@ impl fmt::Display for Report {
             format_figure(self.disk_reads_per_operation, "file reads"),
             format_figure(self.written_bytes_per_write, "B written"),
         )?;
+        for (name, summary) in &self.operations {
+            write!(formatter, "{name} p99 at the leader {}, ", format_figure(summary.leader_p99_ms, "ms"))?;
+        }
+        writeln!(formatter, "CPU steal {}", format_figure(self.steal_percent, "%"))?;
+        for (index, machine) in self.load_machines.iter().enumerate().filter(|_| self.load_machines.len() > 1) {
+            let LoadMachineReport { p50_ms, p99_ms, steal_percent } = machine;
+            let steal = format_figure(*steal_percent, "%");
+            writeln!(formatter, "load machine {index}: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, CPU steal {steal}")?;
+        }
         self.verdict.fmt(formatter)
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Totals {
     /// The latency of appends to the busiest group, and to all others.
     pub group_classes: [LatencyRecorder; 2],
     pub seconds: Vec<SecondTotals>,
+    /// The latency of appends, by the index of their load machine.
+    pub machines: BTreeMap<u32, LatencyRecorder>,
     /// The time from the scheduled time to the send.
     pub send_delay: LatencyRecorder,
     /// Includes the warm-up.
@@ -146,6 +148,7 @@ impl Totals {
             |time_us| measured_us.contains(&time_us).then(|| ((time_us - measured_us.start) / 1_000_000) as usize);
         let seconds = vec![SecondTotals::default(); workload.duration_s.ceil() as usize];
         let mut totals = Self { seconds, error_counts: stream.error_counts.clone(), ..Self::default() };
+        let machine_latency = totals.machines.entry(stream.machine).or_default();
         for operation in &stream.operations {
             let Some(sample) = create_sample(history, operation) else { continue };
             let is_single_copy = sample.outcome == Outcome::SucceededSingleCopy;
@@ -159,6 +162,7 @@ impl Totals {
             let Some(second) = find_second(sample.scheduled_us) else { continue };
             totals.seconds[second].missed += u64::from(sample.outcome.is_miss());
             totals.kinds[sample.kind_index].record_latency(sample.outcome, sample.latency_us);
+            totals.kinds[sample.kind_index].record_leader_time(operation.leader_time_us);
             if operation.kind != OperationKind::TransferAppend {
                 totals.send_delay.record_latency(sample.outcome, operation.delay_us.into());
             }
@@ -167,8 +171,11 @@ impl Totals {
                 let phases = phase_intervals.iter().filter(|(_, interval)| interval.contains(&sample.scheduled_us));
                 let phase_index = phases.map(|(index, _)| *index).max().unwrap_or(0);
                 totals.phases[phase_index].record_latency(sample.outcome, sample.latency_us);
+                totals.phases[phase_index].record_leader_time(operation.leader_time_us);
+                machine_latency.record_latency(sample.outcome, sample.latency_us);
                 let class_index = usize::from(Some(operation.group) != busiest_group);
                 totals.group_classes[class_index].record_latency(sample.outcome, sample.latency_us);
+                totals.group_classes[class_index].record_leader_time(operation.leader_time_us);
             }
         }
         totals
@@ -187,6 +194,9 @@ impl Totals {
             second.missed += other_second.missed;
             second.acknowledged_writes += other_second.acknowledged_writes;
             second.append_latency.merge_from(&other_second.append_latency);
+        }
+        for (machine, latency) in other.machines {
+            self.machines.entry(machine).or_default().merge_from(&latency);
         }
         self.single_copy_acks += other.single_copy_acks;
         for (code, count) in other.error_counts {

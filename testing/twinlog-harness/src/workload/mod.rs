@@ -70,6 +70,8 @@ pub struct Load {
     /// Operations per second over all clients.
     pub rate: f64,
     pub clients: u32,
+    #[serde(default)]
+    pub client: ClientKind,
     pub key_count: u32,
     #[serde(default)]
     pub zipf_exponent: f64,
@@ -102,6 +104,17 @@ pub struct Load {
     pub mix: Mix,
     #[serde(default, rename = "step")]
     pub steps: Vec<RateStep>,
+}
+
+/// How the clients call the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientKind {
+    /// The Rust client, which routes and batches
+    #[default]
+    Library,
+    /// Unary calls to any node with the documented retry loop, as a generated client makes them
+    Unary,
 }
 
 /// The share of each kind of operation.
@@ -138,6 +151,9 @@ pub struct WorkloadArguments {
     /// The number of clients, instead of load.clients
     #[arg(long, value_name = "N")]
     clients: Option<u32>,
+    /// How the clients call the cluster, instead of load.client
+    #[arg(long, value_name = "KIND")]
+    client: Option<ClientKind>,
 }
 
 impl WorkloadArguments {
@@ -149,6 +165,7 @@ impl WorkloadArguments {
         workload.load.steps.retain(|step| step.at_s <= workload.duration_s);
         workload.faults.retain(|spec| spec.at_s <= Some(workload.duration_s));
         workload.load.clients = self.clients.unwrap_or(workload.load.clients);
+        workload.load.client = self.client.unwrap_or(workload.load.client);
         workload.validate_values().context("the workload is invalid with --rate, --duration-s or --clients")?;
         Ok(workload)
     }
