@@ -26,6 +26,10 @@ both copies of 5 million records, checking) took 11.5 to 13.3 s on 32 cores.
 
 ## porcupine-rs as the second opinion
 
+Removed in 0.3.0; commit `05a98b1` has it. It ran only on histories that had passed, never on payments, and never rejected
+one. `twinlog-audit` is the independent check. In 0.2.0 the random schedules 800 to 1199 passed both checkers, with 5.4 million
+verified records, 500 accepted unavailable groups and 3,515 accepted lost single-copy records.
+
 Its model rebuilds the log and shares no logic with the first checker.
 
 - Concurrent reads of one state commute. If the search applies an append too early, it tries every subset of them before

@@ -58,7 +58,7 @@ impl RandomSchedule {
             groups: rng.random_range(6..=32),
             witness_delay_ms: [0.0, 1.0, 10.0][rng.random_range(0..3)],
         };
-        let load = Load {
+        let mut load = Load {
             rate: rng.random_range(500..3000).into(),
             clients: rng.random_range(1..=3),
             client: ClientKind::Library,
@@ -92,11 +92,17 @@ impl RandomSchedule {
         }
         let mut generator = FaultGenerator { node_count: cluster.nodes, rollback_rack: rng.random_range(0..2), rng };
         let faults = generator.draw_faults();
+        if generator.rng.random_bool(0.5) {
+            (load.mix.append, load.mix.payment, load.repeat_share) = (0.15, 0.35, 0.1);
+        }
+        if generator.rng.random_bool(0.25) {
+            load.client = ClientKind::Unary;
+        }
         let name = format!("random-{seed}");
         Self { workload: Workload { name, seed, warmup_s: 0.5, duration_s: DURATION_S, cluster, load, faults }, setup }
     }
 
-    /// Runs the schedule in `directory` with both checkers. Unless it passes, `directory` keeps the workload, the
+    /// Runs the schedule in `directory` and checks it. Unless it passes, `directory` keeps the workload, the
     /// history, the report and the cluster's logs and data.
     pub async fn run_schedule(&self, program: PathBuf, directory: &Path) -> Result<CheckResult> {
         fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -104,7 +110,7 @@ impl RandomSchedule {
         fs::write(directory.join("workload.toml"), workload_text)?;
         let cluster_options =
             ClusterOptions { program, shape: self.workload.cluster.clone(), setup: self.setup.clone(), sites: None };
-        let options = BenchOptions { uses_porcupine: true, ..BenchOptions::default() };
+        let options = BenchOptions::default();
         let outcome =
             run_on_new_cluster(&self.workload, Some(&directory.join("cluster")), &cluster_options, options).await?;
         if outcome.report.verdict.violation_count == 0 {

@@ -35,9 +35,6 @@ pub struct Arguments {
     /// Write the history, for `twinlog check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// Also check linearizability with porcupine-rs, which suits up to some thousand operations per group
-    #[arg(long)]
-    porcupine: bool,
     /// Send calls straight to both replicas at all times, not only during the workload's faults
     #[arg(long)]
     always_direct: bool,
@@ -102,7 +99,6 @@ fn describe_write_error(path: &Path) -> String {
 async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Result<BenchOutcome> {
     let options = BenchOptions {
         shows_progress: !arguments.quiet,
-        uses_porcupine: arguments.porcupine,
         is_always_direct: arguments.always_direct,
         placement: arguments.placement.clone(),
     };

@@ -4,8 +4,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use twinlog_harness::bench::run_checkers;
-use twinlog_harness::checker::CheckResult;
+use twinlog_harness::checker::{CheckResult, check_history};
 use twinlog_harness::history::History;
 
 use crate::arguments::OutputArguments;
@@ -16,15 +15,12 @@ pub struct Arguments {
     /// The history file
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
-    /// Also check linearizability with porcupine-rs, which suits up to some thousand operations per group
-    #[arg(long)]
-    porcupine: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let verdict = run_checkers(&History::read_file(&arguments.history)?, arguments.porcupine);
+    let verdict = check_history(&History::read_file(&arguments.history)?);
     print_checked_result(&verdict, &verdict, arguments.output)
 }
 

@@ -84,7 +84,7 @@ impl TestCluster {
         workload: &Workload,
         script: impl AsyncFnOnce(&FaultDriver<'_>) -> Result<()>,
     ) -> BenchOutcome {
-        let options = BenchOptions { uses_porcupine: true, is_always_direct: true, ..BenchOptions::default() };
+        let options = BenchOptions { is_always_direct: true, ..BenchOptions::default() };
         let run_after_first_commits = async |driver: &FaultDriver<'_>| {
             self.wait_for_commits().await?;
             script(driver).await

@@ -100,10 +100,7 @@ fn bench_writes_every_report_key_and_a_history_that_check_judges() {
     let html = fs::read_to_string(path.join("r.html")).unwrap();
     assert!(html.contains("small &lt;cut&gt;") && html.matches("<svg").count() == 5);
 
-    assert_eq!(
-        run_json_command(path, "check --history history --porcupine")["verified_records"],
-        report["verified_records"]
-    );
+    assert_eq!(run_json_command(path, "check --history history")["verified_records"], report["verified_records"]);
     let mut history = History::read_file(&path.join("history")).unwrap();
     history.groups[0].records.remove(0);
     history.write_file(&path.join("history")).unwrap();

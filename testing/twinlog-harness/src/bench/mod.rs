@@ -8,7 +8,7 @@ mod recovery;
 mod run;
 mod schedule;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 use twinlog_client::{Client, ClientConfig};
@@ -21,7 +21,6 @@ pub(crate) use self::collector::read_cursor;
 pub use self::schedule::FaultDriver;
 use self::{collector::Collector, run::Run};
 use crate::{
-    checker::{CheckResult, check_history, check_with_porcupine},
     fleet::LoadPlacement,
     history::History,
     local::{ClusterFile, ClusterOptions, LocalCluster, Ownership, create_control_network, create_temporary_directory},
@@ -31,8 +30,6 @@ use crate::{
 
 /// The time that the nodes get to answer the sample at the end of the load.
 const LAST_SAMPLE_DELAY_S: f64 = 0.1;
-/// How long porcupine-rs may search in one group. Its memory grows for as long as it searches.
-pub const PORCUPINE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The cluster that a run uses.
 pub struct Target<'a> {
@@ -52,8 +49,6 @@ pub struct Target<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct BenchOptions {
     pub shows_progress: bool,
-    /// Also checks linearizability with porcupine-rs.
-    pub uses_porcupine: bool,
     /// Sends direct calls to both replicas at all times, for faults that the workload does not list.
     pub is_always_direct: bool,
     pub placement: LoadPlacement,
@@ -148,16 +143,4 @@ pub async fn run_script(
     };
     let streams = run.offer_load(run_script).await?;
     run.finish_run(streams).await
-}
-
-/// Runs the checker, and then porcupine-rs if `uses_porcupine` is set and the history has passed so far.
-pub fn run_checkers(history: &History, uses_porcupine: bool) -> CheckResult {
-    let verdict = check_history(history);
-    // On a history that is known to be wrong, the search can take exponential time and adds nothing.
-    // Its model has no payments.
-    if uses_porcupine && verdict.violation_count == 0 && history.workload.load.mix.payment == 0.0 {
-        verdict.merge_with(check_with_porcupine(history, PORCUPINE_TIMEOUT))
-    } else {
-        verdict
-    }
 }

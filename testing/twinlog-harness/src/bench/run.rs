@@ -20,11 +20,10 @@ use super::{
     monitor::{Monitor, Samples},
     progress::ProgressDisplay,
     recovery::{Snapshot, wait_for_recovery, watch_recovery},
-    run_checkers,
     schedule::plan_faults,
 };
 use crate::{
-    checker::ViolationKind,
+    checker::{ViolationKind, check_history},
     fleet::Fleet,
     history::{ClusterSettings, FaultRecord, GroupLog, History, Stream, UnpairedGroup},
     load::{GroupCursor, LoadContext, LoadPlan, preload_accounts, run_followers, run_load, run_on_own_thread},
@@ -45,7 +44,6 @@ pub(super) struct Run<'a> {
     pub context: Arc<LoadContext>,
     pub planned_faults: Vec<FaultRecord>,
     target: &'a Target<'a>,
-    options: BenchOptions,
     display: ProgressDisplay,
     evicted_directories: Vec<PathBuf>,
     driver: FaultDriver<'a>,
@@ -118,7 +116,6 @@ impl<'a> Run<'a> {
             target,
             display,
             evicted_directories,
-            options,
             driver: FaultDriver::new(target.cluster, context.clock),
             collector,
             fleet,
@@ -188,9 +185,7 @@ impl<'a> Run<'a> {
         };
         let history =
             History { workload: workload.clone(), settings, faults: self.driver.get_records(), streams, groups };
-        let uses_porcupine = self.options.uses_porcupine;
-        let check_history = move || (run_checkers(&history, uses_porcupine), history);
-        let (mut verdict, history) = tokio::task::spawn_blocking(check_history).await?;
+        let (mut verdict, history) = tokio::task::spawn_blocking(move || (check_history(&history), history)).await?;
         for description in target.cluster.map(LocalCluster::take_unexpected_exits).unwrap_or_default() {
             verdict.add_violation(ViolationKind::ProcessExited, None, description);
         }

@@ -1,14 +1,13 @@
 //! Checks a history against the promises.
 //!
 //! The final log of a group gives the order of its operations, so each check takes linear time, and groups
-//! are checked in parallel. [`check_with_porcupine`] searches for an order independently.
+//! are checked in parallel.
 
 mod fault_rules;
 mod group;
 #[cfg(test)]
 mod payment_tests;
 mod payments;
-mod porcupine;
 mod real_time;
 #[cfg(test)]
 mod tests;
@@ -20,7 +19,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::ErrorCode;
 
-pub use self::{fault_rules::accepts_unavailability, porcupine::check_with_porcupine};
+pub use self::fault_rules::accepts_unavailability;
 use crate::{
     history::{History, Operation, Outcome, Stream, StreamRole},
     records::RecordId,
@@ -63,8 +62,6 @@ pub enum ViolationKind {
     CopiesDiffer,
     /// The group was not paired again after the faults.
     NotRestored,
-    /// porcupine-rs found no linearization, or did not finish.
-    NotLinearizable,
     /// A process exited although no fault ended it.
     ProcessExited,
     /// The history itself is inconsistent, or no operation succeeded.
@@ -98,8 +95,6 @@ pub struct CheckResult {
     pub accepted_lost_records: u64,
     /// Groups that stay unavailable because the schedule destroyed the storage that they need.
     pub accepted_unavailable_groups: u64,
-    /// Groups for which porcupine-rs found a linearization.
-    pub porcupine_groups: u64,
 }
 
 /// An operation with its position in the history.
@@ -189,7 +184,6 @@ impl CheckResult {
         self.unverified_records += other.unverified_records;
         self.accepted_lost_records += other.accepted_lost_records;
         self.accepted_unavailable_groups += other.accepted_unavailable_groups;
-        self.porcupine_groups += other.porcupine_groups;
         self
     }
 }
@@ -203,7 +197,6 @@ impl fmt::Display for CheckResult {
         )?;
         let optional_counts = [
             (self.verified_repeats, "repeats of a payment were verified"),
-            (self.porcupine_groups, "groups also checked by porcupine-rs"),
             (self.unverified_records, "records could not be read again"),
             (self.accepted_lost_records, "single-copy records were lost with a rolled-back disk"),
             (self.accepted_unavailable_groups, "groups are unavailable because their storage was destroyed"),

@@ -1,6 +1,6 @@
 //! Each test builds a correct history of one group, breaks it in one way, and expects the matching violation.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{ViolationKind::*, *};
 use crate::{
@@ -132,15 +132,6 @@ impl TestHistory {
         assert_eq!(kinds, expected_kinds.iter().copied().collect(), "{verdict}");
         verdict
     }
-
-    /// Expects both checkers to reject the history, or both to accept it if `expected_kinds` is empty.
-    #[track_caller]
-    fn assert_both_checkers(&self, expected_kinds: &[ViolationKind]) -> CheckResult {
-        let verdict = check_with_porcupine(&self.history, Duration::from_secs(600));
-        assert_eq!(verdict.porcupine_groups, u64::from(expected_kinds.is_empty()), "{verdict}");
-        assert_eq!(verdict.violation_count, u64::from(!expected_kinds.is_empty()), "{verdict}");
-        self.assert_violations(expected_kinds)
-    }
 }
 
 #[test]
@@ -155,7 +146,7 @@ fn correct_history_is_accepted_and_counted() {
     test.add_append(KEY).outcome = Outcome::Unknown;
     test.get_log().records.pop();
     test.add_subscriber(&[0..2, 2..6]);
-    let verdict = test.assert_both_checkers(&[]);
+    let verdict = test.assert_violations(&[]);
     assert_eq!((verdict.verified_records, verdict.verified_reads), (5, 4));
 }
 
@@ -163,7 +154,7 @@ fn correct_history_is_accepted_and_counted() {
 fn lost_write_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.get_log().records.pop();
-    test.assert_both_checkers(&[LostWrite]);
+    test.assert_violations(&[LostWrite]);
 }
 
 #[test]
@@ -172,7 +163,7 @@ fn duplicated_write_is_rejected() {
         let mut test = TestHistory::with_three_appends();
         test.get_operation(2).outcome = outcome;
         test.get_log().records.extend_from_within(2..);
-        test.assert_both_checkers(&[DuplicatedWrite]);
+        test.assert_violations(&[DuplicatedWrite]);
     }
 }
 
@@ -181,18 +172,18 @@ fn reordered_writes_are_rejected_unless_they_overlap() {
     let mut test = TestHistory::with_three_appends();
     test.get_log().records.swap(1, 2);
     (test.get_operation(1).offset, test.get_operation(2).offset) = (2, 1);
-    test.assert_both_checkers(&[RealTimeOrder]);
+    test.assert_violations(&[RealTimeOrder]);
     test.get_operation(1).duration_us = 1200;
-    test.assert_both_checkers(&[]);
+    test.assert_violations(&[]);
 }
 
 #[test]
 fn stale_get_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.add_get(2).offset = 2;
-    test.assert_both_checkers(&[RealTimeOrder]);
+    test.assert_violations(&[RealTimeOrder]);
     test.get_operation(3).offset = 3;
-    test.assert_both_checkers(&[WrongRead]);
+    test.assert_violations(&[WrongRead]);
 }
 
 #[test]
@@ -201,7 +192,7 @@ fn read_that_goes_back_before_an_earlier_read_is_rejected() {
     test.get_operation(2).outcome = Outcome::Unknown;
     test.add_get(3);
     test.add_get(2).offset = 2;
-    test.assert_both_checkers(&[RealTimeOrder]);
+    test.assert_violations(&[RealTimeOrder]);
 }
 
 #[test]
@@ -209,7 +200,7 @@ fn read_of_a_write_that_starts_later_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.get_operation(2).outcome = Outcome::Unknown;
     test.add_get(3).start_us = 2400;
-    test.assert_both_checkers(&[RealTimeOrder]);
+    test.assert_violations(&[RealTimeOrder]);
 }
 
 #[test]
@@ -219,23 +210,23 @@ fn read_of_an_uncommitted_record_is_rejected() {
     let range = test.get_range(0..3);
     test.add_operation(OperationKind::Read, 0, Some(range));
     test.get_log().records.pop();
-    test.assert_both_checkers(&[WrongRead]);
+    test.assert_violations(&[WrongRead]);
     test.add_append(KEY).start_us = 3000;
-    test.assert_both_checkers(&[WrongRead]);
+    test.assert_violations(&[WrongRead]);
 }
 
 #[test]
 fn refused_write_in_the_log_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.get_operation(1).outcome = Outcome::NotApplied;
-    test.assert_both_checkers(&[RefusedWriteApplied]);
+    test.assert_violations(&[RefusedWriteApplied]);
 }
 
 #[test]
 fn damaged_record_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.get_log().records[1].is_intact = false;
-    test.assert_both_checkers(&[DamagedRecord]);
+    test.assert_violations(&[DamagedRecord]);
 }
 
 #[test]
@@ -244,23 +235,23 @@ fn half_of_an_atomic_append_is_rejected() {
     test.add_transfer(3);
     test.get_operation(3).outcome = Outcome::Unknown;
     test.get_log().records.pop();
-    test.assert_both_checkers(&[DamagedRecord]);
+    test.assert_violations(&[DamagedRecord]);
 }
 
 #[test]
 fn append_with_a_failed_condition_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.add_transfer(2);
-    test.assert_both_checkers(&[WrongCondition]);
+    test.assert_violations(&[WrongCondition]);
 }
 
 #[test]
 fn conflict_without_an_earlier_change_is_rejected() {
     let mut test = TestHistory::with_three_appends();
     test.add_conflict(3);
-    test.assert_both_checkers(&[WrongCondition]);
+    test.assert_violations(&[WrongCondition]);
     test.add_append(KEY);
-    test.assert_both_checkers(&[RealTimeOrder]);
+    test.assert_violations(&[RealTimeOrder]);
 }
 
 #[test]
@@ -419,17 +410,6 @@ fn clock_error_hides_a_stale_read_only_between_machines_and_within_its_bound() {
 #[test]
 fn history_without_a_success_is_rejected() {
     TestHistory::new().assert_violations(&[InvalidHistory]);
-}
-
-#[test]
-fn porcupine_timeout_is_a_violation() {
-    let mut test = TestHistory::with_three_appends();
-    // Concurrent reads and a lost write make the search try every subset of the reads.
-    (0..40).for_each(|_| test.add_get(3).duration_us = 1_000_000);
-    test.add_append(KEY).duration_us = 1_000_000;
-    test.get_log().records.pop();
-    let verdict = check_with_porcupine(&test.history, Duration::from_millis(50));
-    assert!(verdict.violations[0].message.contains("timeout"), "{verdict}");
 }
 
 #[test]
