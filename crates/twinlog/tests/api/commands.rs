@@ -58,7 +58,10 @@ async fn export_and_import_preserve_binary_records_over_many_pages() {
     shell.assert_fails("export --group 0 --output archive.jsonl", "pass --force");
     shell.assert_fails("export --group 0 --from 99999 --output failed.jsonl", "OFFSET_OUT_OF_RANGE");
     assert_eq!(fs::read_dir(&shell.directory).unwrap().count(), 1);
-    assert_eq!(shell.get_json("append --group 1 --records-file archive.jsonl")["record_count"], 20_002);
+    assert_eq!(
+        shell.get_json("append --group 1 --allow-other-groups --records-file archive.jsonl")["record_count"],
+        20_002
+    );
     let client = shell.cluster.connect_client().await;
     let get_contents =
         |record: Record| (record.offset, record.key, record.value, record.tombstone, record.expires, record.headers);

@@ -5,6 +5,7 @@ mod clocks;
 mod commands;
 mod damage;
 mod exports;
+mod imported_appends;
 mod imports;
 mod ledger;
 mod request_limits;

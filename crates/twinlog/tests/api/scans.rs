@@ -152,7 +152,7 @@ async fn export_of_a_trimmed_group_holds_every_live_key_and_an_import_reproduces
     }
     shell.get_text("trim --group 0 --before 5");
     assert_eq!(shell.get_json("export --group 0 --output archive.jsonl")["record_count"], 1);
-    shell.get_text("append --group 1 --records-file archive.jsonl");
+    shell.get_text("append --group 1 --allow-other-groups --records-file archive.jsonl");
     assert_eq!(shell.get_text("read --group 1"), "0\talice\t100\n");
 
     shell.get_text("append --group 0 --key bob 5");
@@ -177,7 +177,10 @@ async fn scan_command_prints_every_group_and_its_output_can_be_imported() {
                          2\t0\ta/2\tz\ngroup 2: 1 keys, generation 1, end offset 2\n\
                          group 3: 0 keys, generation 1, end offset 0\n";
     assert_eq!(shell.get_text("scan --prefix a/"), expected_text);
-    shell.get_bytes("append --group 3 --records-file -", &shell.get_bytes("scan --group 0 --json", b""));
+    shell.get_bytes(
+        "append --group 3 --allow-other-groups --records-file -",
+        &shell.get_bytes("scan --group 0 --json", b""),
+    );
     assert_eq!(shell.get_text("read --group 3"), "0\ta/1\tx\n1\tb/1\ty\n");
     shell.assert_fails("scan --group 4", "group 4 does not exist");
     assert_failure(&shell.run_with_closed_stdout("scan"), "the output is incomplete");

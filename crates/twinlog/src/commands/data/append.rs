@@ -12,7 +12,7 @@ use serde_json::json;
 use twinlog_client::limits::MAX_VALUE_BYTES;
 use twinlog_client::{AppendReply, AppendRequest, Condition, Header, NewRecord};
 
-use super::import::Resumption;
+use super::import::{InputOptions, InputReader, Resumption};
 use super::record_format::create_json_reply;
 use super::{CommonArguments, convert_to_bytes, import};
 use crate::output::{print_json, print_line};
@@ -54,6 +54,12 @@ pub struct Arguments {
     /// With --records-file, append every line, although an interrupted run has appended some
     #[arg(long)]
     restart: bool,
+    /// With --records-file, also append the lines whose `group` differs from --group
+    #[arg(long)]
+    allow_other_groups: bool,
+    /// With --records-file, ignore `last_in_append`, and so accept an input that has only a part of an append
+    #[arg(long)]
+    allow_partial_appends: bool,
     /// Refuse unless the key's latest record has this offset
     #[arg(long, requires = "key", value_name = "OFFSET", conflicts_with = "if_absent")]
     if_version: Option<u64>,
@@ -148,11 +154,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(path) = &arguments.records_file {
         let input = open_input(path)?;
         let resumption = arguments.select_resumption(&input)?;
+        let options = InputOptions {
+            required_group: arguments.group.filter(|_| !arguments.allow_other_groups),
+            allow_partial_appends: arguments.allow_partial_appends,
+        };
+        let input = InputReader::new(input, options);
         return arguments
             .common
             .run_with_client(async |client| import::append_records(client, input, request, resumption, is_json).await);
     }
     ensure!(!arguments.resume && !arguments.restart, "--resume and --restart require --records-file");
+    ensure!(
+        !arguments.allow_other_groups && !arguments.allow_partial_appends,
+        "--allow-other-groups and --allow-partial-appends require --records-file"
+    );
     request.records.push(arguments.create_record(key)?);
     arguments.common.run_with_client(async |client| {
         let reply = client.append(request).await?;

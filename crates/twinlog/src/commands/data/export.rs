@@ -107,6 +107,10 @@ async fn write_trimmed_keys(
             range.group
         );
         page.records.retain(|record| record.offset < page.start_offset);
+        for record in &mut page.records {
+            // The rest of its append may be trimmed, so an import must not wait for it.
+            record.last_in_append = true;
+        }
         if let Some(count) = &mut range.count {
             page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
             *count -= page.records.len() as u64;

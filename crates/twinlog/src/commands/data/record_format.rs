@@ -11,26 +11,56 @@ use serde::de::IgnoredAny;
 use twinlog_client::{NewRecord, Record, ReplyHeader};
 use twinlog_proto::v1::Header;
 
-/// What [`write_json_record`] writes. The fields that a group assigns are accepted and ignored.
+/// The fields of [`write_json_record`] and of [`ScanSummary`]. Tools with a fixed schema write absent ones as `null`.
 #[derive(Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(dead_code, reason = "the ignored fields must be declared")]
-struct JsonRecord {
-    group: IgnoredAny,
+struct JsonLine {
+    group: Option<u32>,
     generation: IgnoredAny,
-    offset: IgnoredAny,
+    offset: Option<u64>,
     key: Option<String>,
     key_base64: Option<String>,
     value: Option<String>,
     value_base64: Option<String>,
-    tombstone: bool,
-    expires: bool,
-    headers: Vec<JsonHeader>,
-    timestamp: IgnoredAny,
+    tombstone: Option<JsonFlag>,
+    expires: Option<JsonFlag>,
+    headers: Option<Vec<JsonHeader>>,
+    timestamp: Option<IgnoredAny>,
     writer: IgnoredAny,
     delta: IgnoredAny,
     previous_offset: IgnoredAny,
-    last_in_append: IgnoredAny,
+    last_in_append: Option<JsonFlag>,
+    end_offset: IgnoredAny,
+    two_copy_offset: IgnoredAny,
+    key_count: Option<IgnoredAny>,
+}
+
+/// A boolean. pandas writes it as 0.0 or 1.0 if its column has a `null`.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct JsonFlag(bool);
+
+impl TryFrom<serde_json::Value> for JsonFlag {
+    type Error = String;
+
+    fn try_from(value: serde_json::Value) -> Result<Self, String> {
+        match (value.as_bool(), value.as_f64()) {
+            (Some(true), _) | (_, Some(1.0)) => Ok(Self(true)),
+            (Some(false), _) | (_, Some(0.0)) => Ok(Self(false)),
+            _ => Err(format!("invalid value {value}, expected true or false")),
+        }
+    }
+}
+
+/// A record, and what its line says about its origin.
+#[derive(Debug)]
+pub struct RecordLine {
+    pub record: NewRecord,
+    pub group: Option<u32>,
+    pub offset: Option<u64>,
+    pub has_timestamp: bool,
+    pub last_in_append: Option<bool>,
 }
 
 #[derive(serde::Deserialize)]
@@ -42,8 +72,7 @@ struct JsonHeader {
 }
 
 /// The line that follows the records of a group in the output of `scan`.
-#[derive(serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(serde::Serialize)]
 pub struct ScanSummary {
     pub group: u32,
     pub generation: u64,
@@ -52,17 +81,33 @@ pub struct ScanSummary {
     pub key_count: u64,
 }
 
-/// Parses one line of an export.
-pub fn parse_json_record(line: &[u8]) -> anyhow::Result<NewRecord> {
-    ensure!(line.starts_with(b"{"), "expected a JSON object in UTF-8");
-    let JsonRecord { key, key_base64, value, value_base64, tombstone, expires, headers, .. } =
-        serde_json::from_slice(line).map_err(describe_json_error)?;
-    ensure!(value.is_some() || value_base64.is_some() || tombstone, "it has none of value, value_base64 and tombstone");
-    let (key, value) = (decode_field("key", key, key_base64)?, decode_field("value", value, value_base64)?);
-    let headers = headers.into_iter().map(|header| {
+/// Parses one line of an export or a scan. Returns `None` for a [`ScanSummary`].
+pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
+    ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
+    let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
+    let tombstone = line.tombstone.is_some_and(|flag| flag.0);
+    if line.value.is_none() && line.value_base64.is_none() && !tombstone {
+        ensure!(line.key_count.is_some(), "it has none of value, value_base64 and tombstone");
+        return Ok(None);
+    }
+    let headers = line.headers.into_iter().flatten().map(|header| {
         Ok(Header { key: header.key, value: decode_field("a header's value", header.value, header.value_base64)? })
     });
-    Ok(NewRecord { key, value, tombstone, expires, headers: headers.collect::<anyhow::Result<_>>()?, add: None })
+    let record = NewRecord {
+        key: decode_field("key", line.key, line.key_base64)?,
+        value: decode_field("value", line.value, line.value_base64)?,
+        tombstone,
+        expires: line.expires.is_some_and(|flag| flag.0),
+        headers: headers.collect::<anyhow::Result<_>>()?,
+        add: None,
+    };
+    Ok(Some(RecordLine {
+        record,
+        group: line.group,
+        offset: line.offset,
+        has_timestamp: line.timestamp.is_some(),
+        last_in_append: line.last_in_append.map(|flag| flag.0),
+    }))
 }
 
 /// The parser has seen one line only, so its line number would mislead.
@@ -218,7 +263,7 @@ mod tests {
             let mut line = Vec::new();
             write_json_line(&mut line, &ReplyHeader::default(), &record).unwrap();
             assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
-            assert_eq!(parse_json_record(&line).unwrap(), expected);
+            assert_eq!(parse_json_line(&line).unwrap().unwrap().record, expected);
         }
     }
 
@@ -228,9 +273,10 @@ mod tests {
             (r#"{"key":"a"}"#, "none of value"),
             (r#"{"value":"a","value_base64":"YQ=="}"#, "both set"),
             (r#"{"value_base64":"?"}"#, "value_base64 is invalid"),
+            (r#"{"key":"a","tombstone":"no"}"#, "expected true or false"),
             (r#"{"vaule":"a"}"#, "unknown field `vaule`"),
         ] {
-            let message = parse_json_record(line.as_bytes()).unwrap_err().to_string();
+            let message = parse_json_line(line.as_bytes()).unwrap_err().to_string();
             assert!(message.contains(expected_message), "{line}: {message}");
         }
     }

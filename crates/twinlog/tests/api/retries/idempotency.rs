@@ -191,7 +191,10 @@ async fn commands_take_keys_and_attributes_and_refuse_other_contents() {
     let records = &shell.get_json("read --group 0")["records"];
     assert_eq!((&records[1]["delta"], &records[1]["previous_offset"]), (&json!(100), &json!(0)));
     assert!(records[2]["timestamp"].as_u64() >= records[0]["timestamp"].as_u64() && records[0]["timestamp"].is_u64());
-    shell.get_bytes("append --group 1 --records-file -", &shell.get_bytes("export --group 0 --from 2", b""));
+    shell.get_bytes(
+        "append --group 1 --allow-other-groups --records-file -",
+        &shell.get_bytes("export --group 0 --from 2", b""),
+    );
     for record in [&records[2], &shell.get_json("get --group 1 note")["records"][0]] {
         assert_eq!(record["headers"], json!([{ "key": "trace", "value": "a=b" }]));
         assert_eq!((&record["expires"], &record["last_in_append"]), (&json!(true), &json!(true)));

@@ -1,146 +1,204 @@
-//! Splits JSON Lines into the batches of appends, and identifies how much of the input has been read.
+//! Splits JSON Lines into batches, each of which holds whole appends.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::mem;
 
-use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, anyhow, ensure};
 use twinlog_client::NewRecord;
 use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADER_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::commands::data::record_format::{ScanSummary, parse_json_record};
+use super::boundaries::{Boundaries, BoundaryDetector};
+use super::lines::{InputPosition, LineReader};
+use crate::commands::data::record_format::{RecordLine, parse_json_line};
 
-/// Holds the largest value even if JSON escapes each of its bytes as `\u0000`.
-const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
-const INPUT_BUFFER_BYTES: usize = 1 << 20;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A batch of this size takes no further append.
+const TARGET_BATCH_BYTES: usize = MAX_APPEND_BYTES / 4;
+const PARTIAL_APPEND_ADVICE: &str = "correct the input, or pass --allow-partial-appends to ignore last_in_append";
 
-/// A prefix of the input.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InputPosition {
-    pub line_count: u64,
-    /// Covers the text of those lines, without the white space around it.
-    checksum: u64,
+/// Which lines an input may have.
+#[derive(Clone, Copy)]
+pub struct InputOptions {
+    /// A line that names another group is refused.
+    pub required_group: Option<u32>,
+    /// Treats each line as an append of its own.
+    pub allow_partial_appends: bool,
 }
 
-/// The records of one append.
+/// Consecutive records of the input, which are appended atomically.
+#[derive(Default)]
 pub struct Batch {
     pub records: Vec<NewRecord>,
     pub end: InputPosition,
+    byte_count: usize,
+}
+
+impl Batch {
+    fn push_record(&mut self, record: NewRecord) {
+        self.byte_count += record.key.len() + record.value.len() + record.get_header_bytes();
+        self.records.push(record);
+    }
+
+    fn is_full(&self) -> bool {
+        self.records.len() >= MAX_APPEND_RECORDS || self.byte_count >= TARGET_BATCH_BYTES
+    }
+}
+
+fn is_within_append_limits(record_count: usize, byte_count: usize) -> bool {
+    record_count <= MAX_APPEND_RECORDS && byte_count <= MAX_APPEND_BYTES
 }
 
 /// Reads an input from its start. Every method blocks.
 pub struct InputReader {
-    input: BufReader<File>,
-    line: Vec<u8>,
-    /// True if `line` has been read, and is not part of the position yet.
-    is_line_peeked: bool,
-    line_count: u64,
-    hasher: Xxh3,
+    lines: LineReader,
+    options: InputOptions,
+    detector: BoundaryDetector,
+    /// The append whose last line has not been read.
+    open_append: Batch,
+    open_append_line_number: u64,
+    /// The whole appends that are in no batch yet.
+    closed_appends: VecDeque<Batch>,
 }
 
 impl InputReader {
-    pub fn new(input: File) -> Self {
-        let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, input);
-        Self { input, line: Vec::new(), is_line_peeked: false, line_count: 0, hasher: Xxh3::new() }
+    pub fn new(input: File, options: InputOptions) -> Self {
+        Self {
+            lines: LineReader::new(input),
+            options,
+            detector: BoundaryDetector::default(),
+            open_append: Batch::default(),
+            open_append_line_number: 0,
+            closed_appends: VecDeque::new(),
+        }
     }
 
     /// Returns the hash of the next line that is not blank, without consuming it, or `None` at the end of the input.
     pub fn hash_next_line(&mut self) -> anyhow::Result<Option<u64>> {
-        while self.peek_line()? {
-            let text = trim_line(&self.line);
+        while let Some(text) = self.lines.peek_line()? {
             if !text.is_empty() {
                 return Ok(Some(xxh3_64(text)));
             }
-            self.consume_line();
+            self.lines.consume_line();
         }
         Ok(None)
     }
 
     /// Returns the next batch, or `None` at the end of the input.
     pub fn read_batch(&mut self) -> anyhow::Result<Option<Batch>> {
-        let (mut records, mut batch_bytes) = (Vec::new(), 0);
-        while records.len() < MAX_APPEND_RECORDS && batch_bytes < MAX_APPEND_BYTES / 4 && self.peek_line()? {
-            if let Some(record) = self.consume_record()? {
-                batch_bytes += record.key.len() + record.value.len() + record.get_header_bytes();
-                records.push(record);
-            }
-            // A slow pipe must not delay the records that it has delivered.
-            if self.input.buffer().is_empty() && !records.is_empty() {
+        let mut batch = Batch::default();
+        while !batch.is_full() {
+            if let Some(mut append) = self.closed_appends.pop_front() {
+                let byte_count = batch.byte_count + append.byte_count;
+                if !is_within_append_limits(batch.records.len() + append.records.len(), byte_count) {
+                    self.closed_appends.push_front(append);
+                    break;
+                }
+                batch.records.append(&mut append.records);
+                (batch.end, batch.byte_count) = (append.end, byte_count);
+            } else if self.lines.is_buffer_empty() && !batch.records.is_empty() {
+                // A slow pipe must not delay the appends that it has delivered.
+                break;
+            } else if self.lines.peek_line()?.is_some() {
+                self.assemble_line()?;
+            } else {
+                ensure!(
+                    self.open_append.records.is_empty(),
+                    "the input ends inside the append that starts at line {}: {PARTIAL_APPEND_ADVICE}",
+                    self.open_append_line_number
+                );
                 break;
             }
         }
-        Ok((!records.is_empty()).then(|| Batch { records, end: self.get_position() }))
+        Ok((!batch.records.is_empty()).then_some(batch))
     }
 
     /// Skips the lines up to `end`, which an earlier run has read. Returns false if they differ.
     pub fn skip_lines(&mut self, end: InputPosition) -> anyhow::Result<bool> {
-        while self.line_count < end.line_count && self.peek_line()? {
-            self.consume_line();
-        }
-        Ok(end.line_count == 0 || self.get_position() == end)
+        Ok(self.reread_lines(end, drop)? || end.line_count == 0)
     }
 
     /// Returns the batch with which an earlier run has reached `end`, or `None` if its lines differ.
     pub fn reread_batch(&mut self, end: InputPosition) -> anyhow::Result<Option<Batch>> {
-        let mut records = Vec::new();
-        while self.line_count < end.line_count && self.peek_line()? {
-            records.extend(self.consume_record()?);
+        let mut batch = Batch { end, ..Batch::default() };
+        Ok(self.reread_lines(end, |record| batch.push_record(record))?.then_some(batch))
+    }
+
+    /// Returns whether the lines up to `end` equal those of the earlier run. That run has validated them.
+    fn reread_lines(&mut self, end: InputPosition, mut visit_record: impl FnMut(NewRecord)) -> anyhow::Result<bool> {
+        while self.lines.get_line_count() < end.line_count && self.lines.peek_line()?.is_some() {
+            if let Ok(Some(line)) = parse_json_line(self.lines.consume_line()) {
+                let _accepted_earlier = self.detector.classify_line(&line);
+                visit_record(line.record);
+            }
         }
-        Ok((self.get_position() == end).then_some(Batch { records, end }))
+        Ok(self.lines.get_position() == end)
     }
 
-    fn get_position(&self) -> InputPosition {
-        InputPosition { line_count: self.line_count, checksum: self.hasher.digest() }
-    }
-
-    /// Fills `line` with the next line. Returns false at the end of the input.
-    fn peek_line(&mut self) -> anyhow::Result<bool> {
-        if !self.is_line_peeked {
-            self.line.clear();
-            let mut input = self.input.by_ref().take(MAX_LINE_BYTES as u64 + 1);
-            let size = input.read_until(b'\n', &mut self.line).context("cannot read the records")?;
-            ensure!(size <= MAX_LINE_BYTES, "line {} exceeds the limit of {MAX_LINE_BYTES} bytes", self.line_count + 1);
-            self.is_line_peeked = size > 0;
+    /// Consumes the peeked line, and adds its record to its append.
+    fn assemble_line(&mut self) -> anyhow::Result<()> {
+        let line_number = self.lines.get_line_count() + 1;
+        let text = self.lines.consume_line();
+        if text.is_empty() {
+            return Ok(());
         }
-        Ok(self.is_line_peeked)
+        let line = parse_line(text, self.options).with_context(|| format!("line {line_number} is invalid"))?;
+        let Some(line) = line else {
+            // The closing line of a scan confirms that no record is missing.
+            self.detector = BoundaryDetector::default();
+            self.close_append();
+            return Ok(());
+        };
+        let boundaries = if self.options.allow_partial_appends {
+            Boundaries { starts_append: true, ends_append: true }
+        } else {
+            let result = self.detector.classify_line(&line);
+            result.map_err(|error| anyhow!("before line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}"))?
+        };
+        if boundaries.starts_append {
+            self.close_append();
+        }
+        if self.open_append.records.is_empty() {
+            self.open_append_line_number = line_number;
+        }
+        self.open_append.push_record(line.record);
+        self.open_append.end = self.lines.get_position();
+        ensure!(
+            is_within_append_limits(self.open_append.records.len(), self.open_append.byte_count),
+            "the append that starts at line {} exceeds the limit of {MAX_APPEND_RECORDS} records or \
+             {MAX_APPEND_BYTES} bytes: {PARTIAL_APPEND_ADVICE}",
+            self.open_append_line_number
+        );
+        if boundaries.ends_append {
+            self.close_append();
+        }
+        Ok(())
     }
 
-    fn consume_line(&mut self) {
-        self.is_line_peeked = false;
-        self.line_count += 1;
-        self.hasher.update(trim_line(&self.line));
-        self.hasher.update(b"\n");
+    fn close_append(&mut self) {
+        if !self.open_append.records.is_empty() {
+            self.closed_appends.push_back(mem::take(&mut self.open_append));
+        }
     }
-
-    /// Consumes the peeked line, and returns its record if it has one.
-    fn consume_record(&mut self) -> anyhow::Result<Option<NewRecord>> {
-        self.consume_line();
-        parse_line(trim_line(&self.line)).with_context(|| format!("line {} is invalid", self.line_count))
-    }
-}
-
-fn trim_line(line: &[u8]) -> &[u8] {
-    line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii()
 }
 
 /// Checks the limits here, where the line number is known. The refusal of an append would only name its batch.
-fn parse_line(text: &[u8]) -> anyhow::Result<Option<NewRecord>> {
-    if text.is_empty() {
-        return Ok(None);
+fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<Option<RecordLine>> {
+    let Some(line) = parse_json_line(text)? else { return Ok(None) };
+    if let Some((group, required_group)) = line.group.zip(options.required_group) {
+        ensure!(
+            group == required_group,
+            "its group is {group}, but --group is {required_group}: pass --allow-other-groups to append the records \
+             of another group"
+        );
     }
-    let record = match parse_json_record(text) {
-        Err(_) if serde_json::from_slice::<ScanSummary>(text).is_ok() => return Ok(None),
-        result => result?,
-    };
     let sizes = [
-        ("key", record.key.len(), MAX_KEY_BYTES),
-        ("value", record.value.len(), MAX_VALUE_BYTES),
-        ("header", record.get_header_bytes(), MAX_HEADER_BYTES),
+        ("key", line.record.key.len(), MAX_KEY_BYTES),
+        ("value", line.record.value.len(), MAX_VALUE_BYTES),
+        ("header", line.record.get_header_bytes(), MAX_HEADER_BYTES),
     ];
     for (name, size, limit) in sizes {
         ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");
     }
-    Ok(Some(record))
+    Ok(Some(line))
 }

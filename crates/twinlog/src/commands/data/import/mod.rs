@@ -1,10 +1,10 @@
 //! `twinlog append --records-file`: appends JSON Lines in batches, and continues an interrupted run.
 
 mod appender;
+mod boundaries;
 mod input;
+mod lines;
 mod progress;
-
-use std::fs::File;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -13,7 +13,9 @@ use twinlog_client::{AppendRequest, Client};
 use twinlog_net::listen_for_termination;
 
 use self::appender::{AppendedRecords, BatchAppender, get_log_end};
-use self::input::{Batch, InputPosition, InputReader};
+use self::input::Batch;
+pub use self::input::{InputOptions, InputReader};
+use self::lines::InputPosition;
 use self::progress::{InputIdentity, Progress, ProgressFile, create_progress_directory};
 use crate::output::{print_json, print_line};
 
@@ -52,17 +54,16 @@ impl ImportSummary {
     }
 }
 
-/// Appends the records of `input` with the other fields of `template`, and prints a summary. An error says how many
+/// Appends the records of `reader` with the other fields of `template`, and prints a summary. An error says how many
 /// lines are appended.
 pub async fn append_records(
     client: Client,
-    input: File,
+    mut reader: InputReader,
     template: AppendRequest,
     resumption: Resumption,
     is_json: bool,
 ) -> anyhow::Result<()> {
     let group = template.group.unwrap_or_default();
-    let mut reader = InputReader::new(input);
     let Some(first_line_hash) = reader.hash_next_line()? else {
         ensure!(resumption != Resumption::Required, "--resume: the input is empty");
         return ImportSummary { group, ..ImportSummary::default() }.print(is_json);

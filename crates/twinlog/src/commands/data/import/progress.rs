@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::input::InputPosition;
+use super::lines::InputPosition;
 use crate::commands::data::output_file::lock_existing_file;
 
 /// One sector, which a disk writes atomically. The file is overwritten in place.

@@ -1,0 +1,65 @@
+//! Finds the boundaries of the appends that the lines of an input were exported from.
+
+use std::collections::HashSet;
+
+use anyhow::ensure;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::commands::data::record_format::RecordLine;
+
+/// Bounds the memory of the search for a repeated key.
+const MAX_KEY_HASH_COUNT: usize = 1 << 20;
+
+/// The append boundaries next to one line.
+#[derive(Clone, Copy)]
+pub struct Boundaries {
+    pub starts_append: bool,
+    pub ends_append: bool,
+}
+
+/// Classifies the record lines of one input, in order.
+///
+/// The latest records of keys, as `scan` writes them, are fragments of appends, and have gaps in their offsets. In a
+/// range of the log, a gap inside an append is a missing line. Only a range of the log can have a tombstone, a record
+/// without a key, or one key twice.
+#[derive(Default)]
+pub struct BoundaryDetector {
+    is_inside_append: bool,
+    /// Set once a line that is not from an export has `last_in_append`. Until then, each such line is an append.
+    has_manual_markers: bool,
+    previous_offset: Option<u64>,
+    /// Whether the lines since the last gap are known to be a range of the log.
+    is_log_range: bool,
+    /// The keys since the last gap.
+    key_hashes: HashSet<u64>,
+}
+
+impl BoundaryDetector {
+    /// Fails if the lines before `line` lack a record of their append.
+    pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
+        if let Some(previous_offset) = std::mem::replace(&mut self.previous_offset, line.offset)
+            && line.offset != previous_offset.checked_add(1)
+        {
+            ensure!(
+                !(self.is_inside_append && self.is_log_range),
+                "the record after offset {previous_offset} is missing, which is inside an append"
+            );
+            *self =
+                Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
+        }
+        if !self.is_log_range {
+            let key_hash = xxh3_64(&line.record.key);
+            self.is_log_range =
+                line.record.tombstone || line.record.key.is_empty() || self.key_hashes.contains(&key_hash);
+            if line.offset.is_some() && self.key_hashes.len() < MAX_KEY_HASH_COUNT {
+                self.key_hashes.insert(key_hash);
+            }
+        }
+        // An export omits `last_in_append` where it is false. One of 0.1.0 has neither that field nor `timestamp`.
+        let is_exported = line.offset.is_some() && line.has_timestamp;
+        self.has_manual_markers |= !is_exported && line.last_in_append.is_some();
+        let ends_append = line.last_in_append.unwrap_or(!is_exported && !self.has_manual_markers);
+        let starts_append = !std::mem::replace(&mut self.is_inside_append, !ends_append);
+        Ok(Boundaries { starts_append, ends_append })
+    }
+}
