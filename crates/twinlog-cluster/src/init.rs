@@ -71,6 +71,11 @@ async fn initialize_store(
 ) -> Result<ClusterMetadata, ClusterError> {
     let mut metadata = build_initial_metadata(infos, options.group_count, rand::random_range(1..=u64::MAX))?;
     metadata.retention = Some(options.retention);
+    let format_version = FormatVersion::OLDEST.get_number();
+    for info in infos {
+        crate::upgrade::check_format_support(info, format_version)
+            .map_err(|reason| ClusterError::NodeTooOld { reason, format_version })?;
+    }
     metadata.format_version =
         infos.iter().map(NodeInfo::get_newest_format_version).fold(metadata.format_version, u32::min);
     let mut stored = witness.get_metadata().await?;
@@ -173,6 +178,7 @@ mod tests {
             node_id,
             rack: format!("rack-{}", node_id % 2),
             storage_id: 100 + u64::from(node_id),
+            newest_format_version: FormatVersion::NEWEST.get_number(),
             ..NodeInfo::default()
         };
         (0..4).map(create_info).collect()

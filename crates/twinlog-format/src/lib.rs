@@ -5,7 +5,7 @@ use std::fmt;
 /// The version of everything that nodes store, and send to each other. It never decreases in a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FormatVersion {
-    /// Release 0.1.
+    /// Release 0.1. Stored data can have it, but no node runs at it.
     V1 = 1,
     /// Release 0.2.
     V2 = 2,
@@ -15,11 +15,16 @@ pub enum FormatVersion {
 
 impl FormatVersion {
     /// The oldest version at which this release can run.
-    pub const OLDEST: Self = Self::V1;
+    pub const OLDEST: Self = Self::V2;
     /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
     pub const NEWEST: Self = Self::V3;
-    /// Every supported version, in ascending order.
-    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+    /// Every version at which this release can run, in ascending order.
+    pub const ALL: [Self; 2] = [Self::V2, Self::V3];
+
+    /// Converts the `number` in the header of a file, which may be older than [`Self::OLDEST`].
+    pub fn from_stored_number(number: u32) -> Result<Self, UnsupportedFormatVersion> {
+        if number == Self::V1.get_number() { Ok(Self::V1) } else { number.try_into() }
+    }
 
     /// Returns the number that stands for this version in files and messages.
     pub const fn get_number(self) -> u32 {
@@ -41,7 +46,7 @@ impl fmt::Display for FormatVersion {
     }
 }
 
-/// A version number that this release does not know.
+/// The number of a version at which this release cannot run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "format version {0} is not supported: twinlog {release} supports versions {oldest} to {newest}",
@@ -66,6 +71,14 @@ macro_rules! implement_serde {
             }
         }
 
+        $crate::implement_deserialize!($value => $definition);
+    )*};
+}
+
+/// Like [`implement_serde`], for a format that is only read.
+#[macro_export]
+macro_rules! implement_deserialize {
+    ($($value:ty => $definition:ty),* $(,)?) => {$(
         impl<'de> serde::Deserialize<'de> for $value {
             #[inline]
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

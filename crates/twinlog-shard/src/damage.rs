@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
-use twinlog_proto::format::FormatVersion;
 
 use crate::Shard;
 use crate::context::ShardContext;
@@ -87,10 +86,8 @@ impl Shard {
             let first_offset = context.storage.get_first_damaged_offset(group_id);
             if first_offset.is_none() || context.now.monotonic >= damage.next_report_at {
                 damage.next_report_at = context.now.monotonic + REPORT_INTERVAL;
-                if context.get_format_version() >= FormatVersion::V2 {
-                    for replica_id in group.list_related_replicas() {
-                        context.peers.send_to_replica(replica_id, &Item::DamageReport { group_id, first_offset });
-                    }
+                for replica_id in group.list_related_replicas() {
+                    context.peers.send_to_replica(replica_id, &Item::DamageReport { group_id, first_offset });
                 }
                 group.request_reconcile(context);
             }
@@ -146,13 +143,7 @@ impl Group {
     pub fn compare_damage(&self, context: &ShardContext) -> Option<bool> {
         match (context.damage.own.get(&self.id), self.get_peer_damage(context)) {
             (None, Some(_)) => Some(true),
-            // At version 1 the peer would not learn of the damage, and would hand the leadership back.
-            (Some(damage), None)
-                if context.get_format_version() >= FormatVersion::V2
-                    && context.now.monotonic >= damage.found_at + REPORT_INTERVAL =>
-            {
-                Some(false)
-            }
+            (Some(damage), None) if context.now.monotonic >= damage.found_at + REPORT_INTERVAL => Some(false),
             _ => None,
         }
     }

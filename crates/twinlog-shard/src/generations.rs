@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, MonotonicTime};
-use twinlog_storage::FormatVersion;
 
 use crate::{Output, Shard};
 
@@ -30,7 +29,7 @@ impl Shard {
     pub(crate) fn check_generations(&mut self) {
         let (context, check) = (&mut self.context, &mut self.generation_check);
         let now = context.now.monotonic;
-        if now < check.next_check_at || context.get_format_version() < FormatVersion::V2 {
+        if now < check.next_check_at {
             return;
         }
         check.next_check_at = now + CHECK_INTERVAL;

@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_format::FormatVersion;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use crate::command::put_headers;
 use crate::conditions::{BalanceUpdate, KeyState, KeyStates, evaluate_append};
-use crate::request_result::{encode_balances, encode_refusal};
+use crate::request_result::encode_balances;
 use crate::{
     AppliedState, CommandEncoder, CommandHeader, Fingerprint, IndexKey, IndexQuery, IndexValue, LogTail, LogView,
     ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal, RequestId, RequestResult, ResultRef,
@@ -164,20 +163,17 @@ impl<'a> Append<'a> {
         first_offset: u64,
         evaluation: Evaluation,
     ) -> (Bytes, Result<api::AppendReply, api::Error>) {
-        let format_version = header.format_version;
         match evaluation.0 {
             Ok(updates) => {
                 let balances: Vec<i64> = updates.iter().map(|update| update.balance).collect();
-                let outcome = encode_balances(format_version, &balances);
+                let outcome = encode_balances(&balances);
                 let mut header = self.add_result(header, &outcome);
-                if format_version >= FormatVersion::V2 {
-                    header.writer = self.request.writer.as_bytes();
-                }
+                header.writer = self.request.writer.as_bytes();
                 let command = self.encode_records(encoder, header, first_offset, &updates);
                 (command, Ok(api::AppendReply { first_offset, balances, ..Default::default() }))
             }
             Err(refusal) => {
-                let command = encoder.encode_refusal(self.add_result(header, &encode_refusal(format_version, refusal)));
+                let command = encoder.encode_refusal(self.add_result(header, &refusal.encode()));
                 (command, Err(api::Error { logged: true, ..refusal.to_error() }))
             }
         }
@@ -185,8 +181,7 @@ impl<'a> Append<'a> {
 
     fn add_result<'b>(&'b self, header: CommandHeader<'b>, outcome: &'b [u8]) -> CommandHeader<'b> {
         let result = self.request_id.map(|request_id| {
-            let has_fingerprint = header.format_version >= FormatVersion::V2;
-            let fingerprint = has_fingerprint.then(|| Fingerprint::from_request(self.request));
+            let fingerprint = Some(Fingerprint::from_request(self.request));
             ResultRef { request_id, fingerprint, outcome }
         });
         CommandHeader { result, ..header }

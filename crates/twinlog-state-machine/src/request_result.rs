@@ -3,7 +3,6 @@
 use prost::Message;
 use twinlog_codec::{Decoder, put_signed_varint};
 use twinlog_consensus::LogIndex;
-use twinlog_format::FormatVersion;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use crate::{Command, Fingerprint, Record, Refusal};
@@ -102,21 +101,8 @@ fn can_cause_refusal(request: &api::AppendRequest, error: &api::Error) -> bool {
 }
 
 /// Returns the `outcome` of an append.
-pub(crate) fn encode_balances(format_version: FormatVersion, balances: &[i64]) -> Vec<u8> {
+pub(crate) fn encode_balances(balances: &[i64]) -> Vec<u8> {
     let mut output = Vec::new();
-    for balance in balances {
-        match format_version {
-            FormatVersion::V1 => output.extend(balance.to_le_bytes()),
-            FormatVersion::V2 | FormatVersion::V3 => put_signed_varint(&mut output, *balance),
-        }
-    }
+    balances.iter().for_each(|balance| put_signed_varint(&mut output, *balance));
     output
-}
-
-/// Returns the `outcome` of a refusal.
-pub(crate) fn encode_refusal(format_version: FormatVersion, refusal: Refusal) -> Vec<u8> {
-    match format_version {
-        FormatVersion::V1 => api::Error { logged: true, ..refusal.to_error() }.encode_to_vec(),
-        FormatVersion::V2 | FormatVersion::V3 => refusal.encode(),
-    }
 }

@@ -22,6 +22,11 @@ pub enum OpenError {
     NotEmpty { file_name: String },
     #[error("cannot read file {file_name}: {error}; run the release that wrote it")]
     UnsupportedVersion { file_name: String, error: UnsupportedFormatVersion },
+    #[error(
+        "the data directory has format version 1, at which this release does not run; \
+         run `twinlog cluster finalize-upgrade` with release 0.2 first"
+    )]
+    NotMigrated,
     #[error("the data directory belongs to node {stored_node_id}, not to node {node_id}")]
     WrongNode { stored_node_id: NodeId, node_id: NodeId },
     #[error("the data directory belongs to cluster {stored_cluster_id:016x}, not to cluster {cluster_id:016x}")]

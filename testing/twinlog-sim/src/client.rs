@@ -7,7 +7,6 @@ use std::{
 };
 
 use rand::{Rng, seq::IndexedRandom};
-use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{AppendRequest, Call, ErrorCode, call::Request, call_reply::Result as CallResult};
 use twinlog_shard::{ClientId, Input};
 
@@ -142,7 +141,6 @@ impl Simulation {
             let share = self.config.idempotency_share;
             if let Request::Append(append) = &mut request
                 && share > 0.0
-                && self.get_metadata().allows_format_version(FormatVersion::V2)
             {
                 draw_version_2_fields(&mut self.random, append, &mut self.clients.idempotency_key_count, share);
                 if self.random.random_bool(share) {
@@ -180,8 +178,7 @@ impl Simulation {
         let Some(mut operation_id) = recent_operations.choose(&mut self.random).copied() else { return };
         let Request::Append(append) = self.checker.get_request(operation_id).clone() else { return };
         let group = append.group.unwrap_or_default() as usize;
-        // A result of format version 1 has no fingerprint that would tell every other request from its own.
-        if !append.producer_id.is_empty() && self.config.format_version >= FormatVersion::V2 && self.random.random() {
+        if !append.producer_id.is_empty() && self.random.random() {
             operation_id = self.checker.add_operation(group, Request::Append(append));
         }
         for node_id in self.get_metadata().groups[group].list_node_ids().collect::<Vec<_>>() {

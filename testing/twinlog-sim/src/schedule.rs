@@ -296,10 +296,6 @@ impl Schedule {
                     Fault::FlipBit { node_id, file_name_part: "" }
                 }
             }
-            // Version 1 cannot store a lost range.
-            Action::DamageAnyCopy if !self.simulation.get_metadata().allows_format_version(FormatVersion::V2) => {
-                return Ok(());
-            }
             Action::DamageAnyCopy => {
                 self.simulation.allow_lost_records();
                 if self.random.random_ratio(1, 4) {

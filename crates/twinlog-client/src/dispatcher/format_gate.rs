@@ -71,7 +71,7 @@ impl Dispatcher {
 
     fn find_unsupported_field(&self, submission: &Submission) -> Option<&'static str> {
         match &submission.request {
-            Request::Append(append) if self.metadata.get_format_version() == Ok(FormatVersion::V1) => {
+            Request::Append(append) if self.metadata.format_version == FormatVersion::V1.get_number() => {
                 append.find_version_2_field()
             }
             _ => None,

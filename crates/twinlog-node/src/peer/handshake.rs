@@ -8,7 +8,7 @@
 //!
 //! A node can use the format versions from that of its cluster metadata to the newest one of its release. Its hello
 //! names the lower bound, and the receiver checks that against its own upper bound. So a connection exists only if the
-//! two ranges overlap, and at version 1 the hello is that of release 0.1, whose range is that one version.
+//! two ranges overlap.
 
 use std::io;
 
@@ -51,7 +51,7 @@ pub(crate) enum HandshakeError {
     WrongMagic,
     #[error("the peer's transport version is {0}, expected {TRANSPORT_VERSION}")]
     WrongTransportVersion(u32),
-    #[error("the peer's {0}; upgrade this node")]
+    #[error("the peer's {0}; upgrade the older of the two nodes")]
     UnsupportedFormatVersion(#[from] UnsupportedFormatVersion),
     #[error("the peer belongs to cluster {actual:016x}, expected {expected:016x}")]
     WrongCluster { actual: u64, expected: u64 },

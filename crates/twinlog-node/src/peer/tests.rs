@@ -23,7 +23,11 @@ fn create_identity(node_id: u32) -> PeerIdentity {
 }
 
 fn create_hello(node_id: u32) -> Hello {
-    Hello { identity: create_identity(node_id), kind: ConnectionKind::Replication, format_version: FormatVersion::V1 }
+    Hello {
+        identity: create_identity(node_id),
+        kind: ConnectionKind::Replication,
+        format_version: FormatVersion::OLDEST,
+    }
 }
 
 struct TestPeer {
@@ -206,7 +210,7 @@ async fn invalid_hello_is_refused_with_its_cause() {
         bytes[index] = byte;
         let mut stream = tokio::io::join(&bytes[..], Vec::new());
         let message =
-            accept_handshake(&mut stream, create_identity(1), FormatVersion::V1).await.unwrap_err().to_string();
+            accept_handshake(&mut stream, create_identity(1), FormatVersion::OLDEST).await.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
     let mut stream = tokio::io::join(&valid_bytes[..], Vec::new());
@@ -215,10 +219,10 @@ async fn invalid_hello_is_refused_with_its_cause() {
 }
 
 #[tokio::test]
-async fn hello_of_version_1_has_the_bytes_of_release_0_1_0() {
+async fn hello_of_version_2_has_the_bytes_of_release_0_2_0() {
     let expected_bytes = [
         b"TWINPEER".as_slice(),
-        &[0, 0, 0, 1, 0, 0, 0, 1],
+        &[0, 0, 0, 1, 0, 0, 0, 2],
         &7_u64.to_be_bytes(),
         &2_u32.to_be_bytes(),
         &8_u64.to_be_bytes(),

@@ -111,7 +111,7 @@ async fn invalid_or_older_metadata_is_not_adopted() {
 async fn newer_metadata_does_not_lower_the_format_version() {
     let cluster = TestCluster::start(2, false).await;
     let channel = cluster.nodes[0].create_channel(&Network::default());
-    let metadata = ClusterMetadata { version: 9, format_version: 1, ..cluster.metadata.clone() };
+    let metadata = ClusterMetadata { version: 9, format_version: 2, ..cluster.metadata.clone() };
     let info = AdminClient::new(channel.clone()).update_metadata(metadata).await.unwrap().into_inner();
     assert_eq!((info.metadata_version, info.format_version), (9, cluster.metadata.format_version));
     let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);

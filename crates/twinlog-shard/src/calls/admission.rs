@@ -50,9 +50,6 @@ impl Shard {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
-        if let Request::Append(append) = &request {
-            context.check_append_format(append)?;
-        }
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
         if context.calls.pending_bytes >= context.config.max_pending_call_bytes {
             context.counters.overloaded_calls += 1;

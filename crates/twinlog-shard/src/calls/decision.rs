@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use twinlog_consensus::{CommitMode, LogIndex};
-use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::{
     Append, AppendInputs, AppliedState, CommandHeader, IndexValue, ProducerLimits, Record, Refusal, RequestResult,
@@ -212,19 +211,5 @@ impl Group {
         };
         let tail = self.tail.as_mut().expect("only a leader serves calls");
         Ok(AppendInputs::new(tail, context.get_log(self.id), &queries, values))
-    }
-}
-
-impl ShardContext {
-    /// Refuses an append that the cluster's format version cannot store. It is not forwarded either, since a leader of
-    /// an older release would ignore the field.
-    pub(super) fn check_append_format(&self, request: &api::AppendRequest) -> Result<(), api::Error> {
-        if self.get_format_version() >= FormatVersion::V2 {
-            return Ok(());
-        }
-        match request.find_version_2_field() {
-            Some(field) => Err(api::Error::upgrade_not_finalized(field, FormatVersion::V2)),
-            None => Ok(()),
-        }
     }
 }

@@ -38,16 +38,6 @@ pub(crate) enum Item {
     },
 }
 
-impl Item {
-    /// Returns the oldest format version in which the item may be sent.
-    fn get_format_version(&self) -> FormatVersion {
-        match self {
-            Self::Consensus { .. } | Self::RemovalQuery { .. } | Self::RemovalApproval { .. } => FormatVersion::V1,
-            Self::DamageReport { .. } => FormatVersion::V2,
-        }
-    }
-}
-
 /// A received frame whose checksum matches.
 pub(crate) struct Frame<'a> {
     pub version: FormatVersion,
@@ -65,8 +55,6 @@ pub enum FrameError {
     ChecksumMismatch { expected: u32, actual: u32 },
     #[error("the frame's {0}")]
     UnsupportedVersion(#[from] UnsupportedFormatVersion),
-    #[error("a frame of format version {frame_version} has an item of format version {item_version}")]
-    ItemTooNew { frame_version: FormatVersion, item_version: FormatVersion },
     #[error("the report of the frame is malformed: {0}")]
     MalformedReport(#[from] prost::DecodeError),
     #[error("an item of the frame is malformed: {0}")]
@@ -100,23 +88,19 @@ impl<'a> Frame<'a> {
             return Err(FrameError::ChecksumMismatch { expected, actual });
         }
         let version = read_version_number(bytes).try_into()?;
-        let report = LinkReport::decode(version, &mut bytes)?;
+        let report = LinkReport::decode(&mut bytes)?;
         Ok(Self { version, report, items: bytes })
     }
 
     /// Removes the first item. Its commands are verified, so storage accepts whatever consensus accepts.
     pub fn decode_item(&mut self) -> Result<Item, FrameError> {
         let (item, remaining): (Item, _) = postcard::take_from_bytes(self.items)?;
-        let mut item_version = item.get_format_version();
         if let Item::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. } = &item {
             for entry in &append.entries {
                 if let EntryPayload::Command(command) = &entry.payload {
-                    item_version = item_version.max(Command::verify(command)?.get_format_version());
+                    Command::verify(command)?;
                 }
             }
-        }
-        if item_version > self.version {
-            return Err(FrameError::ItemTooNew { frame_version: self.version, item_version });
         }
         self.items = remaining;
         Ok(item)
@@ -198,11 +182,6 @@ mod tests {
     }
 
     #[test]
-    fn version_1_has_the_bytes_of_release_0_1_0() {
-        assert_golden_frame(FormatVersion::V1, "000000000001000005000000000000000c0000002200000005bcea5b54");
-    }
-
-    #[test]
     fn version_2_has_its_golden_bytes() {
         assert_golden_frame(FormatVersion::V2, "0000000000000001000005000000000000000c00000022000000154d8b190d");
     }
@@ -237,14 +216,6 @@ mod tests {
     fn malformed_command_is_refused_before_consensus_sees_it() {
         let frame = create_frame(&[create_append_item(b"not a command".as_slice().into())], FormatVersion::NEWEST);
         assert!(matches!(verify_frame(&frame), Err(FrameError::MalformedCommand(_))));
-    }
-
-    #[test]
-    fn command_of_a_newer_version_than_its_frame_is_refused() {
-        let command = twinlog_state_machine::CommandEncoder::default().encode_idempotency_key_expiry(LogIndex(1));
-        let items = [create_append_item(command)];
-        assert!(verify_frame(&create_frame(&items, FormatVersion::V2)).is_ok());
-        assert!(matches!(verify_frame(&create_frame(&items, FormatVersion::V1)), Err(FrameError::ItemTooNew { .. })));
     }
 
     proptest! {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
-use twinlog_proto::format::FormatVersion;
 
 use super::Suspicion;
 use super::link::Link;
@@ -245,12 +244,9 @@ impl Shard {
                 link.record_flush(context.storage.get_durable_sequence());
             }
             let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
-            // A node of release 0.1.0 answers no ping, and may still run at version 1.
-            if format_version >= FormatVersion::V2 {
-                report.extension.is_ping =
-                    peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
-                link.is_report_due |= report.extension.is_ping;
-            }
+            report.extension.is_ping =
+                peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
+            link.is_report_due |= report.extension.is_ping;
             context.clock.fill_report(context.now, node_id, &mut report);
             link.output_frames(format_version, report, &mut context.outputs);
             link.has_sent_frame &= !is_tick;
@@ -266,9 +262,8 @@ impl Shard {
 
     pub(crate) fn get_next_suspicion_deadline(&self) -> Option<MonotonicTime> {
         let context = &self.context;
-        let can_ping = context.get_format_version() >= FormatVersion::V2;
         let deadlines = context.peers.nodes.values().flat_map(|peer| {
-            let is_pinged = can_ping && peer.link.is_some();
+            let is_pinged = peer.link.is_some();
             let ping_time =
                 if is_pinged { peer.detector.get_ping_timer().get_ping_time(&context.config) } else { None };
             [ping_time, peer.detector.get_next_deadline(context.now.monotonic, &context.config)]

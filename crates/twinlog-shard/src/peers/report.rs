@@ -1,7 +1,7 @@
-//! The report about the sending node at the end of each frame, and its encoding in each format version.
+//! The report about the sending node at the end of each frame.
 //!
-//! Version 1 has 25 bytes of fixed-size fields, of which the last holds flags. Version 2 puts a [`ReportExtension`]
-//! and its length before them. The upper half of the flags is the frame's version minus 1.
+//! It is a [`ReportExtension`], the length of that, and 25 bytes of fixed-size fields, of which the last holds flags.
+//! The upper half of the flags is the frame's version minus 1.
 
 use std::time::Duration;
 
@@ -36,8 +36,8 @@ pub(crate) struct LinkReport {
     pub extension: ReportExtension,
 }
 
-/// The fields that version 2 adds to the report, as a protobuf message. A field with its default value takes no
-/// bytes. A frame of version 1 omits all of them, so each default must mean "unknown" or "healthy".
+/// The optional fields of the report, as a protobuf message. A field with its default value takes no
+/// bytes. An older release omits the newer fields, so each default must mean "unknown" or "healthy".
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
 pub(crate) struct ReportExtension {
     /// The sender's wall clock.
@@ -61,12 +61,10 @@ pub(crate) struct ReportExtension {
 impl LinkReport {
     /// Appends the report to the items in `buffer`.
     pub(super) fn encode(&self, version: FormatVersion, buffer: &mut Vec<u8>) {
-        if version >= FormatVersion::V2 {
-            let start = buffer.len();
-            self.extension.encode(buffer).expect("a vector accepts any message");
-            let extension_length = u16::try_from(buffer.len() - start).expect("an extension has only scalar fields");
-            buffer.put_u16_le(extension_length);
-        }
+        let start = buffer.len();
+        self.extension.encode(buffer).expect("a vector accepts any message");
+        let extension_length = u16::try_from(buffer.len() - start).expect("an extension has only scalar fields");
+        buffer.put_u16_le(extension_length);
         let to_milliseconds = |duration: Duration| u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
         buffer.put_u64_le(self.flushed_bytes);
         buffer.put_u64_le(self.metadata_version);
@@ -79,13 +77,10 @@ impl LinkReport {
     }
 
     /// Removes the report from the end of `body`.
-    pub(super) fn decode(version: FormatVersion, body: &mut &[u8]) -> Result<Self, FrameError> {
+    pub(super) fn decode(body: &mut &[u8]) -> Result<Self, FrameError> {
         let mut fields = split_off_tail(body, FIXED_FIELD_BYTES)?;
-        let mut extension = ReportExtension::default();
-        if version >= FormatVersion::V2 {
-            let extension_length = split_off_tail(body, size_of::<u16>())?.get_u16_le();
-            extension.merge(split_off_tail(body, extension_length.into())?)?;
-        }
+        let extension_length = split_off_tail(body, size_of::<u16>())?.get_u16_le();
+        let extension = ReportExtension::decode(split_off_tail(body, extension_length.into())?)?;
         Ok(Self {
             flushed_bytes: fields.get_u64_le(),
             metadata_version: fields.get_u64_le(),

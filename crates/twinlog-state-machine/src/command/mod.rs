@@ -143,16 +143,6 @@ impl<'a> Command<'a> {
         Ok(command)
     }
 
-    /// Returns the oldest format version that has this command.
-    #[inline]
-    pub fn get_format_version(&self) -> FormatVersion {
-        match self {
-            Self::Append { header, .. } | Self::Refusal { header } => header.format_version,
-            Self::Trim { .. } | Self::ExpireProducers(_) => FormatVersion::V1,
-            Self::ExpireIdempotencyKeys { .. } | Self::TimeMark(_) => FormatVersion::V2,
-        }
-    }
-
     /// Parses the header of `bytes`, which come from a [`CommandEncoder`] or from storage.
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {

@@ -76,7 +76,7 @@ pub(super) fn read_atomic_file<T>(
         let mut copy = vec![0; copy_length as usize];
         file.read_at(&mut copy, position)?;
         let (version_number, payload) = parse_copy(&copy).map_err(describe_damage)?;
-        let version = FormatVersion::try_from(version_number)
+        let version = FormatVersion::from_stored_number(version_number)
             .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
         decode_payload(version, payload).map(Some).map_err(describe_damage)
     };

@@ -20,7 +20,7 @@ use super::data_file::{self, Extent};
 use super::layout::Layout;
 use super::pacer::{Pace, Pacer};
 use super::{Disk, parse_file_number};
-use crate::codec::{decode_value, encode_value};
+use crate::codec::decode_value;
 use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
 pub(crate) const FILE_NAME: &str = "manifest";
@@ -121,23 +121,14 @@ impl Manifest {
         }
     }
 
-    fn encode(&self, version: FormatVersion) -> Bytes {
-        match version {
-            FormatVersion::V1 => encode_value(self),
-            FormatVersion::V2 | FormatVersion::V3 => v2::encode_manifest(self),
-        }
-    }
-
     /// Returns the size of the file.
     pub fn write(&self, disk: &Disk) -> io::Result<u64> {
         let version = disk.node_file.persist_format_version()?;
         let mut pacer = Pacer::new(Pace::Compaction);
         // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
         let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
-        let mut payload = Vec::from(self.encode(version));
-        if version >= FormatVersion::V2 {
-            payload.extend(disk.node_file.encode_backup());
-        }
+        let mut payload = Vec::from(v2::encode_manifest(self));
+        payload.extend(disk.node_file.encode_backup());
         let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, |byte_count| {
             pacer.reserve_bytes(disk, byte_count)
         })?;

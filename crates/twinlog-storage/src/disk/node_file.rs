@@ -30,7 +30,7 @@ pub(crate) struct Identity {
     pub key_hash_secret: [u8; 16],
 }
 
-/// The payload of the file in format versions 1 and 2, in the postcard encoding.
+/// The payload of the file in every format version, in the postcard encoding.
 #[derive(Clone, Serialize, Deserialize)]
 struct Contents {
     identity: Identity,
@@ -71,6 +71,9 @@ impl NodeFile {
             if stored_node_id != options.node_id {
                 return Err(OpenError::WrongNode { stored_node_id, node_id: options.node_id });
             }
+            if node_file.get_format_version() < FormatVersion::OLDEST {
+                return Err(OpenError::NotMigrated);
+            }
             return Ok((node_file, false));
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
@@ -93,6 +96,14 @@ impl NodeFile {
         let node_file = Self::new(file_system, FormatVersion::OLDEST, Contents { identity, cluster: None });
         node_file.write_file(None)?;
         Ok((node_file, true))
+    }
+
+    /// Raises a directory of format version 1 to the oldest version that this release opens. No data is rewritten.
+    pub fn migrate_directory(file_system: SharedFileSystem) -> Result<Self, OpenError> {
+        let node_file = Self::read(file_system)?.ok_or(OpenError::NotFormatted)?;
+        node_file.raise_format_version(FormatVersion::OLDEST);
+        node_file.persist_format_version()?;
+        Ok(node_file)
     }
 
     /// Returns `None` if the directory has no such file.
@@ -180,7 +191,7 @@ impl NodeFile {
 
     /// Returns the format version of the directory, which may not be durable yet. Does not block.
     pub fn get_format_version(&self) -> FormatVersion {
-        FormatVersion::try_from(self.0.version.load(SeqCst)).expect("only supported versions are stored")
+        FormatVersion::from_stored_number(self.0.version.load(SeqCst)).expect("only supported versions are stored")
     }
 
     /// Raises the format version, which the next write of the file makes durable. Does not block.

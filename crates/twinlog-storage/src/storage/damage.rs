@@ -13,7 +13,7 @@ use super::Storage;
 use super::transfer::{LossSearch, SegmentRepair};
 use crate::disk::losses::{Losses, fill::Filled, salvage::Salvaged};
 use crate::disk::{ReadError, layout::Layout, rewrite::Task};
-use crate::{Event, FormatVersion, GroupLog};
+use crate::{Event, GroupLog};
 
 /// What is being done about one replica.
 #[derive(Default)]
@@ -182,7 +182,7 @@ impl Storage {
         }
         let layout = &log.stored.layout;
         if damage.repair.has_segments() {
-            let can_salvage = self.format_version >= FormatVersion::V2 && damage.repair.has_failed(layout);
+            let can_salvage = damage.repair.has_failed(layout);
             return can_salvage.then(|| plan_salvage(log, damage));
         }
         // This comes second, because it may have to rewrite a damaged segment.

@@ -131,7 +131,6 @@ impl Storage {
 
     /// Replaces the state of the node, which is opaque to storage. It needs format version 2.
     pub fn save_node_state(&mut self, state: Bytes) -> WriteSequence {
-        debug_assert!(self.format_version >= FormatVersion::V2, "format version 1 has no state of the node");
         self.replicas.node_state = state.clone();
         // Its loss would make every replica old (R17), so it is written twice.
         let record = WalRecord::NodeState(state);

@@ -13,8 +13,8 @@ use crate::wal::restart_marker::RestartMarker;
 use crate::wal::start_history::StartHistory;
 use crate::wal::writer::{WalFile, WalWriter};
 use crate::{
-    DiskStatus, FormatVersion, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem,
-    StorageConfig, WriteSequence,
+    DiskStatus, NodeFile, OpenError, OpenOptions, RecoveredReplica, Recovery, SharedFileSystem, StorageConfig,
+    WriteSequence,
 };
 
 impl Storage {
@@ -46,11 +46,9 @@ impl Storage {
             Some(marker) => marker.check_disk(&history, identity.storage_id, writer_boot_id, last_sequence),
             None => DiskStatus::Unverified,
         };
-        // Release 0.1.0 refuses a longer marker. It is R17 that checks a disk which the history makes unverified.
-        if node_file.get_format_version() >= FormatVersion::V2 {
-            history.record_start(options.boot_id, writer_boot_id, last_sequence);
-            file_system.write_restart_marker(&history.encode(&marker_bytes))?;
-        }
+        // It is R17 that checks a disk which the history makes unverified.
+        history.record_start(options.boot_id, writer_boot_id, last_sequence);
+        file_system.write_restart_marker(&history.encode(&marker_bytes))?;
         // For another status, the first flush updates the marker, and that flush makes the replicas' status durable.
         if marker_status == DiskStatus::Intact {
             let (storage_id, boot_id) = (identity.storage_id, options.boot_id);

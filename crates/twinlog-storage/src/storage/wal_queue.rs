@@ -128,7 +128,7 @@ impl Storage {
 
     pub(super) fn write_record(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
         let previous_length = self.wal.records.len();
-        record.encode(self.format_version, group_id, &mut self.wal.records);
+        record.encode(group_id, &mut self.wal.records);
         // The WAL thread has read this buffer, so it is in another core's cache.
         let spare_bytes = self.wal.records.spare_capacity_mut();
         twinlog_consensus::prefetch_value(&spare_bytes[..spare_bytes.len().min(PREFETCH_BYTES)]);

@@ -12,7 +12,7 @@ use crate::codec::{
     DecodeError, Decoder, compute_checksum, decode_entries, decode_value, put_entry, put_value, put_varint,
 };
 use crate::disk::manifest::{StoredReplica, v2};
-use crate::{DiskStatus, FormatVersion, WriteSequence};
+use crate::{DiskStatus, WriteSequence};
 
 pub(crate) const FRAME_HEADER_BYTES: usize = 56;
 /// Frames start at multiples of this, which limits the search for one.
@@ -62,7 +62,7 @@ pub(crate) enum WalRecord<E> {
 
 impl WalRecord<&[Entry]> {
     /// Appends the record without its checksums, which [`seal_records`] adds on the WAL thread.
-    pub fn encode(&self, version: FormatVersion, group_id: GroupId, output: &mut Vec<u8>) {
+    pub fn encode(&self, group_id: GroupId, output: &mut Vec<u8>) {
         let start = output.len();
         output.put_slice(&[0; RECORD_HEADER_BYTES]);
         match self {
@@ -74,13 +74,10 @@ impl WalRecord<&[Entry]> {
             }
             Self::Truncate { last_kept_index } => put_value(output, &(KIND_TRUNCATE, last_kept_index)),
             Self::HardState(hard_state) => put_value(output, &(KIND_HARD_STATE, hard_state)),
-            Self::Replace(replica) => match version {
-                FormatVersion::V1 => put_value(output, &(KIND_REPLACE_V1, replica)),
-                FormatVersion::V2 | FormatVersion::V3 => {
-                    output.put_u8(KIND_REPLACE_V2);
-                    v2::put_replica(output, replica);
-                }
-            },
+            Self::Replace(replica) => {
+                output.put_u8(KIND_REPLACE_V2);
+                v2::put_replica(output, replica);
+            }
             Self::NodeState(state) => put_value(output, &(KIND_NODE_STATE, state)),
             Self::Remove => output.put_u8(KIND_REMOVE),
             Self::Quarantine => output.put_u8(KIND_ARCHIVE),

@@ -90,7 +90,7 @@ mod tests {
             WalRecord::Remove,
         ];
         let mut bytes = Vec::new();
-        records.iter().for_each(|record| record.encode(FormatVersion::NEWEST, group_id, &mut bytes));
+        records.iter().for_each(|record| record.encode(group_id, &mut bytes));
         bytes
     }
 

@@ -1,4 +1,4 @@
-//! The starts of a disk since the machine booted. From format version 2 on, they follow the restart marker in its file.
+//! The starts of a disk since the machine booted. They follow the restart marker in its file.
 //!
 //! A disk that is behind the marker is an earlier state of the disk that wrote the marker, unless an old copy has run
 //! in its stead and has overtaken it. The starts tell the two apart, because each WAL sequence has one writer.
@@ -58,9 +58,10 @@ impl StartHistory {
     }
 
     /// Returns whether another process than `writer_boot_id` wrote `sequence` on the disk of this history.
+    /// `writer_boot_id` is 0 if the WAL has no frame, which is no evidence of another disk.
     pub fn has_diverged_from(&self, writer_boot_id: BootId, sequence: WriteSequence) -> bool {
         let writer = self.starts.iter().rfind(|start| start.sequence < sequence);
-        writer.is_some_and(|start| start.boot_id != writer_boot_id)
+        writer_boot_id != BootId(0) && writer.is_some_and(|start| start.boot_id != writer_boot_id)
     }
 
     /// Adds the start of the process `boot_id`, on a WAL that ends at `sequence` in a frame of `writer_boot_id`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
 use twinlog_state_machine::{CommandEncoder, ProducerId, ProducerTag};
 use twinlog_storage::{
-    DiskStatus, FormatVersion, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
+    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
     compute_checksum,
 };
 
@@ -84,6 +84,9 @@ fn fixture_of_format_version_1_opens() {
     {
         fs::copy(file.path(), directory.path().join("data").join(file.file_name())).unwrap();
     }
+    assert!(get_open_error(directory.path(), 0).contains("has format version 1"));
+    let file_system = RealFileSystem::open(&directory.path().join("data"), &directory.path().join("run/marker"));
+    NodeFile::migrate_directory(Arc::new(file_system.unwrap())).unwrap();
     verify_sample_data(directory.path(), &write_sample_data(&mut TestNode::open(&SimulatedFileSystem::default())));
 }
 
@@ -113,12 +116,13 @@ fn directory_belongs_to_one_process_node_and_cluster() {
 
 #[test]
 fn directory_with_a_foreign_file_is_refused_and_left_alone() {
-    for (removed_file, expected_error) in
-        [("node", "no file named node"), ("manifest", "manifest is damaged (it is missing)")]
+    // The manifest alone would restore the node file.
+    for (removed_files, expected_error) in
+        [(&["node", "manifest"][..], "no file named node"), (&["manifest"], "manifest is damaged (it is missing)")]
     {
         let directory = tempfile::tempdir().unwrap();
         open_real_node(directory.path(), 0).unwrap();
-        fs::remove_file(directory.path().join("data").join(removed_file)).unwrap();
+        removed_files.iter().for_each(|name| fs::remove_file(directory.path().join("data").join(name)).unwrap());
         fs::write(directory.path().join("data/notes.txt"), "").unwrap();
         assert!(get_open_error(directory.path(), 0).contains(expected_error));
     }
@@ -146,7 +150,7 @@ fn node_file_names_a_format_version_before_any_write_of_that_version_is_durable(
     for (operation_count, seed) in (0..16).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
         let disk = SimulatedFileSystem::default();
         let mut node = TestNode::open(&disk);
-        assert_eq!(read_file_version(&disk, "node"), 1);
+        assert_eq!(read_file_version(&disk, "node"), FormatVersion::OLDEST.get_number());
         let sequence = node.storage.create_replica(GROUP, Bytes::new()).unwrap();
         disk.limit_operations(Some(operation_count));
         let mut jobs = Vec::new();

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{BootId, MonotonicTime, NodeId};
-use twinlog_storage::{FormatVersion, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
+use twinlog_storage::{DiskImage, NodeFile, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
@@ -32,12 +32,11 @@ fn open_node(disk: &SimulatedFileSystem, config: StorageConfig) -> TestNode {
 }
 
 /// Returns a disk with one run, in which each key has its number as its value.
-fn create_disk(format_version: FormatVersion) -> (SimulatedFileSystem, ModelLog) {
+fn create_disk(key_count: u64) -> (SimulatedFileSystem, ModelLog) {
     let disk = SimulatedFileSystem::default();
     let mut node = open_node(&disk, create_config(1 << 20));
-    node.storage.raise_format_version(format_version);
     let mut log = node.create_group(GROUP);
-    for first_number in (0..KEY_COUNT).step_by(100) {
+    for first_number in (0..key_count).step_by(100) {
         let create_record = |number: u64| (format_key(number), Some(number.to_string().into_bytes()));
         let records: Vec<_> = (first_number..first_number + 100).map(create_record).collect();
         node.commit_entry(GROUP, log.push_records(&records, None));
@@ -58,7 +57,7 @@ fn count_lookup_reads(node: &mut TestNode, disk: &SimulatedFileSystem, first_num
 
 #[test]
 fn small_value_takes_one_read_and_an_absent_key_none() {
-    let (disk, _) = create_disk(FormatVersion::V2);
+    let (disk, _) = create_disk(KEY_COUNT);
     let mut node = open_node(&disk, create_config(1 << 20));
     assert_eq!(count_lookup_reads(&mut node, &disk, 0), LOOKUP_COUNT);
     let read_count = count_lookup_reads(&mut node, &disk, KEY_COUNT);
@@ -67,7 +66,7 @@ fn small_value_takes_one_read_and_an_absent_key_none() {
 
 #[test]
 fn filters_beyond_the_memory_limit_cost_only_reads() {
-    let (disk, _) = create_disk(FormatVersion::V2);
+    let (disk, _) = create_disk(KEY_COUNT);
     // Without page indexes, with some of them, and with all of them and half of the filters.
     for (key_filter_bytes, expected_read_counts) in [(0, 1200..4000), (5000, 1050..3000), (17_000, 300..700)] {
         let mut node = open_node(&disk, create_config(key_filter_bytes));
@@ -80,14 +79,19 @@ fn filters_beyond_the_memory_limit_cost_only_reads() {
 }
 
 #[test]
-fn runs_of_version_1_get_filters_and_are_rewritten_only_after_the_upgrade() {
-    let (disk, log) = create_disk(FormatVersion::V1);
-    let mut node = open_node(&disk, create_config(1 << 20));
+fn runs_of_version_1_are_read_and_rewritten() {
+    let (_, log) = create_disk(LOOKUP_COUNT);
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1-key-run")).unwrap();
+    let read_file =
+        |file: std::fs::DirEntry| (file.file_name().into_string().unwrap(), std::fs::read(file.path()).unwrap());
+    let disk = SimulatedFileSystem::default();
+    disk.restore_image(DiskImage(files.map(Result::unwrap).map(read_file).collect()));
+    NodeFile::migrate_directory(Arc::new(disk.clone())).unwrap();
+    let mut node = TestNode::open_with_config(&disk, create_config(1 << 20), 0);
     let index_bytes = node.get_metric("key_index_bytes");
-    assert_eq!(index_bytes, KEY_COUNT * 24 + KEY_COUNT.div_ceil(170) * 4);
-    assert!(count_lookup_reads(&mut node, &disk, KEY_COUNT) <= LOOKUP_COUNT / 50);
+    assert_eq!(index_bytes, LOOKUP_COUNT * 24 + LOOKUP_COUNT.div_ceil(170) * 4);
+    count_lookup_reads(&mut node, &disk, 0);
 
-    node.storage.raise_format_version(FormatVersion::V2);
     node.run_for(Duration::from_secs(5));
     assert_ne!(node.get_metric("key_index_bytes"), index_bytes);
     let mut node = open_node(&disk, create_config(1 << 20));
@@ -106,7 +110,7 @@ fn damage_filter(disk: &SimulatedFileSystem) {
 #[test]
 fn damaged_filter_is_rebuilt_from_its_run() {
     for is_found_by_scrub in [false, true] {
-        let (disk, log) = create_disk(FormatVersion::V2);
+        let (disk, log) = create_disk(KEY_COUNT);
         let mut node = open_node(&disk, create_config(1 << 20));
         damage_filter(&disk);
         if is_found_by_scrub {

@@ -3,37 +3,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use twinlog_consensus::LogIndex;
-use twinlog_proto::{format::FormatVersion, v1::call::Request};
+use twinlog_proto::v1::call::Request;
 use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, get_command};
 
 use super::{Checker, Proposal, history::History};
-use crate::{SimulationConfig, Statistics, Violation, clock::convert_to_unix_ms, violation::require};
+use crate::{SimulationConfig, Statistics, Violation, violation::require};
 
 /// No simulated node within its budget has a smaller share of memory for the producers of a group.
 const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
-
-/// When and how an entry was first appended.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Origin {
-    pub time: Duration,
-    pub format_version: FormatVersion,
-}
-
-/// The time at which a request was logged.
-#[derive(Clone, Copy)]
-struct WriteTime {
-    true_time: Duration,
-    /// How much too early the timestamp of a record of format version 1 is. Version 2 has to believe it.
-    believed_error: Duration,
-}
-
-impl WriteTime {
-    /// Returns the age at the time of the entry that deletes the request's data.
-    fn get_age(self, deletion: Origin) -> Duration {
-        let age = deletion.time.saturating_sub(self.true_time);
-        if deletion.format_version == FormatVersion::V1 { age } else { age + self.believed_error }
-    }
-}
 
 /// Replays one history.
 struct AgeChecker<'a> {
@@ -44,9 +21,9 @@ struct AgeChecker<'a> {
     lost_trim_offset: u64,
     state: AppliedState,
     /// By first offset.
-    appends: BTreeMap<u64, WriteTime>,
-    producers: BTreeMap<ProducerId, WriteTime>,
-    idempotency_keys: BTreeMap<LogIndex, WriteTime>,
+    appends: BTreeMap<u64, Duration>,
+    producers: BTreeMap<ProducerId, Duration>,
+    idempotency_keys: BTreeMap<LogIndex, Duration>,
 }
 
 impl Checker {
@@ -88,26 +65,28 @@ impl Checker {
 
 impl AgeChecker<'_> {
     fn check_entry(&mut self, proposal: &Proposal, statistics: &mut Statistics) -> Result<(), Violation> {
-        let (index, origin) = (proposal.entry.index, proposal.origin);
+        let (index, append_time) = (proposal.entry.index, proposal.append_time);
         let Some(command) = get_command(&proposal.entry) else { return Ok(()) };
         match command {
-            Command::Append { header, .. } | Command::Refusal { header } => self.record_request(index, &header, origin),
+            Command::Append { header, .. } | Command::Refusal { header } => {
+                self.record_request(index, &header, append_time)
+            }
             Command::Trim { before_offset } if self.is_trim_by_age(before_offset) => {
                 statistics.add_count("trims_by_age", 1);
                 let trimmed_appends =
                     self.appends.range(self.state.get_start_offset().min(before_offset)..before_offset);
                 let max_age = Duration::from_millis(self.config.retention.max_age_ms);
-                require_age("a record", trimmed_appends.map(|(_, time)| time), origin, max_age)?;
+                require_age("a record", trimmed_appends.map(|(_, time)| time), append_time, max_age)?;
             }
             Command::ExpireProducers(producer_ids) if !self.may_evict_producers() => {
                 statistics.add_count("expiries_of_idle_producers", 1);
                 let times = producer_ids.filter_map(|producer_id| self.producers.get(&producer_id));
-                require_age("a producer's last request", times, origin, self.config.shard.producer_idle_timeout)?;
+                require_age("a producer's last request", times, append_time, self.config.shard.producer_idle_timeout)?;
             }
             Command::ExpireIdempotencyKeys { before_index } => {
                 statistics.add_count("expiries_of_idempotency_keys", 1);
                 let times = self.idempotency_keys.range(..before_index).map(|(_, time)| time);
-                require_age("an idempotency key", times, origin, self.config.retention.get_idempotency_window())?;
+                require_age("an idempotency key", times, append_time, self.config.retention.get_idempotency_window())?;
             }
             _ => {}
         }
@@ -115,17 +94,11 @@ impl AgeChecker<'_> {
         Ok(())
     }
 
-    fn record_request(&mut self, index: LogIndex, header: &CommandHeader, origin: Origin) {
-        let time = WriteTime { true_time: origin.time, believed_error: Duration::ZERO };
-        let mut record_time = time;
-        if header.format_version == FormatVersion::V1 {
-            let error_ms = convert_to_unix_ms(origin.time).saturating_sub(header.timestamp_ms);
-            record_time.believed_error = Duration::from_millis(error_ms);
-        }
+    fn record_request(&mut self, index: LogIndex, header: &CommandHeader, append_time: Duration) {
         // A refusal has no offset, and the next append replaces it.
-        self.appends.insert(self.state.get_next_offset(), record_time);
-        self.producers.extend(header.get_producer().map(|tag| (tag.producer_id, time)));
-        self.idempotency_keys.extend(header.get_idempotency_key().map(|_| (index, time)));
+        self.appends.insert(self.state.get_next_offset(), append_time);
+        self.producers.extend(header.get_producer().map(|tag| (tag.producer_id, append_time)));
+        self.idempotency_keys.extend(header.get_idempotency_key().map(|_| (index, append_time)));
     }
 
     fn is_trim_by_age(&self, before_offset: u64) -> bool {
@@ -152,15 +125,15 @@ fn find_shared_end_offset(earlier: &History, later: &History) -> u64 {
 
 fn require_age<'a>(
     subject: &str,
-    write_times: impl Iterator<Item = &'a WriteTime>,
-    deletion: Origin,
+    write_times: impl Iterator<Item = &'a Duration>,
+    deletion_time: Duration,
     expected_age: Duration,
 ) -> Result<(), Violation> {
-    let Some(age) = write_times.map(|time| time.get_age(deletion)).min() else { return Ok(()) };
+    let Some(age) = write_times.map(|time| deletion_time.saturating_sub(*time)).min() else { return Ok(()) };
     require!(
         age >= expected_age,
         Retention,
-        "{subject} is deleted at {deletion:?}, at an age of {age:?}, expected {expected_age:?}"
+        "{subject} is deleted at {deletion_time:?}, at an age of {age:?}, expected {expected_age:?}"
     );
     Ok(())
 }

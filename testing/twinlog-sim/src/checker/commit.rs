@@ -8,12 +8,12 @@ use std::{
 
 use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId};
+use twinlog_proto::v1::Record;
 use twinlog_proto::v1::{AppendRequest, call::Request};
-use twinlog_proto::{format::FormatVersion, v1::Record};
 use twinlog_state_machine::{Command, ProducerId, iterate_records};
 use twinlog_storage::{GroupLog, Storage, WriteSequence};
 
-use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, ages::Origin, read_operation_id};
+use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
 use crate::{
     Violation,
     violation::{require, violation},
@@ -45,10 +45,9 @@ impl Checker {
         for (group_id, entry_id, _) in view.unflushed_entries.extract_if(.., |(.., bound)| *bound < durable_sequence) {
             self.groups[group_id.0 as usize].mark_durable(entry_id, node_id);
         }
-        let origin = Origin { time: now, format_version: storage.get_format_version() };
         for group_id in group_ids {
             if let Some(log) = storage.get_log(group_id) {
-                self.observe_log(origin, node_id, view, group_id, log).map_err(|Violation { property, message }| {
+                self.observe_log(now, node_id, view, group_id, log).map_err(|Violation { property, message }| {
                     Violation { property, message: format!("group {group_id} on node {node_id}: {message}") }
                 })?;
             }
@@ -59,7 +58,7 @@ impl Checker {
 
     fn observe_log(
         &mut self,
-        origin: Origin,
+        append_time: Duration,
         node_id: NodeId,
         view: &mut NodeView,
         group_id: GroupId,
@@ -76,7 +75,7 @@ impl Checker {
                 seen_last_id.filter(|id| find_id(id.index) == Some(*id)).map_or(LogIndex(0), |id| id.index);
             for entry in log.get_unapplied_entries().filter(|entry| entry.index > seen_index) {
                 let entry_id = find_id(entry.index).ok_or_else(|| violation!(Stability, "{entry:?} has no run"))?;
-                group.add_proposal(entry_id, find_id(entry.index.get_previous()), entry, origin)?;
+                group.add_proposal(entry_id, find_id(entry.index.get_previous()), entry, append_time)?;
                 match view.previous_sequence {
                     Some(bound) => view.unflushed_entries.push((group_id, entry_id, bound)),
                     None => group.mark_durable(entry_id, node_id),
@@ -101,11 +100,16 @@ impl GroupModel {
         entry_id: EntryId,
         previous_id: Option<EntryId>,
         entry: &Entry,
-        origin: Origin,
+        append_time: Duration,
     ) -> Result<(), Violation> {
         match self.proposals.entry(entry_id) {
             btree_map::Entry::Vacant(slot) => {
-                slot.insert(Proposal { entry: entry.clone(), origin, previous_id, durable_node_ids: SmallVec::new() });
+                slot.insert(Proposal {
+                    entry: entry.clone(),
+                    append_time,
+                    previous_id,
+                    durable_node_ids: SmallVec::new(),
+                });
             }
             btree_map::Entry::Occupied(slot) => {
                 let known = slot.get();
@@ -245,9 +249,6 @@ fn check_append(
     let mut expected = history.evaluate_append(request, history.get_state_before(offset));
     for record in expected.iter_mut().flatten() {
         record.timestamp = header.timestamp_ms;
-        if header.format_version == FormatVersion::V1 {
-            (record.delta, record.previous_offset) = (None, None);
-        }
     }
     let is_equal = expected == Ok(iterate_records(entry, offset).map(Record::from).collect())
         && header.get_idempotency_key().unwrap_or_default() == request.idempotency_key;

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
-use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
 use twinlog_state_machine::{Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, iterate_records};
 
@@ -211,10 +210,8 @@ impl History {
 
     /// Applies the header of the request that was logged in `state`, after its records.
     fn apply_header(&mut self, index: LogIndex, header: &CommandHeader, state: LogState) -> Result<(), Violation> {
-        if header.format_version >= FormatVersion::V2 {
-            let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms);
-            require!(previous_ms <= header.timestamp_ms, CommitOrder, "the timestamp of entry {index} decreases");
-        }
+        let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms);
+        require!(previous_ms <= header.timestamp_ms, CommitOrder, "the timestamp of entry {index} decreases");
         self.idempotency_keys.bind_key(index, header, state, self.get_end_offset() - state.end_offset)?;
         let Some(ProducerTag { producer_id, sequence, confirmed_sequence }) = header.get_producer() else {
             return Ok(());

@@ -45,7 +45,8 @@ struct GroupModel {
 
 struct Proposal {
     entry: Entry,
-    origin: ages::Origin,
+    /// When the entry was first appended.
+    append_time: std::time::Duration,
     previous_id: Option<EntryId>,
     /// The nodes on which the entry is or was durable.
     durable_node_ids: SmallVec<[NodeId; 3]>,

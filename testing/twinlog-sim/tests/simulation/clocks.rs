@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
 
@@ -12,8 +11,8 @@ const MAX_AGE: Duration = Duration::from_secs(50);
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 /// Starts a pair without the random load, whose trims would hide those of retention.
-fn start_with_retention(format_version: FormatVersion) -> Result<Simulation, Violation> {
-    let mut config = SimulationConfig { request_rate: 0.0, format_version, ..SimulationConfig::new(1, 2, 1) };
+fn start_with_retention() -> Result<Simulation, Violation> {
+    let mut config = SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(1, 2, 1) };
     config.retention.max_age_ms = MAX_AGE.as_millis() as u64;
     config.shard.maintenance_interval = SECOND;
     start_cluster(config)
@@ -30,7 +29,7 @@ fn fill_segments(simulation: &mut Simulation) -> TestResult {
 
 #[test]
 fn survivor_that_restarts_with_ever_other_clocks_keeps_counting_ages() -> TestResult {
-    let mut simulation = start_with_retention(FormatVersion::NEWEST)?;
+    let mut simulation = start_with_retention()?;
     simulation.start_fault(Fault::Kill { node_id: NODE_B });
     simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: -YEAR_MS });
     simulation.run_for(SECOND * 10)?;
@@ -46,38 +45,12 @@ fn survivor_that_restarts_with_ever_other_clocks_keeps_counting_ages() -> TestRe
 
 #[test]
 fn time_in_which_both_nodes_are_down_counts_once_their_clocks_agree() -> TestResult {
-    let mut simulation = start_with_retention(FormatVersion::NEWEST)?;
+    let mut simulation = start_with_retention()?;
     fill_segments(&mut simulation)?;
     for node_id in [NODE_A, NODE_B] {
         simulation.inject_fault(Fault::Kill { node_id }, MAX_AGE);
     }
     simulation.run_for(MAX_AGE + SECOND * 5)?;
-    assert!(simulation.get_start_offset(0) > 0);
-    simulation.finish()
-}
-
-#[test]
-fn format_version_1_counts_only_the_time_that_a_process_runs() -> TestResult {
-    let mut simulation = start_with_retention(FormatVersion::V1)?;
-    let fault = simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: -YEAR_MS });
-    fill_segments(&mut simulation)?;
-    simulation.end_fault(fault);
-    simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: YEAR_MS });
-    simulation.run_for(MAX_AGE - SECOND)?;
-    assert_eq!(simulation.get_start_offset(0), 0);
-    simulation.run_for(SECOND * 4)?;
-    assert!(simulation.get_start_offset(0) > 0);
-    simulation.finish()
-}
-
-#[test]
-fn future_timestamps_of_format_version_1_age_after_the_upgrade() -> TestResult {
-    let mut simulation = start_with_retention(FormatVersion::V1)?;
-    let fault = simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: 70 * YEAR_MS });
-    fill_segments(&mut simulation)?;
-    simulation.end_fault(fault);
-    simulation.finalize_upgrade()?;
-    simulation.run_for(MAX_AGE + SECOND * 6)?;
     assert!(simulation.get_start_offset(0) > 0);
     simulation.finish()
 }

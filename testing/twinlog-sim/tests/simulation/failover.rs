@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use twinlog_proto::format::FormatVersion;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation};
 
 use crate::support::*;
@@ -130,12 +129,6 @@ fn peer_that_returns_during_the_fence_causes_no_single_copy_append() -> TestResu
     assert!(statistics.get_count("witness_cas") > 0, "{statistics:?}");
     assert_eq!(statistics.get_count("single_copy_appends"), 0, "{statistics:?}");
     Ok(())
-}
-
-#[test]
-fn cluster_at_format_version_1_waits_for_the_fence_timeout() -> TestResult {
-    let mut simulation = start_cluster(SimulationConfig { format_version: FormatVersion::V1, ..create_config(0) })?;
-    assert_no_suspicion(&mut simulation, &RACK_PAUSE, 120)
 }
 
 /// Cuts and heals the rack link alternately for `flap_ms` each, during at least `duration`.

@@ -9,7 +9,7 @@ use crate::disk::{
     key_run::{Geometry, KeyRun},
     segment::{IdempotencyKeys, Segment},
 };
-use crate::golden::assert_golden_bytes;
+use crate::golden::{assert_golden_bytes, read_golden_bytes};
 
 const EPOCH: Epoch = Epoch { term: Term(2), subterm: Subterm(3) };
 
@@ -96,7 +96,7 @@ fn create_sample_manifest() -> Manifest {
 #[test]
 fn node_state_has_its_golden_bytes() {
     for version in [FormatVersion::V2, FormatVersion::V3] {
-        let bytes = Manifest { node_state: "node state".into(), ..Manifest::default() }.encode(version);
+        let bytes = v2::encode_manifest(&Manifest { node_state: "node state".into(), ..Manifest::default() });
         assert_golden_bytes(version, "manifest-node-state", &bytes);
     }
 }
@@ -104,10 +104,16 @@ fn node_state_has_its_golden_bytes() {
 #[test]
 fn manifest_has_its_golden_bytes() {
     for version in FormatVersion::ALL {
-        let bytes = create_sample_manifest().encode(version);
+        let bytes = v2::encode_manifest(&create_sample_manifest());
         assert_golden_bytes(version, "manifest", &bytes);
         assert_eq!(Manifest::decode(version, &bytes), Ok(create_sample_manifest()));
     }
+}
+
+#[test]
+fn manifest_of_version_1_decodes() {
+    let bytes = read_golden_bytes(FormatVersion::V1, "manifest");
+    assert_eq!(Manifest::decode(FormatVersion::V1, &bytes), Ok(create_sample_manifest()));
 }
 
 #[test]
@@ -115,7 +121,7 @@ fn version_2_stores_the_idempotency_keys_of_a_segment() {
     let mut manifest = create_sample_manifest();
     let segment = &mut Arc::make_mut(&mut manifest.replicas[1].layout).segments[0];
     segment.idempotency_keys = IdempotencyKeys { count: 41, max_timestamp_ms: 42 };
-    let bytes = manifest.encode(FormatVersion::V2);
+    let bytes = v2::encode_manifest(&manifest);
     assert!(bytes.windows(4).any(|window| window == [10 << 3, 41, 11 << 3, 42]));
     assert_eq!(Manifest::decode(FormatVersion::V2, &bytes), Ok(manifest));
 }

@@ -16,12 +16,13 @@ use crate::disk::{
 };
 use crate::{DiskStatus, WriteSequence};
 
-twinlog_format::implement_serde!(
+// The WAL still writes this one.
+twinlog_format::implement_serde!(DiskStatus => DiskStatusV1);
+twinlog_format::implement_deserialize!(
     Manifest => ManifestV1,
     WalStart => WalStartV1,
     StoredReplica => StoredReplicaV1,
     Checkpoint => CheckpointV1,
-    DiskStatus => DiskStatusV1,
     StagedData => StagedDataV1,
     QuarantinedReplica => QuarantinedReplicaV1,
     Layout => LayoutV1,
@@ -29,7 +30,7 @@ twinlog_format::implement_serde!(
     Extent => ExtentV1,
 );
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "Manifest")]
 struct ManifestV1 {
     wal_start: WalStart,
@@ -40,14 +41,14 @@ struct ManifestV1 {
     node_state: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "WalStart")]
 struct WalStartV1 {
     file_number: u64,
     sequence: WriteSequence,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "StoredReplica")]
 struct StoredReplicaV1 {
     group_id: GroupId,
@@ -56,7 +57,7 @@ struct StoredReplicaV1 {
     staged: Option<Arc<StagedData>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "Checkpoint")]
 struct CheckpointV1 {
     sequence: WriteSequence,
@@ -76,7 +77,7 @@ enum DiskStatusV1 {
     RolledBack,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "StagedData")]
 struct StagedDataV1 {
     layout: Layout,
@@ -84,7 +85,7 @@ struct StagedDataV1 {
     prefix_id: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "QuarantinedReplica")]
 struct QuarantinedReplicaV1 {
     sequence: WriteSequence,
@@ -93,7 +94,7 @@ struct QuarantinedReplicaV1 {
     entries: Vec<Entry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "Layout")]
 struct LayoutV1 {
     segments: Vec<Segment>,
@@ -115,7 +116,7 @@ struct LayoutV1 {
     retired_index: LogIndex,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "Segment")]
 struct SegmentV1 {
     extent: Extent,
@@ -130,17 +131,10 @@ struct SegmentV1 {
     index_checksum: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct KeyRunV1 {
     extent: Extent,
     row_count: u64,
-}
-
-impl Serialize for KeyRun {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        assert_eq!(self.geometry, Geometry::new_v1(self.extent.length), "format version 1 cannot store {self:?}");
-        KeyRunV1 { extent: self.extent, row_count: self.row_count }.serialize(serializer)
-    }
 }
 
 impl<'de> Deserialize<'de> for KeyRun {
@@ -150,7 +144,7 @@ impl<'de> Deserialize<'de> for KeyRun {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "Extent")]
 struct ExtentV1 {
     file_id: u64,

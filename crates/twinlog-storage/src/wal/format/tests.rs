@@ -3,8 +3,9 @@
 use twinlog_consensus::StorageId;
 
 use super::*;
+use crate::FormatVersion;
 use crate::disk::manifest::tests::{create_sample_entries, create_sample_replica};
-use crate::golden::assert_golden_bytes;
+use crate::golden::{assert_golden_bytes, read_golden_bytes};
 use crate::wal::restart_marker::RestartMarker;
 
 #[test]
@@ -20,11 +21,13 @@ fn records_have_their_golden_bytes() {
         WalRecord::Quarantine,
         WalRecord::Resume { position: entries[1].get_position(), disk_status: DiskStatus::Unverified },
     ];
+    let mut bytes = Vec::new();
+    records.iter().for_each(|record| record.encode(GroupId(302), &mut bytes));
+    seal_records(&mut bytes);
     for version in FormatVersion::ALL {
-        let mut bytes = Vec::new();
-        records.iter().for_each(|record| record.encode(version, GroupId(302), &mut bytes));
-        seal_records(&mut bytes);
         assert_golden_bytes(version, "wal-records", &bytes);
+    }
+    for bytes in [bytes, read_golden_bytes(FormatVersion::V1, "wal-records")] {
         let decoded: Vec<_> = decode_records(&bytes.into()).map(|(_, record)| record.unwrap()).collect();
         assert_eq!(format!("{decoded:?}"), format!("{records:?}"));
     }
@@ -33,7 +36,7 @@ fn records_have_their_golden_bytes() {
 #[test]
 fn node_state_has_its_golden_bytes() {
     let mut bytes = Vec::new();
-    WalRecord::NodeState("node state".into()).encode(FormatVersion::V2, NO_GROUP, &mut bytes);
+    WalRecord::NodeState("node state".into()).encode(NO_GROUP, &mut bytes);
     seal_records(&mut bytes);
     assert_golden_bytes(FormatVersion::V2, "wal-node-state", &bytes);
 }
