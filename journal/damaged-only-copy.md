@@ -45,3 +45,18 @@ and a lookup in such a group hashes its key once more. A group without losses pa
 | 18 | A new range took its first offset from the nearest intact record, so it overlapped an older range. Filling it dropped the older one's rows, and a key became absent. | Ranges bound each other's offsets, and a fill keeps the rows of every remaining range. |
 | 80 | An intact idempotency key was trusted although a range with unknown keys came after it. | The same rule as for records |
 | 299, 321 | A fill had to rewrite a damaged segment, and had priority over that segment's salvage. | The salvage comes first. |
+
+## A salvaged replica overwrote its intact peer
+
+"Giving a range up too early does no harm" was wrong. A deleted file of 16 MiB has more than 250,000 rows, so its salvage
+forgot the keys. Without them a fill is refused once either side has dropped a tombstone, and one expiring record is enough
+for that. The search still counted the peer as asked, so the replica led, and its next snapshot destroyed the other copy.
+
+| Option | Result |
+|---|---|
+| Count a node as asked only if it had nothing that is still missing | Chosen. It covers every reason for which a restore fails. The receiver of an offer checks the same, for a sender of 0.2.0. |
+| Delete the damaged replica, and let it catch up as a new one | Not built. It gives up the second copy of all intact data, and the only copy of a solo leader's new writes. |
+| Let the existing repair from index 1 also replace lost ranges | Chosen. It needs no new message, so a peer of 0.2.0 serves it. Alone, it left seed 10 of the 30 in the storage test unrepaired. |
+| Filter a received range by the replica's own key index | Chosen, as the second attempt. The index knows which keys are deleted, so the peer may be behind, or damaged elsewhere. It scans the local prefix for each request, which is why the repair from index 1 comes first. |
+| Keep the index through a salvage with too many rows, and fill by it | Not built. The fill of 0.2.0 would revive deleted keys on such an index after a step back. |
+| No salvage that forgets the keys while no source is reachable | Chosen. The solo leader then also keeps serving the keys of its other files. |

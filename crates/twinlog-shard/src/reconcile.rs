@@ -160,7 +160,8 @@ impl Group {
         }
         if peer.is_some_and(|peer| context.peers.get_healthy_peer(peer).is_some()) {
             // The preferred leader goes first, so that two healthy replicas do not split the vote.
-            let is_preferred = placement.primary_node_id == context.get_node_id().0;
+            let is_primary = placement.primary_node_id == context.get_node_id().0;
+            let is_preferred = self.compare_damage(context).unwrap_or(is_primary);
             let delay = if is_preferred { Duration::ZERO } else { context.config.campaign_timeout };
             if now >= *self.reconcile.campaign_at.get_or_insert(now + delay) {
                 self.step_replica(context, |replica, step_context| replica.campaign(step_context, PeerHealth::Healthy));

@@ -120,7 +120,8 @@ impl Group {
         let segment_bytes = self.get_segment_bytes_from(context, next_index);
         next_index < log.get_first_sendable_index()
             || (next_index <= log.get_checkpoint_index()
-                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes))
+                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes)
+                && !context.storage.may_have_lost_entries(self.id, follower.node_id))
     }
 
     fn get_segment_bytes_from(&self, context: &ShardContext, next_index: LogIndex) -> u64 {

@@ -12,6 +12,7 @@ pub(crate) mod orphans;
 pub(crate) mod pacer;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
+pub(crate) mod splice;
 
 use std::{
     io,

@@ -11,9 +11,9 @@ use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
 use super::pacer::{Pace, Pacer};
-use super::segment::{Segment, SegmentBuilder, scan_paced};
+use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
+use super::splice::Replacement;
 use super::{Disk, JobError, ReadError};
-use crate::codec::get_payload_bytes;
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
@@ -36,6 +36,7 @@ pub(crate) enum Task {
         expired_producer_count: u64,
     },
     FillLostRange(Arc<FoundEntries>),
+    Repair(Arc<Replacement>),
     /// Removes the rows of lost entries that later entries supersede.
     UpdateLostRows,
 }
@@ -56,6 +57,8 @@ pub(crate) enum TaskOutput {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
+    /// All segments of the layout after the replacement.
+    Repaired(Arc<Replacement>, Vec<Segment>),
     Salvaged(Salvaged),
     Filled(Option<Filled>),
     LostRows(Losses),
@@ -76,7 +79,7 @@ impl Task {
             Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
             }
-            Self::FillLostRange(_) | Self::UpdateLostRows => 0,
+            Self::FillLostRange(_) | Self::Repair(_) | Self::UpdateLostRows => 0,
             Self::Salvage { positions, .. } => {
                 positions.iter().map(|position| layout.segments[*position].extent.length).sum()
             }
@@ -93,6 +96,8 @@ impl Task {
     ) -> Result<TaskOutput, JobError> {
         let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
         let needs_tombstones = layout.losses.needs_tombstones(layout.last_index);
+        // A salvage or a repair can read the whole log, and the group's second copy waits for it.
+        let mut repair_pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
         match self {
             Self::MergeRuns(positions) => {
                 let tombstones =
@@ -122,11 +127,7 @@ impl Task {
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
             Self::Compact { positions, trim_offset, tombstones } => {
-                let mut entries = Vec::new();
-                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
-                    entries.push(entry);
-                    Ok(())
-                })?;
+                let entries = read_segments(disk, read_pacer, &layout.segments[positions.clone()])?;
                 let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
                 let tombstones = if needs_tombstones { Tombstones::Keep } else { tombstones };
                 let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer)?;
@@ -147,10 +148,12 @@ impl Task {
                 Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows())? })
             }
             Self::Salvage { positions, expired_producer_count } => {
-                // It reads the whole log, and the group's second copy waits for it.
-                let mut pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
-                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer, &mut pacer)
+                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer, &mut repair_pacer)
                     .map(TaskOutput::Salvaged)
+            }
+            Self::Repair(replacement) => {
+                let segments = replacement.write_segments(layout, trim_point, writer, &mut repair_pacer)?;
+                Ok(TaskOutput::Repaired(replacement, segments))
             }
             Self::FillLostRange(found) => fill_lost_range(layout, &found, writer, read_pacer).map(TaskOutput::Filled),
             Self::UpdateLostRows => Ok(TaskOutput::LostRows(update_rows(disk, read_pacer, layout)?)),
@@ -221,25 +224,19 @@ fn compact_entries(
 
     let mut encoder = CommandEncoder::default();
     let is_latest = |offset| latest_offsets.binary_search(&offset).is_ok();
-    let retained: Vec<_> =
-        trimmed.iter().filter_map(|entry| compact_entry(entry, trim_point, is_latest, &mut encoder)).collect();
-    let mut segments = Vec::new();
-    for part in [&retained, kept] {
-        let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
-        let mut builder = SegmentBuilder::new(&mut writer.segments, expected_bytes);
-        part.iter().try_for_each(|entry| builder.push_entry(entry))?;
-        segments.extend(builder.finish()?);
-    }
+    let retained = trimmed.iter().filter_map(|entry| compact_entry(entry, trim_point, is_latest, &mut encoder));
+    let new_entries: Vec<_> = retained.chain(kept.iter().cloned()).collect();
     let has_tombstone = |entry: &&Entry| iterate_records(entry, 0).any(|record| record.deletes_key(u64::MAX));
     // A tombstone that a later record replaces needs no mention: that record takes its role.
     let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
     let [last_index, dropped_tombstone_index] =
         [trimmed.last(), last_dropped].map(|entry| entry.map_or(LogIndex(0), |entry| entry.index));
+    let segments = write_segments(&mut writer.segments, &new_entries, last_index)?;
     Ok((segments, CompactedRange { last_index, dropped_tombstone_index }))
 }
 
 /// Returns the sorted offsets of the records in `entries` that must outlive the trim.
-fn find_latest_records(
+pub(super) fn find_latest_records(
     disk: &Disk,
     layout: &Layout,
     entries: &[Entry],

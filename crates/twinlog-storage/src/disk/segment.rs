@@ -166,6 +166,33 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
     }
 }
 
+/// Writes `entries` as segments, none of which has entries on both sides of `compacted_index`.
+pub(crate) fn write_segments(
+    writer: &mut DataWriter<'_>,
+    entries: &[Entry],
+    compacted_index: LogIndex,
+) -> io::Result<Vec<Segment>> {
+    let (compacted, uncompacted) = entries.split_at(entries.partition_point(|entry| entry.index <= compacted_index));
+    let mut segments = Vec::new();
+    for part in [compacted, uncompacted] {
+        let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
+        let mut builder = SegmentBuilder::new(writer, expected_bytes);
+        part.iter().try_for_each(|entry| builder.push_entry(entry))?;
+        segments.extend(builder.finish()?);
+    }
+    Ok(segments)
+}
+
+/// Returns every entry of `segments`.
+pub(crate) fn read_segments(disk: &Disk, pacer: &mut Pacer, segments: &[Segment]) -> Result<Vec<Entry>, ReadError> {
+    let mut entries = Vec::new();
+    scan_paced::<ReadError>(disk, pacer, segments, |entry| {
+        entries.push(entry);
+        Ok(())
+    })?;
+    Ok(entries)
+}
+
 /// Where a scan starts.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ScanStart {

@@ -246,6 +246,9 @@ impl Storage {
             Ok(output) => output,
             Err(error) => {
                 self.compaction.retry_timer.ensure_started(RETRY_DELAY);
+                if matches!(planned.task, Task::Repair(_)) && self.get_replacement(group_id).is_some() {
+                    self.refuse_repair(group_id);
+                }
                 return self.report_read_error(group_id, &error);
             }
         };
@@ -256,6 +259,9 @@ impl Storage {
             self.compaction.dead_row_trim_points.insert(group_id, planned.trim_point);
         }
         let output = match output {
+            TaskOutput::Repaired(replacement, segments) => {
+                return self.finish_repair(group_id, &planned.layout, &replacement, segments);
+            }
             TaskOutput::Salvaged(salvaged) => return self.finish_salvage(group_id, &planned.layout, salvaged),
             TaskOutput::Filled(filled) => return self.finish_fill(group_id, &planned.layout, filled),
             TaskOutput::LostRows(losses) => return self.finish_row_update(group_id, &planned.layout, losses),

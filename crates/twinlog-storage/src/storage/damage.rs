@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, NodeId};
 use twinlog_state_machine::AppliedState;
 
 use super::Storage;
@@ -15,6 +15,9 @@ use crate::disk::losses::{Losses, fill::Filled, salvage::Salvaged};
 use crate::disk::{ReadError, layout::Layout, rewrite::Task};
 use crate::{Event, GroupLog};
 
+/// The ticks for which a replica that has asked for its removal counts as reachable.
+const FORMER_REPLICA_TICK_COUNT: u32 = 6;
+
 /// What is being done about one replica.
 #[derive(Default)]
 pub(super) struct GroupDamage {
@@ -22,6 +25,20 @@ pub(super) struct GroupDamage {
     pub search: LossSearch,
     /// Lets another rewrite run between two updates of the lost rows, which every checkpoint makes due.
     has_updated_rows: bool,
+    /// The replicas that have left the group and are not removed yet, with their remaining ticks.
+    former_replicas: BTreeMap<NodeId, u32>,
+}
+
+impl GroupDamage {
+    pub fn add_former_replica(&mut self, node_id: NodeId) {
+        self.former_replicas.insert(node_id, FORMER_REPLICA_TICK_COUNT);
+    }
+
+    /// Returns `members`, followed by the former replicas.
+    pub fn list_sources(&self, members: &[NodeId]) -> Vec<NodeId> {
+        let former_replicas = self.former_replicas.keys().filter(|node_id| !members.contains(node_id));
+        members.iter().chain(former_replicas).copied().collect()
+    }
 }
 
 /// The replicas that have damaged segments, lost ranges or an incomplete key index.
@@ -165,6 +182,10 @@ impl Storage {
             if let Some(damage) = self.damage.get_mut(group_id) {
                 damage.repair.advance_tick();
                 damage.search.advance_tick();
+                damage.former_replicas.retain(|_, tick_count| {
+                    *tick_count -= 1;
+                    *tick_count > 0
+                });
             }
             self.watch_replica(group_id);
         }
@@ -172,6 +193,9 @@ impl Storage {
 
     /// Returns the rewrite that the replica's damage calls for. It comes before any other.
     pub(super) fn plan_damage_task(&mut self, group_id: GroupId) -> Option<Task> {
+        if let Some(replacement) = self.get_replacement(group_id) {
+            return Some(Task::Repair(replacement));
+        }
         let damage = self.damage.get_mut(group_id)?;
         let log = self.replicas.get_log_mut(group_id).ok()?;
         let trim_point = log.get_checkpoint_trim_point();
@@ -194,6 +218,14 @@ impl Storage {
     }
 
     pub(super) fn finish_salvage(&mut self, group_id: GroupId, planned: &Layout, salvaged: Salvaged) {
+        // Every older key would fail, and a peer that returns could not always undo that.
+        if let Some(damage) = self.damage.get_mut(group_id)
+            && !damage.repair.is_refused()
+            && salvaged.has_unknown_rows()
+        {
+            damage.repair.needs_source = true;
+            return;
+        }
         let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
         if !log.update_layout(|layout| salvaged.apply(planned, layout)) {
             return;
@@ -216,13 +248,18 @@ impl Storage {
 
     pub(super) fn finish_fill(&mut self, group_id: GroupId, planned: &Layout, filled: Option<Filled>) {
         let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let is_restored = filled.is_some();
         let is_done = filled.is_none_or(|filled| {
             let is_applied = log.update_layout(|layout| filled.apply(planned, layout));
             self.counters.repairs += u64::from(is_applied);
             is_applied
         });
-        if is_done && let Some(damage) = self.damage.get_mut(group_id) {
-            damage.search.finish_found_entries();
+        if is_restored && log.stored.staged.as_ref().is_some_and(|staged| !staged.layout.losses.is_empty()) {
+            // Its installation would lose the entries again.
+            self.discard_snapshot(group_id);
+        }
+        if is_done {
+            self.finish_found_entries(group_id, is_restored);
             self.publisher.has_new_repair = true;
             self.compaction.cancel_pass(group_id);
             self.watch_replica(group_id);

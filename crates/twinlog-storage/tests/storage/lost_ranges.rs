@@ -5,13 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
 use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef};
-use twinlog_storage::{FileSystem, KeyDetail, ReadLimits, StorageConfig, StorageError, TransferOutcome};
+use twinlog_storage::{Event, FileSystem, KeyDetail, ReadLimits, StorageConfig, StorageError, TransferOutcome};
 
-use crate::node::{ALL_VALUES, GROUP, TestNode, format_key, format_value};
+use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 
 /// Enough for a pass of the scrub, the failure of the repair, and the salvage.
 const SALVAGE_ROUND_COUNT: usize = 1200;
+const EMPTY_NODE_ID: NodeId = NodeId(2);
 
 fn create_pair(record_count: u64) -> NodePair {
     NodePair::new(record_count, StorageConfig::new_for_simulation())
@@ -53,6 +54,31 @@ impl NodePair {
         }
     }
 
+    /// Deletes a key on node 0, trims everything, and lets compaction drop the tombstone.
+    fn delete_key_and_compact(&mut self, key_number: u64) {
+        let node = &mut self.nodes[0];
+        node.commit_entry(GROUP, self.log.push_records(&[(format_key(key_number), None)], None));
+        // That many trimmed records make the pass a full one.
+        node.put_keys(GROUP, &mut self.log, [99; 1000]);
+        let end_offset = self.log.get_next_offset();
+        node.trim_group(GROUP, &mut self.log, end_offset);
+        node.run_for(Duration::from_secs(60));
+    }
+
+    /// Makes `node` give up the record at `offset` without knowing its key, while it reaches only an empty node.
+    fn salvage_without_index(&mut self, node: usize, offset: u64) {
+        self.damage_record(node, offset);
+        self.delete_index_files(node);
+        let mut empty_node = TestNode::open(&Default::default());
+        let node = &mut self.nodes[node];
+        for _ in 0..SALVAGE_ROUND_COUNT {
+            node.storage.start_repair(GROUP, &[EMPTY_NODE_ID]);
+            deliver_messages(node, NodeId(0), &mut empty_node);
+            deliver_messages(&mut empty_node, EMPTY_NODE_ID, node);
+        }
+        assert_key_is_lost(node, 1000, offset);
+    }
+
     fn delete_index_files(&self, node: usize) {
         let is_segment_file = |contents: &[u8]| contents.windows(4).any(|text| text == b"key-" || text == b"expi");
         for (name, contents) in self.disks[node].save_image().0 {
@@ -61,6 +87,16 @@ impl NodePair {
             }
         }
         self.disks[node].sync_directory().unwrap();
+    }
+}
+
+/// Runs `sender` for 10 ms, and passes its messages to `receiver`.
+fn deliver_messages(sender: &mut TestNode, sender_id: NodeId, receiver: &mut TestNode) {
+    sender.run_for(Duration::from_millis(10));
+    for event in std::mem::take(&mut sender.events) {
+        if let Event::SendTransferMessage { message, .. } = event {
+            receiver.storage.handle_transfer_message(sender_id, message).unwrap();
+        }
     }
 }
 
@@ -251,6 +287,107 @@ fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
     pair.run_rounds(200);
     assert!(!pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
     pair.nodes[0].verify_group(GROUP, &pair.log);
+}
+
+/// Returns two replicas of 100 keys whose compaction has dropped key 10 and its tombstone.
+fn create_compacted_pair() -> NodePair {
+    let mut pair = create_pair(100);
+    pair.delete_key_and_compact(10);
+    pair.transfer_snapshot();
+    pair
+}
+
+#[test]
+fn replica_that_has_lost_unknown_keys_is_damaged_until_its_peer_has_refilled_it() {
+    for new_record_count in [0, 50] {
+        let mut pair = create_compacted_pair();
+        pair.salvage_without_index(0, 50);
+        pair.nodes[0].put_keys(GROUP, &mut pair.log, 200..200 + new_record_count);
+        for _ in 0..500 {
+            pair.run_rounds(1);
+            let storage = &mut pair.nodes[0].storage;
+            assert_eq!(storage.may_need_replica(GROUP, NodeId(1)), !storage.list_lost_offsets(GROUP).is_empty());
+        }
+        assert!(!pair.nodes[0].storage.is_damaged(GROUP));
+        pair.nodes[0].verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed() {
+    let mut pair = create_compacted_pair();
+    // Without this tombstone and the index, nothing tells that the peer's record of key 50 is deleted.
+    pair.delete_key_and_compact(50);
+    pair.salvage_without_index(0, 51);
+    // Node 1 receives the offer for an empty node, as it would from release 0.2.0.
+    pair.nodes[0].storage.start_transfer(GROUP, EMPTY_NODE_ID, Bytes::new()).unwrap();
+    pair.run_rounds(5000);
+    let storage = &mut pair.nodes[0].storage;
+    assert!(storage.is_damaged(GROUP) && storage.may_need_replica(GROUP, NodeId(1)));
+    assert!(storage.start_transfer(GROUP, NodeId(1), Bytes::new()).is_err());
+    assert_key_is_lost(&mut pair.nodes[0], 50, 51);
+    assert_eq!(pair.nodes[1].storage.list_lost_offsets(GROUP), []);
+    assert_eq!(read_offset(&mut pair.nodes[1], 51, ALL_VALUES), Ok(Some(51)));
+}
+
+#[test]
+fn key_index_lets_a_peer_that_is_behind_repair_a_compacted_segment() {
+    let mut pair = create_compacted_pair();
+    pair.delete_key_and_compact(50);
+    pair.damage_record(0, 51);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    assert_eq!(["repairs", "salvages"].map(|name| pair.nodes[0].get_metric(name)), [1, 0]);
+    pair.transfer_snapshot();
+    pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 50, ALL_VALUES), Ok(None)));
+}
+
+#[test]
+fn replicas_that_are_damaged_in_different_compacted_segments_repair_each_other() {
+    let mut pair = create_pair(300);
+    pair.delete_key_and_compact(10);
+    pair.transfer_snapshot();
+    pair.damage_record(0, 20);
+    pair.damage_record(1, 280);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    for node in &mut pair.nodes {
+        assert_eq!(["repairs", "salvages"].map(|name| node.get_metric(name)), [1, 0]);
+        node.verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn file_with_more_keys_than_a_salvage_records_waits_for_the_peer() {
+    let config = StorageConfig { min_free_disk_bytes: 1, ..StorageConfig::default() };
+    let mut pair = NodePair::new(0, config);
+    for first_number in (0..260_000).step_by(1000) {
+        let records: Vec<_> =
+            (first_number..first_number + 1000).map(|number| (format_key(number), Some(vec![1; 40]))).collect();
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
+    }
+    pair.nodes[0].run_checkpoint();
+    pair.start_transfer();
+    pair.run_rounds(300);
+    pair.disks[0].remove_file(&find_bytes(&pair.disks[0], "data", b"key-259999").0).unwrap();
+    pair.nodes[0].run_for(Duration::from_secs(400));
+    assert!(pair.nodes[0].storage.is_damaged(GROUP));
+    assert_eq!(read_offset(&mut pair.nodes[0], 260_000, ALL_VALUES), Ok(None));
+    pair.run_rounds(300);
+    assert_eq!(read_offset(&mut pair.nodes[0], 1000, ALL_VALUES), Ok(Some(1000)));
+}
+
+#[test]
+fn replica_that_asks_for_its_removal_is_a_source_of_repairs() {
+    let mut pair = create_compacted_pair();
+    pair.damage_record(0, 50);
+    let [node, former_replica] = &mut pair.nodes;
+    for _ in 0..SALVAGE_ROUND_COUNT {
+        node.storage.may_need_replica(GROUP, NodeId(1));
+        node.storage.start_repair(GROUP, &[]);
+        deliver_messages(node, NodeId(0), former_replica);
+        deliver_messages(former_replica, NodeId(1), node);
+    }
+    assert_eq!(node.get_metric("repairs"), 1);
+    node.verify_group(GROUP, &pair.log);
 }
 
 #[test]

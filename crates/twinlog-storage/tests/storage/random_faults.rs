@@ -55,6 +55,7 @@ struct Member {
     has_had_capacity_limit: bool,
     /// Set once damage may have destroyed every copy of an entry.
     loss_kind: Option<losses::LossKind>,
+    has_had_losses: [bool; GROUP_COUNT],
 }
 
 struct Simulation {
@@ -88,6 +89,7 @@ impl Member {
             model: NodeModel::default(),
             has_had_capacity_limit: false,
             loss_kind: None,
+            has_had_losses: Default::default(),
             history,
             results: Vec::new(),
             reads: BTreeMap::new(),
@@ -469,7 +471,7 @@ impl Simulation {
                     return member.node.storage.discard_snapshot(group_id);
                 }
                 member.get_model(group).log.entries = self.committed[group].entries[..last_index.0 as usize].to_vec();
-                let result = member.node.storage.install_snapshot(group_id);
+                let result = losses::install_snapshot_without_loss(&mut member.node.storage, group_id);
                 member.record_write(result);
             }
             Event::TransferEnded { group_id, .. } => self.is_transferring[group_id.0 as usize] = false,
@@ -478,6 +480,8 @@ impl Simulation {
                     self.coverage.contains_key("bit flips"),
                     "data of group {group_id} was damaged without a bit flip"
                 );
+                member.has_had_losses[group_id.0 as usize] |=
+                    !member.node.storage.list_lost_offsets(group_id).is_empty();
                 member.node.storage.start_repair(group_id, &[NodeId(1 - member_index as u32)]);
             }
             Event::Failed { .. } => self.crash_member(member_index),
@@ -555,15 +559,17 @@ impl Simulation {
                     self.replicate_group(group);
                 }
             }
-            let is_converged = |member: &Member| {
-                member.reads.is_empty()
-                    && (0..GROUP_COUNT).all(|group| {
-                        member.get_applied_index(group) == self.members[LEADER].node.get_last_index(get_group_id(group))
-                    })
-                    && ["damaged_groups", "index_rebuilds"].iter().all(|name| member.node.get_metric(name) == 0)
+            let is_group_converged = |group: usize| {
+                let last_index = self.members[LEADER].node.get_last_index(get_group_id(group));
+                let is_complete = |member: &Member| {
+                    member.get_applied_index(group) == last_index
+                        && !member.node.storage.is_damaged(get_group_id(group))
+                };
+                self.members.iter().all(is_complete) || (round >= 1000 && self.may_need_operator(group))
             };
+            let has_reads = self.members.iter().any(|member| !member.reads.is_empty());
             // The first rounds give the scrub time for a whole pass.
-            if round >= 60 && self.members.iter().all(is_converged) {
+            if round >= 60 && !has_reads && (0..GROUP_COUNT).all(is_group_converged) {
                 return;
             }
         }

@@ -94,3 +94,24 @@ fn drain_of_the_only_intact_copy_loses_nothing() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn replaced_peer_that_returns_refills_both_replicas_before_its_removal() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(SimulationConfig { idempotency_share: 0.4, ..create_config(seed, 4) })?;
+        simulation.run_for(SECOND * 10)?;
+        simulation.set_request_rate(0.0);
+        simulation.run_for(SECOND * 5)?;
+        let [leader_id, peer_id] = simulation.find_pair(0).expect("the group is paired");
+        simulation.start_fault(Fault::Kill { node_id: peer_id });
+        delete_data_files(&mut simulation, leader_id);
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: peer_id }), MoveGoal::default());
+        simulation.run_until("a new pair has lost records", SETTLE_TIMEOUT * 2, |simulation| {
+            let has_new_pair = simulation.find_pair(0).is_some_and(|pair| !pair.contains(&peer_id));
+            Ok(has_new_pair && !simulation.get_cluster_status()?.lost_records.is_empty())
+        })?;
+        // This requires every record and key on both replicas.
+        simulation.finish()?;
+    }
+    Ok(())
+}

@@ -10,12 +10,11 @@ use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{RowTarget, get_entry_offsets, visit_index_rows};
 
 use super::{KeyKind, LossKey, Losses, LostRange, get_own_secret};
-use crate::codec::get_payload_bytes;
 use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Version, find_versions};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacer::Pacer;
-use crate::disk::segment::{Segment, SegmentBuilder, scan_paced};
-use crate::disk::{Disk, JobError, ReadError};
+use crate::disk::segment::{Segment, read_segments, write_segments};
+use crate::disk::{Disk, JobError};
 
 /// All that another replica has of the entries `indexes`, which lie in one lost range.
 #[derive(Debug)]
@@ -101,21 +100,11 @@ pub(crate) fn fill_lost_range(
     let is_spanning = layout.segments.get(start).is_some_and(|segment| segment.first_index < last_index);
     let positions = start..start + usize::from(is_spanning);
     let mut entries = found.entries.clone();
-    scan_paced::<ReadError>(disk, pacer, &layout.segments[positions.clone()], |entry| {
-        entries.push(entry);
-        Ok(())
-    })?;
+    entries.extend(read_segments(disk, pacer, &layout.segments[positions.clone()])?);
     entries.sort_by_key(|entry| entry.index);
     let compacted_index =
         if found.compaction.is_some() { layout.compacted_index.max(last_index) } else { layout.compacted_index };
-    let mut segments = Vec::new();
-    for part in entries.chunk_by(|first, second| (first.index <= compacted_index) == (second.index <= compacted_index))
-    {
-        let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
-        let mut builder = SegmentBuilder::new(&mut writer.segments, expected_bytes);
-        part.iter().try_for_each(|entry| builder.push_entry(entry))?;
-        segments.extend(builder.finish()?);
-    }
+    let segments = write_segments(&mut writer.segments, &entries, compacted_index)?;
 
     let mut losses = layout.losses.clone();
     let mut rows = losses.restore_rows(disk, range, found);

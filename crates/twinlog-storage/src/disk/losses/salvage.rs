@@ -29,6 +29,11 @@ pub(crate) struct Salvaged {
 }
 
 impl Salvaged {
+    /// Returns whether some keys of the new ranges are not known.
+    pub fn has_unknown_rows(&self) -> bool {
+        self.new_ranges.iter().any(|range| range.unknown_rows.is_some())
+    }
+
     /// Returns false if `current` no longer has the inputs.
     pub fn apply(&self, planned: &Layout, current: &mut Layout) -> bool {
         if !current.segments.starts_with(&planned.segments) || current.losses != planned.losses {
@@ -38,7 +43,7 @@ impl Salvaged {
             current.replace_segments(*position..position + 1, segments.clone());
         }
         current.losses = self.losses.clone();
-        if !current.is_indexed() || self.new_ranges.iter().any(|range| range.unknown_rows.is_some()) {
+        if !current.is_indexed() || self.has_unknown_rows() {
             // The index has a damaged page, or may have dropped tombstones that are needed from now on.
             current.reset_index();
         }

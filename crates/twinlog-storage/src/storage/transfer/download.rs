@@ -5,12 +5,14 @@ use std::sync::Arc;
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 use twinlog_state_machine::AppliedState;
 
-use super::message::{Message, Offer};
+use super::loss_search::narrow_request;
+use super::message::{ChunkRequest, Message, Offer};
 use super::receiver::{Download, Goal};
+use super::sender::get_generation;
 use crate::disk::layout::Layout;
 use crate::disk::losses::Losses;
 use crate::disk::manifest::{Checkpoint, StagedData, StoredReplica};
-use crate::{DecodeError, Event, Storage, StorageError, WriteSequence};
+use crate::{DecodeError, Event, GroupLog, Storage, StorageError, WriteSequence};
 
 /// Returns whether `offer` can continue `candidate`, so that only the later entries are transferred.
 fn can_continue(candidate: &StagedData, offer: &Offer, losses: &Losses) -> bool {
@@ -29,6 +31,18 @@ fn can_continue(candidate: &StagedData, offer: &Offer, losses: &Losses) -> bool 
     candidate.last_epoch.is_some() && candidate.last_epoch == offer.summary.get_epoch(layout.last_index)
 }
 
+/// Returns whether `log` has committed entries that the sender of `offer` has lost. Release 0.2.0 makes such offers.
+fn has_lost_entries(log: &GroupLog, offer: &Offer, losses: &Losses) -> bool {
+    let generation = offer.summary.get_last_epoch_start().map(|start| start.generation);
+    let mut requests = losses.get_ranges().iter().map(|range| ChunkRequest {
+        download_id: 0,
+        first_index: range.first_index,
+        last_index: range.last_index,
+        last_epoch: None,
+    });
+    generation == get_generation(log) && requests.any(|request| narrow_request(log, request).is_some())
+}
+
 impl Storage {
     pub(super) fn handle_offer(
         &mut self,
@@ -44,7 +58,7 @@ impl Storage {
         if losses.get_last_index().max(losses.get_reference_index()) > offer.summary.get_last_index() {
             return Err(DecodeError("a lost range lies beyond its snapshot"));
         }
-        let Some(log) = self.get_log(group_id) else {
+        let Some(log) = self.get_log(group_id).filter(|log| !has_lost_entries(log, &offer, &losses)) else {
             self.send_message(
                 group_id,
                 peer,
@@ -81,10 +95,7 @@ impl Storage {
                 let (summary, context) = (offer.summary.clone(), offer.context.clone());
                 self.events.push_back(Event::SnapshotStaged { group_id, peer: *peer, summary, context });
             }
-            &Goal::Repair { first_index, compacted_index } => {
-                self.apply_repair(group_id, first_index, compacted_index);
-                self.discard_snapshot(group_id);
-            }
+            Goal::Repair { .. } => self.schedule_replacement(group_id),
         }
     }
 

@@ -1,8 +1,10 @@
 //! Asks other replicas for the entries of lost ranges, and answers such requests.
 //!
 //! Unlike a repair, this takes any part that a replica has: it may be behind, or lack other blocks of the same range.
+//! If such a part cannot be combined with the entries here, the log is refilled from its start. Until then this replica
+//! is damaged, and the other one is neither overwritten nor removed.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
@@ -11,20 +13,23 @@ use super::message::{ChunkHeader, ChunkRequest, Message};
 use super::receiver::decode_chunk_entries;
 use super::sender::get_generation;
 use crate::disk::losses::fill::{FoundEntries, SourceCompaction};
-use crate::{Event, GroupLog, Storage};
+use crate::disk::splice::RepairMethod;
+use crate::{GroupLog, Storage};
 
 /// The ticks after which an unanswered request is repeated.
 const TIMEOUT_TICK_COUNT: u32 = 4;
 /// The ticks after which a node is asked again. It may have been repaired from a third one.
-const REPEAT_TICK_COUNT: u32 = 60;
+const REPEAT_TICK_COUNT: u32 = 4;
+/// That interval doubles up to five minutes while refills from the node fail, because each holds its compaction.
+const MAX_REPEAT_TICK_COUNT: u32 = 600;
 
 /// The search for the lost ranges of one replica.
 #[derive(Default)]
 pub(in crate::storage) struct LossSearch {
-    /// `None` until the owner of storage has named them.
-    sources: Option<Vec<NodeId>>,
-    /// The nodes that have been asked for every range, and the ticks since.
-    asked_nodes: BTreeMap<NodeId, u32>,
+    /// The reachable nodes that may have a replica.
+    sources: Vec<NodeId>,
+    /// The result of the last pass with each node.
+    results: BTreeMap<NodeId, PassResult>,
     pass: Option<Pass>,
     /// Entries that wait for a job to store them.
     found_entries: Option<Arc<FoundEntries>>,
@@ -38,19 +43,42 @@ struct Pass {
     request: Option<(ChunkRequest, u32)>,
 }
 
+struct PassResult {
+    /// True if the node has entries that this replica still lacks.
+    has_lost_entries: bool,
+    age_tick_count: u32,
+    repeat_tick_count: u32,
+}
+
 impl LossSearch {
-    /// Returns whether no reachable replica has any of the lost entries.
+    /// Returns whether other replicas are reachable, and none has any of the lost entries.
     pub fn is_exhausted(&self) -> bool {
-        let has_asked_all = self.sources.as_ref().is_some_and(|sources| sources.iter().all(|id| self.has_asked(*id)));
-        has_asked_all && self.found_entries.is_none()
+        !self.sources.is_empty() && self.sources.iter().all(|node_id| !self.may_have_lost_entries(*node_id))
     }
 
-    fn has_asked(&self, node_id: NodeId) -> bool {
-        self.asked_nodes.contains_key(&node_id)
+    fn may_have_lost_entries(&self, node_id: NodeId) -> bool {
+        self.found_entries.is_some() || self.results.get(&node_id).is_none_or(|result| result.has_lost_entries)
+    }
+
+    /// Starts a pass with `peer`, unless a pass is running or the last one with `peer` is recent.
+    fn start_pass_if_due(&mut self, peer: NodeId) {
+        let is_due = self.results.get(&peer).is_none_or(|result| result.age_tick_count >= result.repeat_tick_count);
+        if is_due {
+            self.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), request: None });
+        }
+    }
+
+    fn finish_pass(&mut self, has_lost_entries: bool) {
+        let Some(Pass { peer, .. }) = self.pass.take() else { return };
+        let repeat_tick_count = match self.results.get(&peer) {
+            Some(previous) if has_lost_entries => (2 * previous.repeat_tick_count).min(MAX_REPEAT_TICK_COUNT),
+            _ => REPEAT_TICK_COUNT,
+        };
+        self.results.insert(peer, PassResult { has_lost_entries, age_tick_count: 0, repeat_tick_count });
     }
 
     pub fn advance_tick(&mut self) {
-        self.asked_nodes.values_mut().for_each(|tick_count| *tick_count = tick_count.saturating_add(1));
+        self.results.values_mut().for_each(|result| result.age_tick_count = result.age_tick_count.saturating_add(1));
         if let Some(Pass { request: Some((_, tick_count)), .. }) = &mut self.pass {
             *tick_count += 1;
         }
@@ -58,11 +86,6 @@ impl LossSearch {
 
     pub fn get_found_entries(&self) -> Option<Arc<FoundEntries>> {
         self.found_entries.clone()
-    }
-
-    /// Continues the pass after the found entries have been stored or rejected.
-    pub fn finish_found_entries(&mut self) {
-        self.found_entries = None;
     }
 
     /// Returns the pass if `request` from `peer` answers its request. The answer can be for a part of it.
@@ -74,35 +97,58 @@ impl LossSearch {
 }
 
 impl Storage {
-    /// Returns whether the replica on `node_id` may have data that this one lacks, so that it must not be overwritten
-    /// or removed. If it has not been asked for the lost ranges, that starts now.
+    /// Returns whether the replica on `node_id` may have data that this one lacks, so that it must not be removed.
+    /// It becomes a source of repairs for the next seconds.
     pub fn may_need_replica(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
+        if let Some(damage) = self.damage.get_mut(group_id) {
+            damage.add_former_replica(node_id);
+        }
         self.damage.has_damaged_segments(group_id) || self.needs_to_ask(group_id, node_id)
     }
 
-    pub(super) fn needs_to_ask(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
+    /// Returns whether this replica has lost entries that the one on `node_id` is not known to lack too.
+    pub fn may_have_lost_entries(&self, group_id: GroupId, node_id: NodeId) -> bool {
         let has_ranges = self.get_log(group_id).is_some_and(|log| !log.stored.layout.losses.get_ranges().is_empty());
-        let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return false };
-        if !has_ranges || (search.has_asked(node_id) && search.found_entries.is_none()) {
-            return false;
+        has_ranges && self.damage.get(group_id).is_none_or(|damage| damage.search.may_have_lost_entries(node_id))
+    }
+
+    pub(super) fn needs_to_ask(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
+        let needs_to_ask = self.may_have_lost_entries(group_id, node_id);
+        if needs_to_ask && let Some(damage) = self.damage.get_mut(group_id) {
+            damage.search.start_pass_if_due(node_id);
+            self.continue_pass(group_id);
         }
-        search.pass.get_or_insert(Pass { peer: node_id, next_index: LogIndex(1), request: None });
-        self.continue_pass(group_id);
-        true
+        needs_to_ask
+    }
+
+    /// Continues the pass if the found entries have been restored. Otherwise starts a refill from their node.
+    pub(in crate::storage) fn finish_found_entries(&mut self, group_id: GroupId, is_restored: bool) {
+        let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return };
+        if search.found_entries.take().is_none() || is_restored {
+            return;
+        }
+        let Some(peer) = search.pass.as_ref().map(|pass| pass.peer) else { return };
+        if search.results.get(&peer).is_none_or(|result| !result.has_lost_entries) {
+            tracing::warn!(%group_id, %peer, "another replica has lost entries that only a refill of the log restores");
+        }
+        search.finish_pass(true);
+        if self.transfers.receiver.get_download(group_id).is_none() {
+            self.start_range_repair(group_id, peer, RepairMethod::WholePrefix, LogIndex(1), LogIndex(1));
+        }
     }
 
     pub(super) fn advance_loss_search(&mut self, group_id: GroupId, sources: &[NodeId]) {
         let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return };
-        search.sources = Some(sources.to_vec());
+        search.sources = sources.to_vec();
         // A silent node must not keep the others from being asked.
         search.pass.take_if(|pass| {
             !sources.contains(&pass.peer) && pass.request.is_some_and(|(_, ticks)| ticks >= TIMEOUT_TICK_COUNT)
         });
-        let get_age = |node_id: &NodeId| search.asked_nodes.get(node_id).copied().unwrap_or(u32::MAX);
-        let oldest = sources.iter().rev().copied().max_by_key(get_age);
-        if let Some(peer) = oldest.filter(|node_id| get_age(node_id) >= REPEAT_TICK_COUNT) {
-            search.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), request: None });
-        }
+        // A node that returns may have other data than before.
+        search.results.retain(|node_id, _| sources.contains(node_id));
+        let mut node_ids = sources.to_vec();
+        node_ids.sort_by_key(|node_id| search.results.get(node_id).map(|result| Reverse(result.age_tick_count)));
+        node_ids.into_iter().for_each(|node_id| search.start_pass_if_due(node_id));
         self.continue_pass(group_id);
     }
 
@@ -116,8 +162,7 @@ impl Storage {
         }
         let peer = pass.peer;
         let Some(range) = log.stored.layout.losses.find_range_from_index(pass.next_index) else {
-            search.asked_nodes.insert(peer, 0);
-            search.pass = None;
+            search.finish_pass(false);
             return;
         };
         let first_index = range.first_index.max(pass.next_index);
@@ -174,13 +219,9 @@ impl Storage {
         }
         (pass.next_index, pass.request) = (header.last_index.get_next(), None);
         let found = FoundEntries { indexes: first_index..=header.last_index, entries, compaction };
-        if found.find_range(&log.stored.layout).is_some() {
-            tracing::info!(%group_id, %peer, indexes = ?found.indexes, "another replica has lost entries");
-            damage.search.found_entries = Some(Arc::new(found));
-            self.compaction.add_candidates([group_id]);
-        } else {
-            self.events.push_back(Event::RepairNeeded { group_id });
-        }
+        tracing::debug!(%group_id, %peer, indexes = ?found.indexes, "another replica has lost entries");
+        damage.search.found_entries = Some(Arc::new(found));
+        self.compaction.add_candidates([group_id]);
         true
     }
 }

@@ -12,9 +12,10 @@ use twinlog_state_machine::verify_entry;
 
 use super::MAX_SILENT_TICK_COUNT;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
-use super::sender::get_generation;
+use super::sender::{ChunkScope, get_generation};
 use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
+use crate::disk::splice::RepairMethod;
 use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
 use crate::timer::Timer;
 use crate::{DecodeError, Event, FormatVersion, JobClass, OpenMode, Storage, WriteSequence};
@@ -25,15 +26,8 @@ const MAX_STAGING_JOB_COUNT: usize = 2;
 const INITIAL_TIMEOUT_TICK_COUNT: u32 = 4;
 
 pub(super) enum Goal {
-    Snapshot {
-        offer: Box<Offer>,
-        start_offset: u64,
-    },
-    /// `compacted_index` is that of the damaged replica when the repair started.
-    Repair {
-        first_index: LogIndex,
-        compacted_index: LogIndex,
-    },
+    Snapshot { offer: Box<Offer>, start_offset: u64 },
+    Repair { method: RepairMethod, first_index: LogIndex, scope: ChunkScope },
 }
 
 pub(super) struct Chunk {
@@ -74,6 +68,18 @@ pub(super) struct Download {
 impl Download {
     fn is_received(&self) -> bool {
         self.request.first_index > self.request.last_index
+    }
+
+    /// Returns whether every chunk is part of the staged data.
+    pub fn is_staged(&self) -> bool {
+        self.is_received() && self.chunks.is_empty() && !self.is_staging
+    }
+
+    fn get_scope(&self) -> ChunkScope {
+        match self.goal {
+            Goal::Snapshot { .. } => ChunkScope::Whole,
+            Goal::Repair { scope, .. } => scope,
+        }
     }
 
     fn get_buffered_bytes(&self) -> u64 {
@@ -301,10 +307,10 @@ impl Storage {
     }
 
     fn is_expected_reply(&self, group_id: GroupId, peer: NodeId, request: ChunkRequest) -> bool {
-        self.transfers
-            .receiver
-            .get_download(group_id)
-            .is_some_and(|download| (download.peer, download.request) == (peer, request))
+        self.transfers.receiver.get_download(group_id).is_some_and(|download| {
+            let sent = ChunkRequest { last_epoch: request.last_epoch, ..download.request };
+            (download.peer, sent) == (peer, request)
+        })
     }
 
     pub(super) fn handle_unavailable_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
@@ -326,6 +332,13 @@ impl Storage {
     pub(super) fn handle_chunk(&mut self, group_id: GroupId, peer: NodeId, chunk: Chunk) {
         let (header, request) = (chunk.header, chunk.header.request);
         if !self.is_expected_reply(group_id, peer, request) {
+            let is_narrowed = self.transfers.receiver.get_download(group_id).is_some_and(|download| {
+                download.request.download_id == request.download_id
+                    && download.request.first_index <= request.first_index
+            });
+            if is_narrowed {
+                self.reject_download(group_id, "the sender has only a part of the range");
+            }
             return;
         }
         let own_generation = self.get_log(group_id).and_then(get_generation);
@@ -337,10 +350,16 @@ impl Storage {
         let is_compacted = request.first_index <= header.prefix.compacted_index;
         let mut is_valid = (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
-        if let Goal::Repair { first_index, .. } = download.goal {
+        if let Goal::Repair { method, scope, .. } = &mut download.goal {
+            if chunk.is_partial && *method == RepairMethod::FilterByIndex {
+                // The sender's lost ranges matter only if they overlap the request, and then it narrows this one.
+                *scope = ChunkScope::Available;
+                return receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
+            }
             is_valid &= header.generation == own_generation && !chunk.is_partial;
-            if is_valid && is_compacted && first_index > LogIndex(1) {
-                return self.start_range_repair(group_id, peer, LogIndex(1), request.last_index);
+            if is_valid && is_compacted && *method == RepairMethod::Uncompacted {
+                let method = RepairMethod::WholePrefix;
+                return self.start_range_repair(group_id, peer, method, request.first_index, request.last_index);
             }
         }
         let prefix = *download.prefix.get_or_insert(header.prefix);
@@ -369,11 +388,15 @@ impl Storage {
         let receiver = &mut self.transfers.receiver;
         let (mut timed_out, mut silent) = (Vec::new(), Vec::new());
         for (group_id, download) in &mut receiver.downloads {
-            download.silent_tick_count += 1;
+            let awaits_job = download.is_staged() && matches!(download.goal, Goal::Repair { .. });
+            download.silent_tick_count += u32::from(!awaits_job);
             download.request_tick_count = download.request_tick_count.map(|tick_count| tick_count + 1);
-            if download.silent_tick_count >= MAX_SILENT_TICK_COUNT {
+            let has_timed_out = download.request_tick_count >= Some(download.timeout_tick_count);
+            // A sender does not answer such a request while it cannot read the chunk.
+            let is_refused = has_timed_out && download.get_scope() == ChunkScope::Available;
+            if download.silent_tick_count >= MAX_SILENT_TICK_COUNT || is_refused {
                 silent.push(*group_id);
-            } else if download.request_tick_count >= Some(download.timeout_tick_count) {
+            } else if has_timed_out {
                 download.timeout_tick_count = (2 * download.timeout_tick_count).min(MAX_SILENT_TICK_COUNT);
                 timed_out.push((*group_id, download.peer));
             }
@@ -383,7 +406,7 @@ impl Storage {
             receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
         }
         for group_id in silent {
-            self.fail_download(group_id, "the sender is silent");
+            self.reject_download(group_id, "the sender is silent");
         }
         if self.space.is_full() || !self.has_disk_space_for_chunks() {
             for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
@@ -413,8 +436,12 @@ impl Storage {
             && self.has_buffer_space()
             && let Some(group_id) = self.transfers.receiver.take_waiting_group()
         {
-            let Download { peer, request, .. } = self.transfers.receiver.downloads[&group_id];
-            self.send_message(group_id, peer, &Message::RequestChunk(request));
+            let download = &self.transfers.receiver.downloads[&group_id];
+            let message = match download.get_scope() {
+                ChunkScope::Whole => Message::RequestChunk(download.request),
+                ChunkScope::Available => Message::RequestAvailableChunk(download.request),
+            };
+            self.send_message(group_id, download.peer, &message);
         }
         while self.transfers.receiver.staging_file_ids.len() < MAX_STAGING_JOB_COUNT && self.start_staging() {}
     }

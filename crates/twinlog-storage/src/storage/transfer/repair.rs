@@ -1,18 +1,20 @@
 //! Replaces damaged segments by the same entries from another replica.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
 use super::receiver::Goal;
+use super::sender::ChunkScope;
 use crate::disk::data_file::Extent;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::StagedData;
 use crate::disk::segment::Segment;
+use crate::disk::splice::{RepairMethod, Replacement, get_min_prefix_index};
 use crate::{Event, Storage};
 
-/// A repair has failed once every damaged segment has been refused this many times. The rounds go through the sources.
-const MAX_ROUND_COUNT: u32 = 3;
+/// A repair has failed once every damaged segment has been refused this many times, and twice by each source.
+const MIN_FAILED_ROUND_COUNT: u32 = 3;
 /// The pause between two rounds grows by one tick each time, up to this.
 const MAX_PAUSE_TICK_COUNT: u32 = 20;
 /// A repair has also failed after this many ticks without a source, or five minutes. Damage stops a group's compaction.
@@ -32,7 +34,10 @@ pub(in crate::storage) struct SegmentRepair {
     halving_count: u32,
     failed_round_count: u32,
     pause_tick_count: u32,
+    source_count: u32,
     sourceless_tick_count: u32,
+    /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
+    pub needs_source: bool,
 }
 
 impl SegmentRepair {
@@ -73,9 +78,18 @@ impl SegmentRepair {
 
     /// Returns whether waiting longer for a repair would keep the rest of the replica from being copied or compacted.
     pub fn has_failed(&self, layout: &Layout) -> bool {
-        // Without the key index a salvage is coarse, and some of it could not be undone when the peer returns.
-        self.failed_round_count >= MAX_ROUND_COUNT
-            || (self.sourceless_tick_count >= MAX_SOURCELESS_TICK_COUNT && layout.is_indexed())
+        let has_timed_out = self.sourceless_tick_count >= MAX_SOURCELESS_TICK_COUNT;
+        self.is_refused() || (has_timed_out && layout.is_indexed() && !self.needs_source)
+    }
+
+    /// Returns whether every source has refused every damaged segment.
+    pub fn is_refused(&self) -> bool {
+        self.failed_round_count >= MIN_FAILED_ROUND_COUNT.max(2 * self.source_count)
+    }
+
+    /// Returns whether the round requests only the damaged segments, which needs a scan of the prefix for each request.
+    fn uses_index(&self, layout: &Layout) -> bool {
+        self.failed_round_count >= self.source_count && layout.is_indexed()
     }
 
     /// Selects the next adjacent segments to request. Ends the round if there are none.
@@ -90,7 +104,8 @@ impl SegmentRepair {
             return &[];
         };
         let candidates = &layout.segments[start..];
-        let count = if candidates[0].last_index <= layout.compacted_index && self.halving_count == 0 {
+        let is_compacted = candidates[0].last_index <= layout.compacted_index;
+        let count = if is_compacted && self.halving_count == 0 && !self.uses_index(layout) {
             // Each repair in the compacted prefix starts at index 1, so one covers all.
             let compacted_count = layout.find_segment_after(layout.compacted_index) - start;
             candidates[..compacted_count].iter().rposition(is_due).map_or(1, |position| position + 1)
@@ -114,17 +129,18 @@ impl Storage {
     /// Continues to fetch what the replica lacks. `sources` are the reachable nodes that may have a replica of the
     /// group, the most promising first.
     pub fn start_repair(&mut self, group_id: GroupId, sources: &[NodeId]) {
-        self.advance_loss_search(group_id, sources);
+        let Some(sources) = self.damage.get(group_id).map(|damage| damage.list_sources(sources)) else { return };
+        self.advance_loss_search(group_id, &sources);
         let Some(repair) = self.damage.get_mut(group_id).map(|damage| &mut damage.repair) else { return };
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         if !repair.has_segments() || sources.is_empty() {
             return;
         }
         repair.sourceless_tick_count = 0;
-        let is_busy =
-            self.transfers.receiver.get_download(group_id).is_some_and(|download| {
-                sources.contains(&download.peer) || matches!(download.goal, Goal::Snapshot { .. })
-            });
+        repair.source_count = sources.len() as u32;
+        let is_busy = self.transfers.receiver.get_download(group_id).is_some_and(|download| {
+            sources.contains(&download.peer) || download.is_staged() || matches!(download.goal, Goal::Snapshot { .. })
+        });
         if is_busy || repair.pause_tick_count > 0 {
             return;
         }
@@ -136,27 +152,39 @@ impl Storage {
             return;
         };
         let peer = sources[repair.failed_round_count as usize % sources.len()];
-        let first_index = if first.first_index <= layout.compacted_index { LogIndex(1) } else { first.first_index };
-        self.start_range_repair(group_id, peer, first_index, last.last_index);
+        let method = if repair.uses_index(layout) {
+            RepairMethod::FilterByIndex
+        } else if first.first_index <= layout.compacted_index {
+            RepairMethod::WholePrefix
+        } else {
+            RepairMethod::Uncompacted
+        };
+        self.start_range_repair(group_id, peer, method, first.first_index, last.last_index);
     }
 
-    /// Compacted prefixes differ between replicas, so a repair in one starts at index 1, and reaches past every
-    /// dropped tombstone. It reaches no further, because a peer that is behind may not have more.
+    /// Requests no more than `method` needs to replace the range, because a peer that is behind may not have more.
     pub(super) fn start_range_repair(
         &mut self,
         group_id: GroupId,
         peer: NodeId,
-        first_index: LogIndex,
-        last_index: LogIndex,
+        method: RepairMethod,
+        mut first_index: LogIndex,
+        mut last_index: LogIndex,
     ) {
         let Some(log) = self.get_log(group_id) else { return };
         let layout = &log.stored.layout;
-        let (compacted_index, min_last_index) =
-            (layout.compacted_index, last_index.max(layout.dropped_tombstone_index));
-        let last_segment =
-            layout.segments[..layout.segments.partition_point(|segment| segment.first_index <= min_last_index)].last();
-        let last_index = last_segment.map_or(min_last_index, |segment| segment.last_index.max(min_last_index));
-        if layout.losses.affects(first_index..=last_index, first_index == LogIndex(1)) {
+        if method == RepairMethod::WholePrefix {
+            first_index = LogIndex(1);
+            last_index = last_index.max(get_min_prefix_index(layout));
+            // A damaged segment cannot be split.
+            if let Some(segment) = layout.segments.get(layout.find_segment_after(last_index))
+                && segment.first_index <= last_index
+                && layout.damaged_extents.contains(&segment.extent)
+            {
+                last_index = segment.last_index;
+            }
+        }
+        if !method.is_applicable(layout, first_index, last_index) {
             self.refuse_repair(group_id);
             return;
         }
@@ -164,11 +192,12 @@ impl Storage {
             layout: Layout { last_index: first_index.get_previous(), ..Layout::default() },
             ..StagedData::default()
         };
-        self.start_download(group_id, peer, Goal::Repair { first_index, compacted_index }, staged, last_index);
+        let goal = Goal::Repair { method, first_index, scope: ChunkScope::Whole };
+        self.start_download(group_id, peer, goal, staged, last_index);
     }
 
     /// Ends the repair of the selected segments, which their source cannot provide, and asks for the next.
-    pub(super) fn refuse_repair(&mut self, group_id: GroupId) {
+    pub(in crate::storage) fn refuse_repair(&mut self, group_id: GroupId) {
         self.abandon_download(group_id);
         if let Some(damage) = self.damage.get_mut(group_id) {
             damage.repair.record_refusal();
@@ -176,41 +205,47 @@ impl Storage {
         }
     }
 
-    pub(super) fn apply_repair(&mut self, group_id: GroupId, first_index: LogIndex, compacted_index: LogIndex) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        let (Some(staged), layout) = (log.stored.staged.take(), &log.stored.layout) else { return };
-        let received = &staged.layout;
-        if received.reference_index > layout.last_index {
+    /// Returns the entries of the group's repair if all are staged, and the segments here are recent enough for them.
+    pub(in crate::storage) fn get_replacement(&self, group_id: GroupId) -> Option<Arc<Replacement>> {
+        let download = self.transfers.receiver.get_download(group_id).filter(|download| download.is_staged())?;
+        let Goal::Repair { method, first_index, .. } = download.goal else { return None };
+        let stored = &self.get_log(group_id)?.stored;
+        let layout = stored.staged.as_ref()?.layout.clone();
+        (layout.reference_index <= stored.layout.last_index)
+            .then(|| Arc::new(Replacement { method, first_index, layout }))
+    }
+
+    /// Lets a job put the staged entries of a repair into the log.
+    pub(super) fn schedule_replacement(&mut self, group_id: GroupId) {
+        if self.get_replacement(group_id).is_some() && self.damage.get(group_id).is_some() {
+            self.compaction.add_candidates([group_id]);
+        } else {
             // The peer dropped records for later ones that are not in the segments here yet.
-            return self.request_checkpoint();
+            self.request_checkpoint();
+            self.discard_snapshot(group_id);
         }
-        let end = layout.segments.partition_point(|segment| segment.first_index <= received.last_index);
-        let positions = layout.find_segment_after(first_index.get_previous()).min(end)..end;
-        let is_inside =
-            |segment: &Segment| segment.first_index >= first_index && segment.last_index <= received.last_index;
-        if layout.compacted_index != compacted_index
-            || layout.dropped_tombstone_index > received.last_index
-            || layout.losses.affects(first_index..=received.last_index, first_index == LogIndex(1))
-            || !layout.segments[positions.clone()].iter().all(is_inside)
-        {
-            // A rewrite has moved the boundaries meanwhile, or has dropped the tombstone of a received record.
+    }
+
+    pub(in crate::storage) fn finish_repair(
+        &mut self,
+        group_id: GroupId,
+        planned: &Layout,
+        replacement: &Arc<Replacement>,
+        segments: Vec<Segment>,
+    ) {
+        // The staged files of an abandoned download may be deleted.
+        if self.get_replacement(group_id).as_ref() != Some(replacement) {
             return;
         }
-        log.update_layout(|layout| {
-            layout.replace_segments(positions, received.segments.clone());
-            if first_index == LogIndex(1) {
-                layout.compacted_index = layout.compacted_index.max(received.compacted_index);
-                layout.reference_index = layout.reference_index.max(received.reference_index);
-                layout.dropped_tombstone_index = layout.dropped_tombstone_index.max(received.dropped_tombstone_index);
-                layout.full_compaction_offset = 0;
-                if !layout.is_indexed() {
-                    // The part that is already indexed can name a record whose tombstone is now gone.
-                    layout.reset_index();
-                }
-            }
-        });
-        tracing::info!(%group_id, %first_index, last_index = %received.last_index, "repaired entries from the peer");
+        self.discard_snapshot(group_id);
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        if !log.update_layout(|layout| replacement.apply(segments, planned, layout)) {
+            return;
+        }
+        let (first_index, last_index) = (replacement.first_index, replacement.layout.last_index);
+        tracing::info!(%group_id, %first_index, %last_index, "repaired entries from the peer");
         self.counters.repairs += 1;
+        self.replicas.clear_cache(group_id);
         self.publisher.has_new_repair = true;
         self.compaction.cancel_pass(group_id);
         self.watch_replica(group_id);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, seq::IndexedRandom};
 use twinlog_consensus::GroupId;
 use twinlog_state_machine::{IndexKey, IndexValue};
-use twinlog_storage::{FileSystem, ReadLimits, StorageError};
+use twinlog_storage::{FileSystem, ReadLimits, Storage, StorageError, WriteSequence};
 
 use super::{FOLLOWER, GROUP_COUNT, LEADER, Simulation, get_group_id};
 use crate::model::ModelLog;
@@ -87,7 +87,36 @@ fn list_keys(model: &ModelLog) -> BTreeSet<Vec<u8>> {
     records.iter().filter(|record| !record.key.is_empty()).map(|record| record.key.to_vec()).collect()
 }
 
+/// Installs the staged snapshot, and checks that it lacks no record that the replica had.
+pub fn install_snapshot_without_loss(storage: &mut Storage, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+    let log = storage.get_log(group_id).unwrap();
+    let end_offset = log.get_state().get_next_offset();
+    let earlier_losses = storage.list_lost_offsets(group_id);
+    let result = storage.install_snapshot(group_id);
+    // In the compacted prefix, a lost range also spans the dropped records next to it.
+    let first_offset = storage.get_log(group_id).unwrap().get_compacted_offset();
+    for offset in storage.list_lost_offsets(group_id).into_iter().flatten() {
+        let was_lost = earlier_losses.iter().any(|offsets| offsets.contains(&offset));
+        assert!(was_lost || !(first_offset..end_offset).contains(&offset), "a snapshot has destroyed offset {offset}");
+    }
+    result
+}
+
 impl Simulation {
+    /// Returns whether a replica may have lost segments and index together, while its peer is behind or has had losses.
+    /// Their entries cannot always be combined, and then both are kept.
+    pub fn may_need_operator(&self, group: usize) -> bool {
+        let group_id = get_group_id(group);
+        [[LEADER, FOLLOWER], [FOLLOWER, LEADER]].into_iter().any(|indexes| {
+            let [member, peer] = indexes.map(|index| &self.members[index]);
+            let is_peer_behind = peer.get_applied_index(group) < member.get_applied_index(group);
+            member.loss_kind == Some(LossKind::AnyFile)
+                && member.has_had_losses[group]
+                && member.node.storage.is_damaged(group_id)
+                && (is_peer_behind || peer.has_had_losses[group])
+        })
+    }
+
     pub fn run_loss_phases(&mut self) {
         let loss_kind = if self.random.random_bool(0.6) { LossKind::Segments } else { LossKind::AnyFile };
         self.members.iter_mut().for_each(|member| member.loss_kind = Some(loss_kind));
@@ -98,8 +127,11 @@ impl Simulation {
         }
         self.overwrite_all_keys();
         (0..1000).for_each(|_| self.run_step(true));
-        for failures in self.verify_losses(loss_kind).iter().flatten() {
-            assert!(failures.keys.is_empty(), "overwritten keys still fail: {failures:?}");
+        for (group, failures) in self.verify_losses(loss_kind).iter().enumerate() {
+            for (member, failures) in self.members.iter().zip(failures) {
+                let is_behind = member.get_applied_index(group) < self.committed[group].get_last_index();
+                assert!(failures.keys.is_empty() || is_behind, "overwritten keys still fail: {failures:?}");
+            }
         }
     }
 
