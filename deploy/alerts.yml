@@ -17,6 +17,14 @@ groups:
         annotations:
           summary: "{{ $value }} groups have no leader that commits. `twinlog cluster status` says why."
 
+      # Without any node, the other critical rules have no series to fire on.
+      - alert: TwinlogClusterDown
+        expr: absent(twinlog_cluster_groups)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers, so no payment is served."
+
       - alert: TwinlogSingleCopy
         expr: max(twinlog_single_copy_age_seconds) > 60
         labels: {severity: critical}
@@ -74,11 +82,22 @@ groups:
       - alert: TwinlogSlowAppends
         expr: >-
           sum(rate(twinlog_call_duration_seconds_bucket{method="append",le="0.01"}[5m]))
-          / sum(rate(twinlog_call_duration_seconds_count{method="append"}[5m])) < 0.99
+          / (
+            sum(rate(twinlog_call_duration_seconds_count{method="append"}[5m]))
+            + (sum(rate(twinlog_call_errors_total{method="append",code=~"UNAVAILABLE|DEADLINE_EXCEEDED|OVERLOADED"}[5m]))
+               or vector(0))
+          ) < 0.99
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of appends is above 10 ms."
+          summary: "More than 1% of the appends take over 10 ms, or are not served."
+
+      - alert: TwinlogSlowNode
+        expr: max(twinlog_slow_nodes) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are far slower than the others. `twinlog cluster status` names them."
 
       - alert: TwinlogOverloaded
         expr: rate(twinlog_call_errors_total{code="OVERLOADED"}[5m]) > 0

@@ -1,4 +1,4 @@
-//! The controller: it completes moves, empties draining nodes and rebuilds the replicas of dead nodes.
+//! The controller: it completes moves, empties draining and slow nodes, and rebuilds the replicas of dead nodes.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -10,8 +10,12 @@ use tokio::{
 use twinlog_proto::v1::{ClusterMetadata, NodeState};
 
 use crate::{
-    ClusterEditor, ClusterError, MoveGoal, MoveLimits, NodeReports, dead_nodes::DeadNodeDetector,
-    disk_space::FullNodeDetector, node_health::find_node_faults, placement::split_into_racks,
+    ClusterEditor, ClusterError, MoveGoal, MoveLimits, MovePlan, NodeReports,
+    dead_nodes::DeadNodeDetector,
+    disk_space::FullNodeDetector,
+    node_health::find_node_faults,
+    placement::split_into_racks,
+    slow_nodes::{SlowNodeDetector, find_slow_nodes},
 };
 
 /// The number of nodes of each rack that run the controller.
@@ -44,7 +48,7 @@ impl Default for ControllerConfig {
 }
 
 /// Runs the controller of node `node_id` until it is dropped, or returns at once if it is disabled.
-/// `cached_metadata` is the node's copy of the metadata.
+/// `cached_metadata` is the node's copy of the metadata. Each round calls `report_slow_nodes` with their number.
 ///
 /// Every node calls this, and only the first two nodes of each rack that hold replicas do any work.
 /// They need no election, because each edit is a compare-and-swap.
@@ -53,21 +57,28 @@ pub async fn run_controller(
     node_id: u32,
     editor: ClusterEditor,
     cached_metadata: watch::Receiver<Arc<ClusterMetadata>>,
+    report_slow_nodes: impl Fn(usize),
 ) {
     if !config.enabled {
         return;
     }
-    let (mut detector, mut full_node_detector) = (DeadNodeDetector::default(), FullNodeDetector::default());
+    let mut detectors = Detectors::default();
     loop {
         // The jitter keeps the controllers from editing at the same moment.
         sleep(config.poll_interval.mul_f64(rand::random_range(0.75..1.25))).await;
         let metadata = Arc::clone(&cached_metadata.borrow());
-        if let Err(error) =
-            run_round(&config, node_id, &editor, &metadata, &mut detector, &mut full_node_detector).await
-        {
+        if let Err(error) = run_round(&config, node_id, &editor, &metadata, &mut detectors, &report_slow_nodes).await {
             tracing::warn!(%error, "a round of the controller failed");
         }
     }
+}
+
+/// What a controller remembers between its rounds.
+#[derive(Default)]
+struct Detectors {
+    dead_nodes: DeadNodeDetector,
+    full_nodes: FullNodeDetector,
+    slow_nodes: SlowNodeDetector,
 }
 
 async fn run_round(
@@ -75,49 +86,66 @@ async fn run_round(
     node_id: u32,
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
-    detector: &mut DeadNodeDetector,
-    full_node_detector: &mut FullNodeDetector,
+    detectors: &mut Detectors,
+    report_slow_nodes: impl Fn(usize),
 ) -> Result<(), ClusterError> {
     let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).collect();
     let mut racks = split_into_racks(&metadata.nodes)?;
     racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
     if !racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id)) {
-        *detector = DeadNodeDetector::default();
-        *full_node_detector = FullNodeDetector::default();
+        *detectors = Detectors::default();
+        report_slow_nodes(0);
         return Ok(());
     }
-    let used_nodes: Vec<_> = metadata.nodes.iter().filter(|node| used_node_ids.contains(&node.node_id)).collect();
-    let reports = editor.admin.collect_health_reports(metadata.cluster_id, &used_nodes).await;
-    let failed_node_ids = list_failed_nodes(metadata, &reports, detector);
-    let dead_node_ids = detector.record_poll(&racks, &failed_node_ids, Instant::now(), config.dead_node_timeout);
-    let full_node_ids = full_node_detector.record_poll(&reports, Instant::now(), config.dead_node_timeout);
+    // A slow node that has lost its replicas still needs an operator.
+    let is_watched = |node_id| used_node_ids.contains(&node_id) || detectors.slow_nodes.is_watched(node_id);
+    let mut nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_watched(node.node_id)).collect();
+    let reports = editor.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
+    let (now, timeout) = (Instant::now(), config.dead_node_timeout);
+    let failed_node_ids = list_failed_nodes(metadata, &reports, &mut detectors.dead_nodes);
+    let dead_node_ids = detectors.dead_nodes.record_poll(&racks, &failed_node_ids, now, timeout);
+    let full_node_ids = detectors.full_nodes.record_poll(&reports, now, timeout);
+
+    let slow_node_ids: Vec<u32> = find_slow_nodes(&reports).into_keys().collect();
+    report_slow_nodes(slow_node_ids.len());
+    nodes.retain(|node| slow_node_ids.contains(&node.node_id));
+    let slow_reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &Default::default()).await;
+    let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, now, timeout);
+
     let has_work = !dead_node_ids.is_empty()
         || !full_node_ids.is_empty()
-        || used_nodes.iter().any(|node| node.state() == NodeState::Draining)
+        || !slow_nodes.evacuated_node_ids.is_disjoint(&used_node_ids)
+        || metadata
+            .nodes
+            .iter()
+            .any(|node| node.state() == NodeState::Draining && used_node_ids.contains(&node.node_id))
         || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
     if has_work {
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
-        let goal = MoveGoal { dead_node_ids, full_node_ids, rebalance: false };
-        let plan = editor.advance_moves(&goal, limits).await?;
-        if let Some(first_group) = plan.groups_without_space.first() {
-            let group_count = plan.groups_without_space.len();
-            tracing::warn!(
-                group_count,
-                first_group,
-                "replicas cannot move, because no node of their rack has disk space"
-            );
-        }
-        if !plan.started_moves.is_empty() {
-            tracing::info!(
-                            dead_node_ids = ?goal.dead_node_ids,
-            full_node_ids = ?goal.full_node_ids,
-                            started_count = plan.started_moves.len(),
-                            waiting_count = plan.waiting_count,
-                            "the controller started to move replicas"
-                        );
-        }
+        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, rebalance: false };
+        log_plan(&goal, &editor.advance_moves(&goal, limits).await?);
     }
     Ok(())
+}
+
+fn log_plan(goal: &MoveGoal, plan: &MovePlan) {
+    if let Some(first_group) = plan.groups_without_space.first() {
+        let group_count = plan.groups_without_space.len();
+        tracing::warn!(group_count, first_group, "replicas cannot move, because no node of their rack has disk space");
+    }
+    if !plan.started_moves.is_empty() {
+        tracing::info!(
+            dead_node_ids = ?goal.dead_node_ids,
+            full_node_ids = ?goal.full_node_ids,
+            slow_node_ids = ?goal.slow_nodes.evacuated_node_ids,
+            started_count = plan.started_moves.len(),
+            waiting_count = plan.waiting_count,
+            "the controller started to move replicas"
+        );
+    }
+    for node_id in &goal.slow_nodes.recovered_node_ids {
+        tracing::info!(node_id, "the node is no longer slow, and keeps the replicas that have not left it");
+    }
 }
 
 /// Returns the nodes that cannot work now, or have restarted since the previous round.

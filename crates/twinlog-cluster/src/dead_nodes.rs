@@ -12,6 +12,12 @@ const RACK_FAILURE_DIVISOR: usize = 5;
 /// Time in which a node works cancels this fraction of as much time in which it had failed.
 const RECOVERY_DIVISOR: u32 = 2;
 
+/// Returns whether so many nodes of `rack` are among `failed_node_ids` that they have a common cause.
+pub(crate) fn is_rack_failure(rack: &[u32], failed_node_ids: &BTreeSet<u32>) -> bool {
+    let failed_count = rack.iter().filter(|node_id| failed_node_ids.contains(node_id)).count();
+    failed_count > (rack.len() / RACK_FAILURE_DIVISOR).max(1)
+}
+
 /// Adds up the time for which each node has failed while its rack worked. A restart only delays its verdict.
 ///
 /// A poll that finds a node working lowers its sum and does not reset it, so a node in a crash loop becomes dead too.
@@ -39,8 +45,7 @@ impl DeadNodeDetector {
         let elapsed = self.last_poll_time.replace(now).map_or(Duration::ZERO, |previous| now - previous);
         let previous_durations = std::mem::take(&mut self.failure_durations);
         for rack in racks {
-            let failed_count = rack.iter().filter(|node_id| failed_node_ids.contains(node_id)).count();
-            if failed_count > (rack.len() / RACK_FAILURE_DIVISOR).max(1) {
+            if is_rack_failure(rack, failed_node_ids) {
                 // The sums restart after the failure of a rack, so that its nodes have time to boot.
                 continue;
             }

@@ -16,6 +16,7 @@ mod node_health;
 mod placement;
 mod recovery;
 mod retention;
+mod slow_nodes;
 mod status;
 mod store_rebuild;
 mod upgrade;
@@ -31,6 +32,7 @@ pub use node_health::NodeFault;
 pub use placement::create_placement;
 pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
 pub use retention::RetentionImpact;
+pub use slow_nodes::{SlowNodeGoal, SlowStage, Slowness};
 pub use status::{
     ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup,
     summarize_reports,

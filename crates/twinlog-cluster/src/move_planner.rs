@@ -1,6 +1,7 @@
 //! Decides which replicas move next. It performs no I/O and keeps no state outside the metadata.
 
 mod full_nodes;
+mod slow_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeState, ReplicaStatus};
 
 use crate::{
-    ClusterError, NodeReports,
+    ClusterError, NodeReports, SlowNodeGoal,
     disk_space::SpaceLedger,
     node_health::find_node_faults,
     placement::{balance_leaders, split_into_racks},
+    slow_nodes::find_slow_nodes,
     status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
 };
 
@@ -43,6 +45,7 @@ pub struct MoveGoal {
     pub dead_node_ids: BTreeSet<u32>,
     /// The nodes that give up groups if they are short of disk space.
     pub full_node_ids: BTreeSet<u32>,
+    pub slow_nodes: SlowNodeGoal,
     /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
     pub rebalance: bool,
 }
@@ -84,16 +87,22 @@ pub fn plan_moves(
     let replicas_by_group = index_replicas(metadata, reports);
     let space = SpaceLedger::new(metadata, reports, &replicas_by_group);
     let mut planner = Planner::new(metadata, &replicas_by_group, space, limits);
-    let has_finished_moves = planner.finish_moves(metadata);
+    let had_running_moves = planner.plan.running_count > 0;
+    planner.finish_moves(metadata);
     let draining_node_ids: BTreeSet<u32> =
         metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
     let node_faults = find_node_faults(metadata, reports);
+    let slow_nodes = find_slow_nodes(reports);
     for rack in &racks {
         let is_usable = |node_id: &u32| {
             let has_failed = goal.dead_node_ids.contains(node_id) || node_faults.contains_key(node_id);
             !has_failed && !draining_node_ids.contains(node_id) && matches!(reports.get(node_id), Some(Ok(_)))
         };
-        let destinations: Vec<u32> = rack.iter().copied().filter(is_usable).collect();
+        let mut destinations: Vec<u32> = rack.iter().copied().filter(is_usable).collect();
+        // A slow second copy is better than none.
+        if destinations.iter().any(|node_id| !slow_nodes.contains_key(node_id)) {
+            destinations.retain(|node_id| !slow_nodes.contains_key(node_id));
+        }
         for node_id in rack {
             if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {
                 planner.evacuate_node(*node_id, draining_node_ids.contains(node_id), rack, &destinations);
@@ -102,6 +111,10 @@ pub fn plan_moves(
             planner.redirect_moves(*node_id, rack, &destinations);
             if planner.space.is_short(*node_id) && (goal.rebalance || goal.full_node_ids.contains(node_id)) {
                 planner.plan_moves_from_node(*node_id, rack, &destinations);
+            } else if goal.slow_nodes.evacuated_node_ids.contains(node_id) {
+                planner.evacuate_slow_node(*node_id, &goal.slow_nodes, rack, &destinations);
+            } else if goal.slow_nodes.recovered_node_ids.contains(node_id) && destinations.contains(node_id) {
+                planner.cancel_moves_from_node(*node_id, rack);
             }
         }
         if goal.rebalance {
@@ -111,7 +124,7 @@ pub fn plan_moves(
     }
     let mut plan = planner.plan;
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
-    if (goal.rebalance || has_finished_moves) && plan.running_count + plan.waiting_count == 0 {
+    if (goal.rebalance || had_running_moves) && plan.running_count + plan.waiting_count == 0 {
         let previous_groups = plan.groups.clone();
         balance_leaders(&mut plan.groups, &racks[0]);
         plan.changed_leader_count = plan.groups.iter().zip(&previous_groups).filter(|(new, old)| new != old).count();
@@ -196,9 +209,8 @@ impl<'a> Planner<'a> {
         self.space.add_group(placement.secondary_node_id, group);
     }
 
-    /// Ends each move whose group has two intact copies on its new nodes. Returns true if there was one.
-    fn finish_moves(&mut self, metadata: &ClusterMetadata) -> bool {
-        let initial_running_count = self.plan.running_count;
+    /// Ends each move whose group has two intact copies on its new nodes.
+    fn finish_moves(&mut self, metadata: &ClusterMetadata) {
         for (group, placement) in metadata.groups.iter().enumerate() {
             let is_complete = self.leaders[group].is_some_and(|(_, leader)| {
                 has_two_intact_copies(&self.replicas_by_group[group], leader) && is_placed(metadata, leader)
@@ -207,7 +219,6 @@ impl<'a> Planner<'a> {
                 self.set_placement(group, GroupPlacement { leaving_node_id: None, ..*placement });
             }
         }
-        self.plan.running_count < initial_running_count
     }
 
     fn evacuate_node(&mut self, node_id: u32, is_draining: bool, rack: &[u32], destinations: &[u32]) {
@@ -255,6 +266,13 @@ impl<'a> Planner<'a> {
                 self.plan.waiting_count += self.get_replica_count(node_id).saturating_sub(target_counts[&node_id]);
             }
         }
+    }
+
+    /// Returns whether the group has a complete copy outside `rack`.
+    fn has_copy_in_other_rack(&self, group: usize, rack: &[u32]) -> bool {
+        self.leaders[group].is_some_and(|(leader_node_id, leader)| {
+            leader.state() == GroupState::Paired || !rack.contains(&leader_node_id)
+        })
     }
 
     fn get_replica_count(&self, node_id: u32) -> usize {

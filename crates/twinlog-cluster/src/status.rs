@@ -10,6 +10,7 @@ use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, Repl
 
 use crate::disk_space::{SpaceLedger, is_short_of_space, list_space_remarks};
 use crate::node_health::{NodeFault, find_node_faults};
+use crate::slow_nodes::{Slowness, find_slow_nodes};
 use crate::upgrade::{can_finalize_upgrade, find_format_version};
 
 /// The status of each node by node ID, or the reason why the node did not answer.
@@ -65,6 +66,8 @@ pub struct NodeSummary {
     pub error: Option<String>,
     /// Why the node cannot do its work, by its own report and those of its peers.
     pub fault: Option<NodeFault>,
+    /// Set while the node works far more slowly than the others.
+    pub slow: Option<Slowness>,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
     /// Why the node treats the external store as lost (R13, R17). Otherwise empty.
@@ -263,6 +266,7 @@ impl ClusterStatus {
 
 fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, NodeSummary> {
     let mut faults = find_node_faults(metadata, reports);
+    let slow_nodes = find_slow_nodes(reports);
     let summaries = metadata.nodes.iter().map(|node| {
         let report = reports.get(&node.node_id);
         let status = report.and_then(|report| report.as_ref().ok());
@@ -275,6 +279,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             is_reachable: status.is_some(),
             error: report.and_then(|report| report.as_ref().err().cloned()),
             fault: faults.remove(&node.node_id),
+            slow: slow_nodes.get(&node.node_id).copied(),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
             store_error: status.map(|status| status.store_error.clone()).unwrap_or_default(),
             store_loss_reason: status.map(|status| status.store_loss_reason.clone()).unwrap_or_default(),

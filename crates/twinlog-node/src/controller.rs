@@ -16,6 +16,7 @@ pub(crate) fn start_controller(
     node_id: u32,
     network: Network,
     metadata: watch::Receiver<Arc<ClusterMetadata>>,
+    report_slow_nodes: impl Fn(usize) + Send + Sync + 'static,
 ) -> io::Result<Option<DropGuard>> {
     if !config.controller.enabled {
         return Ok(None);
@@ -27,7 +28,7 @@ pub(crate) fn start_controller(
         match witness_config.connect(&network) {
             Ok(witness) => {
                 let editor = ClusterEditor { admin: AdminClient::new(network), witness };
-                run_controller(controller_config, node_id, editor, metadata).await;
+                run_controller(controller_config, node_id, editor, metadata, report_slow_nodes).await;
             }
             Err(error) => tracing::error!(%error, "the controller cannot start"),
         }

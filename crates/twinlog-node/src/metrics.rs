@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use prometheus_client::{
-    encoding::text::encode,
+    encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
     metrics::{
+        MetricType,
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
@@ -13,10 +14,10 @@ use prometheus_client::{
     registry::Registry,
 };
 use rustix::time::{ClockId, clock_gettime};
-use twinlog_proto::v1::{Error, GroupState, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply};
-
-/// The upper bounds of the latency buckets. One is the 10 ms of the service's target.
-const LATENCY_BUCKETS_S: [f64; 13] = [0.0005, 0.001, 0.002, 0.004, 0.007, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
+use twinlog_proto::limits::LATENCY_BOUNDS_US;
+use twinlog_proto::v1::{
+    Error, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
+};
 
 /// The method of a call.
 #[derive(Clone, Copy, Debug)]
@@ -52,17 +53,55 @@ pub(crate) struct NodeMetrics {
     latencies: [Histogram; CALL_KIND_NAMES.len()],
     errors: Family<Labels<2>, Counter>,
     iterations: Histogram,
+    slow_nodes: Gauge,
 }
 
 impl Default for NodeMetrics {
     fn default() -> Self {
-        let latency_family = Family::<_, Histogram>::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_S));
+        let latency_family = Family::<_, Histogram>::new_with_constructor(create_histogram);
         let latencies = CALL_KIND_NAMES.map(|name| latency_family.get_or_create_owned(&[("method", name)]));
-        Self { latency_family, latencies, errors: Family::default(), iterations: Histogram::new(LATENCY_BUCKETS_S) }
+        Self {
+            latency_family,
+            latencies,
+            errors: Family::default(),
+            iterations: create_histogram(),
+            slow_nodes: Gauge::default(),
+        }
+    }
+}
+
+fn convert_to_seconds(duration_us: u64) -> f64 {
+    duration_us as f64 / 1e6
+}
+
+fn create_histogram() -> Histogram {
+    Histogram::new(LATENCY_BOUNDS_US.map(convert_to_seconds))
+}
+
+/// A histogram that the shard has recorded.
+#[derive(Debug)]
+struct StageHistogram(LatencyHistogram);
+
+impl EncodeMetric for StageHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let LatencyHistogram { upper_bounds_us, counts, sum_us } = &self.0;
+        // The library encodes `f64::MAX` as infinity.
+        let bounds_s = upper_bounds_us.iter().copied().map(convert_to_seconds).chain([f64::MAX]);
+        let buckets: Vec<_> = bounds_s.zip(counts.iter().copied()).collect();
+        encoder.encode_histogram::<NoLabelSet>(convert_to_seconds(*sum_us), counts.iter().sum(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }
 
 impl NodeMetrics {
+    /// Records the number of nodes that this node's controller finds slow.
+    pub fn set_slow_node_count(&self, node_count: usize) {
+        self.slow_nodes.set(node_count as i64);
+    }
+
     /// Records a call that was admitted.
     pub fn record_call(&self, kind: CallKind, latency: Duration, result: &call_reply::Result) {
         match result {
@@ -93,6 +132,11 @@ impl NodeMetrics {
             "The duration of an iteration of the event loop",
             self.iterations.clone(),
         );
+        registry.register("slow_nodes", "The nodes that this node's controller finds slow", self.slow_nodes.clone());
+        for (stage, histogram) in &status.latencies {
+            let help = format!("The duration of the stage {stage}");
+            registry.register(format!("{stage}_seconds"), help, StageHistogram(histogram.clone()));
+        }
         for (name, value) in &status.counters {
             registry.register(name.trim_end_matches("_total"), name.replace('_', " "), ConstCounter::new(*value));
         }

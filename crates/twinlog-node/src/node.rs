@@ -268,8 +268,11 @@ impl ShardLauncher {
         let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
         let witness = self.mount_check.create_checked_witness();
         let mount_task = AbortOnDropHandle::new(tokio::spawn(self.mount_check.run_check(metadata_receiver.clone())));
-        let _controller = start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver)
-            .map_err(NodeError::SpawnThread)?;
+        let context = self.context.clone();
+        let report_slow_nodes = move |node_count| context.metrics.set_slow_node_count(node_count);
+        let _controller =
+            start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver, report_slow_nodes)
+                .map_err(NodeError::SpawnThread)?;
         let version_source = cache.clone();
         let get_format_version = Arc::new(move || version_source.get_format_version());
         let peers = PeerTransport::new(self.network, identity, get_format_version, self.peer_listener, events.clone());

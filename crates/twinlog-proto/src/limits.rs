@@ -45,3 +45,7 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 pub const DEFAULT_CALL_TIMEOUT_MS: u32 = 5000;
 /// The longest time that a node keeps a call. A longer timeout is reduced to it.
 pub const MAX_CALL_TIMEOUT_MS: u32 = 60_000;
+
+/// The upper bounds of the buckets of every latency histogram. One is the 10 ms of the service's target.
+pub const LATENCY_BOUNDS_US: [u64; 13] =
+    [500, 1000, 2000, 4000, 7000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 5_000_000];

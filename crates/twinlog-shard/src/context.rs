@@ -19,6 +19,7 @@ use crate::event_log::EventLog;
 use crate::peers::PeerTable;
 use crate::replication::CatchUpScheduler;
 use crate::shutdown::Lifecycle;
+use crate::stages::{StageMonitor, WorkTotals};
 use crate::time::NodeClock;
 use crate::{Now, Output, ShardConfig};
 
@@ -46,6 +47,7 @@ pub(crate) struct ShardContext {
     pub random: SmallRng,
     pub lifecycle: Lifecycle,
     pub counters: Counters,
+    pub stages: StageMonitor,
     pub event_log: EventLog,
     pub outputs: Vec<Output>,
 
@@ -90,6 +92,11 @@ impl ShardContext {
             Ok(version) => self.storage.raise_format_version(version),
             Err(error) => self.fail_node(format!("cannot use the cluster metadata: {error}")),
         }
+    }
+
+    pub fn get_work_totals(&self) -> WorkTotals {
+        let operation_count = self.counters.calls + self.storage.get_appended_entry_count();
+        WorkTotals { operation_count, written_bytes: self.storage.get_written_bytes() }
     }
 
     pub fn get_replica_config(&self) -> ReplicaConfig {

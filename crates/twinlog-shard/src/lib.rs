@@ -25,6 +25,7 @@ mod replication;
 mod retention_policy;
 mod shard;
 mod shutdown;
+mod stages;
 mod startup;
 mod status;
 mod time;

@@ -168,6 +168,7 @@ impl Shard {
         self.reconcile_unconverged_groups();
         self.check_generations();
         self.run_maintenance();
+        self.context.stages.handle_tick(self.context.now.monotonic, self.context.get_work_totals());
         if self.context.lifecycle.is_serving() {
             self.context.event_log.write_due_events(self.context.now.monotonic);
         } else {
@@ -239,7 +240,12 @@ impl Shard {
     fn handle_storage_events(&mut self) {
         while let Some(event) = self.context.storage.poll_event() {
             match event {
-                Event::Durable(sequence) => self.handle_writes_durable(sequence),
+                Event::Durable(sequence) => {
+                    self.context
+                        .stages
+                        .record_flush(self.context.now.monotonic, self.context.storage.get_last_flush_duration());
+                    self.handle_writes_durable(sequence);
+                }
                 Event::KeysRead { read_id, result } => self.handle_keys_read(read_id, result),
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),

@@ -59,6 +59,7 @@ impl Shard {
             random,
             lifecycle: Lifecycle::Running,
             counters: Default::default(),
+            stages: Default::default(),
             event_log: Default::default(),
             outputs: Default::default(),
             damage: Default::default(),

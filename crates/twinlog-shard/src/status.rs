@@ -25,6 +25,7 @@ impl Shard {
             node_id: node_id.0,
             healthy: peer.get_healthy_link().is_some(),
             silence_ms: peer.detector.get_silence(context.now.monotonic).as_millis() as u64,
+            ..Default::default()
         });
         let witness = context.registers.get_statistics();
         let witness_counters = [
@@ -49,7 +50,7 @@ impl Shard {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
-        api::NodeStatus {
+        let mut status = api::NodeStatus {
             replicas,
             peers: peers.collect(),
             inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
@@ -63,7 +64,9 @@ impl Shard {
             counters: collect_metrics(MetricKind::Counter, &mut context.counters.list_values().chain(witness_counters)),
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(context.clock.list_gauges())),
             ..Default::default()
-        }
+        };
+        context.stages.fill_status(&mut status);
+        status
     }
 }
 

@@ -189,7 +189,6 @@ pub enum MetricKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Metric {
     pub name: &'static str,
-    pub help: &'static str,
     pub kind: MetricKind,
     pub value: u64,
 }

@@ -41,13 +41,11 @@ impl Planner<'_> {
             if self.space.is_sufficient(node_id) {
                 return;
             }
-            let Some((leader_node_id, leader)) = self.leaders[group] else { continue };
-            let has_other_copy = leader.state() == GroupState::Paired || !rack.contains(&leader_node_id);
-            if !has_other_copy || self.plan.groups[group].leaving_node_id.is_some() {
+            if !self.has_copy_in_other_rack(group, rack) || self.plan.groups[group].leaving_node_id.is_some() {
                 continue;
             }
             if !destinations.iter().any(|destination_id| self.space.can_add_group(*destination_id, group)) {
-                self.plan.groups_without_space.insert(leader.group);
+                self.plan.groups_without_space.insert(group as u32);
             } else if self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
                 return;

@@ -51,6 +51,7 @@ impl Shard {
         let Some((group_id, DiskRead::Get { call, header })) = self.context.calls.disk_reads.remove(&read_id) else {
             return;
         };
+        self.context.record_key_lookup(call.caller);
         match self.groups.get(group_id) {
             // The result is of the current state, whose offsets a forced recovery may have reused.
             Some(group) if group.replica.get_generation().0 != header.generation => {
@@ -63,6 +64,7 @@ impl Shard {
 
     pub(crate) fn handle_index_read(&mut self, read_id: ReadId, result: Result<Vec<Option<IndexValue>>, StorageError>) {
         if let Some((group_id, DiskRead::Append(mut append))) = self.context.calls.disk_reads.remove(&read_id) {
+            self.context.record_key_lookup(append.call.caller);
             let result = result.map(|values| append.reads.index_values = Some(values));
             let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
             self.resume_append(group_id, append, result);

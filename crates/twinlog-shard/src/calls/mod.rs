@@ -39,6 +39,7 @@ pub(crate) struct Caller {
     /// `None` for an operator request, whose ID is `call_id`.
     client_id: Option<ClientId>,
     call_id: u64,
+    arrived_at: MonotonicTime,
     deadline: MonotonicTime,
     /// The call's share of `max_pending_call_bytes`.
     charged_bytes: usize,
@@ -130,6 +131,7 @@ impl ShardContext {
         Caller {
             client_id,
             call_id,
+            arrived_at: self.now.monotonic,
             deadline,
             charged_bytes: 0,
             probe_sequence: self.probes.take_sequence(),
@@ -153,6 +155,10 @@ impl ShardContext {
                 self.outputs.push(Output::AdminReply { request_id, reply: reply.try_into().map(AdminReply::Read) });
             }
         }
+    }
+
+    fn record_key_lookup(&mut self, caller: Caller) {
+        self.stages.record_key_lookup(self.now.monotonic.duration_since(caller.arrived_at));
     }
 
     fn refuse_call(&mut self, caller: Caller, error: api::Error) {

@@ -3,13 +3,14 @@
 
 use std::mem;
 
-use twinlog_consensus::{CommitMode, GroupId, LogIndex, ReadRound, ReadStatus};
+use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 
 use super::Caller;
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::stages::WriteTimes;
 
 /// What a reply is derived from.
 pub(super) enum ReplyBasis {
@@ -30,6 +31,8 @@ pub(super) struct PendingReply {
     needs_two_copies: bool,
     /// Set unless the commit of a new entry proves the leadership.
     read_round: Option<ReadRound>,
+    logged_at: MonotonicTime,
+    committed_at: MonotonicTime,
 }
 
 impl PendingReply {
@@ -105,7 +108,17 @@ impl Group {
         }
         let required_index = self.replica.get_log().get_last_index();
         let needs_two_copies = min_copies == 2 && matches!(reply, Reply::Append(_));
-        let pending = PendingReply { caller, reply, required_index, own_index, needs_two_copies, read_round };
+        let now = context.now.monotonic;
+        let pending = PendingReply {
+            caller,
+            reply,
+            required_index,
+            own_index,
+            needs_two_copies,
+            read_round,
+            logged_at: now,
+            committed_at: now,
+        };
         if required_index <= self.replica.get_commit_index() {
             self.release_or_hold(context, pending, self.replica.get_two_copy_index());
         } else {
@@ -121,9 +134,10 @@ impl Group {
         two_copy_index: LogIndex,
     ) {
         self.calls.has_new_proof |= mem::replace(&mut self.calls.two_copy_index, two_copy_index) != two_copy_index;
-        while let Some(pending) =
+        while let Some(mut pending) =
             self.calls.awaiting_commit.pop_front_if(|pending| pending.required_index <= commit_index)
         {
+            pending.committed_at = context.now.monotonic;
             self.release_or_hold(context, pending, two_copy_index);
         }
     }
@@ -160,7 +174,14 @@ impl Group {
             context.counters.single_copy_acks += u64::from(!has_two_copies);
             context.counters.deduplicated_appends += u64::from(reply.deduplicated);
         }
-        context.send_reply(pending.caller, pending.reply);
+        let PendingReply { caller, logged_at, committed_at, .. } = pending;
+        let now = context.now.monotonic;
+        if !has_peer_contact {
+            context.stages.record_probe_wait(now.duration_since(committed_at));
+        }
+        let times = WriteTimes { arrived_at: caller.arrived_at, logged_at, committed_at };
+        context.stages.record_write(now, self.id, self.replica.get_peer().map(|peer| peer.node_id), times);
+        context.send_reply(caller, pending.reply);
     }
 
     /// Fails every held reply, because the replica has stepped down.

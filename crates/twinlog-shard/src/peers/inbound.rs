@@ -1,7 +1,7 @@
 //! Handles the frames that peers send.
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, Message, MessageBody, NodeId, ProcessId};
+use twinlog_consensus::{Acknowledgement, GroupId, Message, MessageBody, NodeId, ProcessId};
 
 use super::frame::{Frame, FrameError, Item};
 use crate::prefetch::PREFETCH_BATCH_SIZE;
@@ -78,6 +78,10 @@ impl Shard {
     fn handle_message(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
         if matches!(message.body, MessageBody::Synchronize { .. }) && self.context.is_placed_here(group_id) {
             self.prepare_learner(group_id, message.generation);
+        }
+        if let MessageBody::Acknowledge(Acknowledgement { durable_index, .. }) = message.body {
+            let (now, node_id) = (self.context.now.monotonic, sender.replica_id.node_id);
+            self.context.stages.record_acknowledgement(now, node_id, group_id, durable_index);
         }
         let is_unavailable = matches!(message.body, MessageBody::Unavailable);
         if let Some(group) = self.groups.get_mut(group_id) {

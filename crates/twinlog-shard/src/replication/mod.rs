@@ -331,6 +331,9 @@ impl Group {
 
     fn send_append(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: Entries) {
         let entry_count = entries.len() as u64;
+        if let Some(entry) = entries.last().filter(|entry| entry.index > self.replica.get_commit_index()) {
+            context.stages.record_sent_entries(context.now.monotonic, follower.node_id, self.id, entry.index);
+        }
         match self.replica.build_append(follower, entries) {
             Ok(message) => context.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
             Err(error) => return self.restart_after_failure(context, follower, &error),

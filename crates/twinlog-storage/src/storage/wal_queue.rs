@@ -1,6 +1,10 @@
 //! Group commit: the WAL is flushed at once when it is idle, and writes that arrive meanwhile form the next batch.
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    time::{Duration, Instant},
+};
 
 use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 
@@ -237,7 +241,8 @@ impl Storage {
             if let Some(batch) = &mut batch {
                 writer.append_frame(batch);
             }
-            let result = writer.flush(disk);
+            let start_time = Instant::now();
+            let result = writer.flush(disk).map(|byte_count| (byte_count, start_time.elapsed()));
             (
                 writer,
                 batch.map(|batch| batch.records).filter(|records| records.capacity() <= MAX_RETAINED_BUFFER_BYTES),
@@ -251,11 +256,12 @@ impl Storage {
         });
     }
 
-    fn finish_flush(&mut self, writer: WalWriter, result: Result<u64, FlushError>) {
+    fn finish_flush(&mut self, writer: WalWriter, result: Result<(u64, Duration), FlushError>) {
         let wal = &mut self.wal;
         wal.is_waiting_for_space = matches!(result, Err(FlushError::DiskFull));
         match result {
-            Ok(byte_count) => {
+            Ok((byte_count, duration)) => {
+                self.counters.last_flush_duration = duration;
                 wal.durable_sequence = wal.submitted_sequence;
                 wal.finished_flush_start_time = wal.flush.take().map(|(start_time, _)| start_time);
                 self.counters.wal_flushes += 1;

@@ -98,7 +98,13 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         nodes.sort_by_key(|node| {
             let is_working =
                 node.is_reachable && node.fault.is_none() && !node.is_disk_full && node.inactive_reason.is_empty();
-            (is_working, !node.is_store_unreachable, node.damaged_replica_count == 0, node.is_safe_to_stop)
+            (
+                is_working,
+                node.slow.is_none(),
+                !node.is_store_unreachable,
+                node.damaged_replica_count == 0,
+                node.is_safe_to_stop,
+            )
         });
     }
     let header =
@@ -159,7 +165,7 @@ fn format_node(node: &NodeSummary) -> String {
     let mut state = match (&node.error, &node.fault) {
         (Some(error), _) => format!("unreachable ({error})"),
         (None, Some(fault)) => format!("failed ({fault})"),
-        (None, None) => "up".to_owned(),
+        (None, None) => node.slow.map_or("up".to_owned(), |slowness| format!("slow ({slowness})")),
     };
     let remarks = [
         (node.is_draining, ", draining"),

@@ -1,0 +1,195 @@
+//! Measures the stages of a write, so that an operator and the controller can tell what makes it slow.
+
+mod latency;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId};
+use twinlog_proto::v1 as api;
+
+use self::latency::{LatencyHistogram, SustainedLatency};
+
+/// A write that takes longer misses the service's target.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(10);
+const SLOW_WRITE_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// An entry that is not acknowledged within this time was lost, or its recipient has been fenced.
+const REPLICATION_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The replication latency of a peer is unknown once it has been sent no entry for this long.
+const PEER_LATENCY_LIFETIME: Duration = Duration::from_secs(10);
+const RATE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The times at which one write has passed its stages.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WriteTimes {
+    pub arrived_at: MonotonicTime,
+    /// After the wait for a leader, and the key lookups.
+    pub logged_at: MonotonicTime,
+    pub committed_at: MonotonicTime,
+}
+
+/// The writes since the last log line that took longer than [`SLOW_WRITE_DURATION`], and the slowest of them.
+struct SlowWrites {
+    count: u64,
+    group_id: GroupId,
+    peer: Option<NodeId>,
+    times: WriteTimes,
+    duration: Duration,
+    last_flush: Duration,
+}
+
+/// Times one entry at a time on its way to a peer and back.
+struct ReplicationSampler {
+    sent_at: MonotonicTime,
+    awaited_entry: Option<(GroupId, LogIndex)>,
+    latency: SustainedLatency,
+}
+
+/// The amount of work that a node has done since its start.
+#[derive(Clone, Copy)]
+pub(crate) struct WorkTotals {
+    pub operation_count: u64,
+    pub written_bytes: u64,
+}
+
+/// The latencies of a node's stages, and the load under which they arose.
+#[derive(Default)]
+pub(crate) struct StageMonitor {
+    flushes: LatencyHistogram,
+    replication: LatencyHistogram,
+    probe_waits: LatencyHistogram,
+    key_lookups: LatencyHistogram,
+    last_flush: Duration,
+    flush_latency: SustainedLatency,
+    samplers: BTreeMap<NodeId, ReplicationSampler>,
+    slow_writes: Option<SlowWrites>,
+    next_log_at: MonotonicTime,
+    last_totals: Option<(MonotonicTime, WorkTotals)>,
+    load: api::NodeLoad,
+}
+
+impl StageMonitor {
+    pub fn record_flush(&mut self, now: MonotonicTime, duration: Duration) {
+        self.last_flush = duration;
+        self.flushes.record_sample(duration);
+        self.flush_latency.record_sample(now, duration);
+    }
+
+    /// Records the time from a call's arrival to the end of its lookup on the disk.
+    pub fn record_key_lookup(&mut self, duration: Duration) {
+        self.key_lookups.record_sample(duration);
+    }
+
+    /// Records for how long a write that has committed on one copy has waited for its probe.
+    pub fn record_probe_wait(&mut self, duration: Duration) {
+        self.probe_waits.record_sample(duration);
+    }
+
+    /// Records that a commit waits for `peer` to acknowledge `last_index`.
+    pub fn record_sent_entries(&mut self, now: MonotonicTime, peer: NodeId, group_id: GroupId, last_index: LogIndex) {
+        let create_sampler = || ReplicationSampler { sent_at: now, awaited_entry: None, latency: Default::default() };
+        let sampler = self.samplers.entry(peer).or_insert_with(create_sampler);
+        if sampler.awaited_entry.is_none() || now >= sampler.sent_at + REPLICATION_SAMPLE_TIMEOUT {
+            sampler.sent_at = now;
+            sampler.awaited_entry = Some((group_id, last_index));
+        }
+    }
+
+    pub fn record_acknowledgement(&mut self, now: MonotonicTime, peer: NodeId, group_id: GroupId, index: LogIndex) {
+        let Some(sampler) = self.samplers.get_mut(&peer) else { return };
+        let is_acknowledged = |awaited: &mut (GroupId, LogIndex)| awaited.0 == group_id && awaited.1 <= index;
+        if sampler.awaited_entry.take_if(is_acknowledged).is_some() {
+            let duration = now.duration_since(sampler.sent_at);
+            self.replication.record_sample(duration);
+            sampler.latency.record_sample(now, duration);
+        }
+    }
+
+    /// Records a write whose reply leaves now.
+    pub fn record_write(&mut self, now: MonotonicTime, group_id: GroupId, peer: Option<NodeId>, times: WriteTimes) {
+        let duration = now.duration_since(times.arrived_at);
+        if duration <= SLOW_WRITE_DURATION {
+            return;
+        }
+        let count = self.slow_writes.as_ref().map_or(0, |writes| writes.count) + 1;
+        match &mut self.slow_writes {
+            Some(writes) if writes.duration >= duration => writes.count = count,
+            writes => {
+                *writes = Some(SlowWrites { count, group_id, peer, times, duration, last_flush: self.last_flush })
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: MonotonicTime, totals: WorkTotals) {
+        if let Some(writes) = self.slow_writes.take_if(|_| now >= self.next_log_at) {
+            self.next_log_at = now + SLOW_WRITE_LOG_INTERVAL;
+            log_slow_writes(&writes);
+        }
+        let (previous_time, previous_totals) = *self.last_totals.get_or_insert((now, totals));
+        let elapsed = now.duration_since(previous_time);
+        if elapsed < RATE_INTERVAL {
+            return;
+        }
+        let compute_rate = |growth: u64| (growth as f64 / elapsed.as_secs_f64()) as u64;
+        self.load = api::NodeLoad {
+            operations_per_second: compute_rate(totals.operation_count - previous_totals.operation_count),
+            written_bytes_per_second: compute_rate(totals.written_bytes - previous_totals.written_bytes),
+        };
+        self.last_totals = Some((now, totals));
+        self.samplers.retain(|_, sampler| now < sampler.sent_at + PEER_LATENCY_LIFETIME);
+    }
+
+    /// Adds the measurements to `status`, which must already list the peers.
+    pub fn fill_status(&self, status: &mut api::NodeStatus) {
+        let histograms = [
+            ("wal_flush", &self.flushes),
+            ("replication", &self.replication),
+            ("probe", &self.probe_waits),
+            ("key_lookup", &self.key_lookups),
+        ];
+        status.latencies = histograms.map(|(name, histogram)| (name.to_owned(), histogram.into())).into();
+        status.load = Some(self.load);
+        status.sustained_flush_us = self.flush_latency.get_microseconds();
+        for peer in &mut status.peers {
+            let sampler = self.samplers.get(&NodeId(peer.node_id));
+            peer.sustained_replication_us = sampler.and_then(|sampler| sampler.latency.get_microseconds());
+        }
+    }
+}
+
+fn log_slow_writes(writes: &SlowWrites) {
+    let WriteTimes { arrived_at, logged_at, committed_at } = writes.times;
+    let replied_at = arrived_at + writes.duration;
+    tracing::info!(
+        count = writes.count,
+        group = writes.group_id.0,
+        peer = writes.peer.map(|node_id| node_id.0),
+        total_us = writes.duration.as_micros() as u64,
+        lookup_us = logged_at.duration_since(arrived_at).as_micros() as u64,
+        commit_us = committed_at.duration_since(logged_at).as_micros() as u64,
+        last_flush_us = writes.last_flush.as_micros() as u64,
+        release_us = replied_at.duration_since(committed_at).as_micros() as u64,
+        "writes took over {SLOW_WRITE_DURATION:?}; these are the stages of the slowest"
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replication_sample_ends_with_the_acknowledgement_of_its_own_entry() {
+        let at = |time_ms| MonotonicTime(0) + Duration::from_millis(time_ms);
+        let mut monitor = StageMonitor::default();
+        monitor.record_sent_entries(at(0), NodeId(1), GroupId(7), LogIndex(5));
+        monitor.record_sent_entries(at(1), NodeId(1), GroupId(8), LogIndex(9));
+        monitor.record_acknowledgement(at(2), NodeId(1), GroupId(7), LogIndex(4));
+        monitor.record_acknowledgement(at(3), NodeId(1), GroupId(8), LogIndex(9));
+        monitor.record_acknowledgement(at(4), NodeId(2), GroupId(7), LogIndex(5));
+        monitor.record_acknowledgement(at(30), NodeId(1), GroupId(7), LogIndex(6));
+        let mut status = api::NodeStatus::default();
+        monitor.fill_status(&mut status);
+        let histogram = &status.latencies["replication"];
+        assert_eq!((histogram.sum_us, histogram.counts.iter().sum::<u64>()), (30_000, 1));
+    }
+}

@@ -1,0 +1,44 @@
+# Tests of alerts.yml: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_cluster_groups{instance="a"}', values: 8 8 stale}
+      - {series: 'twinlog_led_groups{instance="a",state="paired"}', values: 8 8 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TwinlogClusterDown"}', value: 1}]
+
+  - name: appends time out, and the successful ones are fast
+    interval: 1m
+    input_series:
+      - &fast_appends {series: 'twinlog_call_duration_seconds_bucket{method="append",le="0.01"}', values: 0+1000x20}
+      - &all_appends {series: 'twinlog_call_duration_seconds_count{method="append"}', values: 0+1000x20}
+      - {series: 'twinlog_call_errors_total{method="append",code="DEADLINE_EXCEEDED"}', values: 0+20x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="TwinlogSlowAppends"})
+        eval_time: 20m
+        exp_samples: [{labels: "{}", value: 1}]
+
+  - name: declined payments are not slow
+    interval: 1m
+    input_series:
+      - *fast_appends
+      - *all_appends
+      - {series: 'twinlog_call_errors_total{method="append",code="CONDITION_FAILED"}', values: 0+500x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TwinlogSlowAppends"}', eval_time: 20m, exp_samples: []}
+
+  - name: one controller finds a slow node
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_slow_nodes{instance="a"}', values: 0 1 1}
+      - {series: 'twinlog_slow_nodes{instance="b"}', values: 0 0 0}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="TwinlogSlowNode"})
+        eval_time: 2m
+        exp_samples: [{labels: "{}", value: 1}]
