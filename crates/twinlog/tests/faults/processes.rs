@@ -3,7 +3,7 @@
 use twinlog_harness::history::StreamRole;
 
 use crate::scenario::*;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, create_options};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_writes_survive_sigkill_and_reboot_of_every_process() {
@@ -109,4 +109,18 @@ async fn graceful_stop_of_each_node_fails_no_call() {
     let history = script.await.history;
     let load_streams = history.streams.iter().filter(|stream| stream.role == StreamRole::Load);
     assert_eq!(load_streams.flat_map(|stream| &stream.operations).find(|sent| sent.outcome.is_miss()), None);
+}
+
+/// Nodes 0 and 2 share a machine in rack-a, and lose their restart markers together.
+#[tokio::test(flavor = "multi_thread")]
+async fn machine_with_several_nodes_fails_as_a_whole() {
+    let cluster = TestCluster::start_with_options(&create_options(6, 12, create_setup())).await;
+    let script = cluster.run_scenario(async |driver| {
+        let faults = inject_faults(driver, &["kill --target node:0 --reboot", "kill --target node:2 --reboot"]).await?;
+        cluster.wait_for_commits().await?;
+        assert_eq!(cluster.get_status().await?.groups.solo, 8);
+        driver.undo_faults(&faults).await?;
+        cluster.wait_for_paired_commits().await
+    });
+    script.await;
 }
