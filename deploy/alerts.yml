@@ -77,7 +77,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The wall clock of {{ $labels.instance }} disagrees with its peers. A second wrong clock could delete data early."
+          summary: "The wall clock of {{ $labels.instance }} disagrees with its peers. The same error in the other rack could delete data early."
 
       - alert: TwinlogSlowAppends
         expr: >-

@@ -15,7 +15,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Clocks
 
-- The wrong time source of one rack expires idempotency keys.
+- A solo leader that reboots has no second clock. Its timestamps can be up to 2 hours ahead if its clock is, and are early by
+  the downtime if that exceeds 1 to 2 hours, until the other rack returns. No age is affected.
 
 ## Formats and upgrades
 

@@ -51,6 +51,23 @@ in that state finds ages underestimated by less than a tenth, from an hour to 30
   that mark's index nor by its timestamps, and stayed for ever. A scripted simulation found it. A timestamp of version 2
   now caps those before it in its segment.
 
+## Clocks that fail together
+
+The first rule was a majority of a node's clock and its peers'. All peers are in the other rack, so with four nodes one
+rack's time source outvoted every node of the right rack. 91 days ahead for 20 s, it trimmed new records, and a repeated
+payment applied twice. The simulator had only ever made one node wrong.
+
+| Option | Result |
+|---|---|
+| The witness as a third vote | Not built. etcd has no clock to read, and the `Date` of S3 has a resolution of 1 s and may be a proxy's. |
+| Peers of the own rack as further votes | Not built. They would tell a wrong node from a wrong rack, but not which rack is wrong, and need more connections. |
+| **A node's own clock and half of its peers in the other rack must agree** | Chosen. A single wrong node is now unconfirmed instead of outvoted, which delays its deletions by up to a tenth. |
+
+An unconfirmed node also followed its own clock for up to a day, so a step of 9 hours stayed in a solo group's timestamps. It
+now continues the last confirmed time with its monotonic clock. A restart during the step looks like 9 hours of downtime
+in the logs, so the confirmed time of the boot is kept in a file beside the restart marker. Only after a reboot is the
+wall clock believed, and for two hours instead of a day.
+
 ## What is left
 
 Format version 1 can log no mark and sends no reading. There a replica counts only the time that its own process has

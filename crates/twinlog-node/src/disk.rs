@@ -53,7 +53,7 @@ pub(crate) fn resolve_path(path: &Path) -> Result<PathBuf, NodeError> {
     result.map_err(|error| NodeError::InvalidConfig(format!("path {path:?}: {error}")))
 }
 
-fn resolve_marker_path(config: &NodeConfig) -> Result<PathBuf, NodeError> {
+pub(crate) fn resolve_marker_path(config: &NodeConfig) -> Result<PathBuf, NodeError> {
     let data_directory = resolve_path(&config.data_dir)?;
     let Some(marker_file) = &config.marker_file else {
         let directory = Some(PathBuf::from(SHARED_MEMORY_DIRECTORY)).filter(|directory| directory.is_dir());

@@ -26,6 +26,7 @@ use crate::{
     generations::{Generations, record_generations},
     peer::PeerTransport,
     storage_workers::StorageWorkers,
+    time_file::TimeFile,
 };
 
 /// The most events that the shard handles before its outputs are performed.
@@ -55,6 +56,7 @@ impl Clock {
 pub(crate) struct EventLoop {
     shard: Shard,
     clock: Clock,
+    time_file: TimeFile,
     context: Arc<NodeContext>,
     peers: PeerTransport,
     /// The nodes of the shard's last `SetPeers`.
@@ -70,7 +72,14 @@ pub(crate) struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(shard: Shard, clock: Clock, context: Arc<NodeContext>, peers: PeerTransport, witness: Witness) -> Self {
+    pub fn new(
+        shard: Shard,
+        clock: Clock,
+        time_file: TimeFile,
+        context: Arc<NodeContext>,
+        peers: PeerTransport,
+        witness: Witness,
+    ) -> Self {
         // The task ends when the sender is dropped.
         let (generation_requests, receiver) = watch::channel(Generations::new());
         tokio::spawn(record_generations(witness.clone(), context.metadata.clone(), receiver));
@@ -78,6 +87,7 @@ impl EventLoop {
             generation_requests,
             shard,
             clock,
+            time_file,
             storage_workers: StorageWorkers::new(&context.events),
             context,
             peers,
@@ -189,6 +199,7 @@ impl EventLoop {
                 self.update_peer_addresses();
             }
             Output::CloseLink { link_id } => drop(self.peers.close_link(link_id, "this node closed it")),
+            Output::SaveTime { unix_ms } => self.time_file.start_save(unix_ms),
             Output::RefreshMetadata => self.context.metadata.request_refresh(),
             Output::RecordGenerations(generations) => drop(self.generation_requests.send_replace(generations)),
             Output::AdminReply { request_id, reply } => {

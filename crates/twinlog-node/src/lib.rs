@@ -29,6 +29,7 @@ mod node;
 mod old_disk_flag;
 mod peer;
 mod storage_workers;
+mod time_file;
 mod watched_file_system;
 
 pub use arguments::NodeArguments;

@@ -34,6 +34,7 @@ use crate::{
     monitoring::serve_monitoring,
     mount_check::{MountCheck, find_path_in_file_system},
     peer::{PeerIdentity, PeerTransport},
+    time_file::TimeFile,
     watched_file_system::DiskActivity,
 };
 
@@ -287,6 +288,7 @@ impl ShardLauncher {
             Ok(())
         }));
         let clock = Clock::new();
+        let time_file = TimeFile::new(&crate::disk::resolve_marker_path(&self.config)?);
         let setup = ShardSetup {
             scheduler_config: self.config.witness.get_scheduler_config(),
             probe_config: self.config.witness.get_probe_config(),
@@ -299,8 +301,12 @@ impl ShardLauncher {
             replicas: self.replicas,
             disk_status: self.disk_status,
         };
-        let shard = Shard::new(setup, clock.read_time());
-        let event_loop = EventLoop::new(shard, clock, self.context, peers, witness);
+        let saved_unix_ms = time_file.read_unix_ms();
+        let mut shard = Shard::new(setup, clock.read_time());
+        if let Some(unix_ms) = saved_unix_ms {
+            shard.restore_saved_time(unix_ms);
+        }
+        let event_loop = EventLoop::new(shard, clock, time_file, self.context, peers, witness);
         tokio::select! {
             biased;
             result = event_loop.run(event_receiver) => result,

@@ -122,6 +122,11 @@ pub enum Output {
         request: RecordRequest,
     },
     Probe(ProbeId),
+    /// The time is confirmed. The driver continues it with a clock that runs until the next reboot, and passes the
+    /// result to [`crate::Shard::restore_saved_time`] of the node's next process.
+    SaveTime {
+        unix_ms: u64,
+    },
     /// There may be newer metadata, so the driver fetches it now.
     RefreshMetadata,
     /// The driver tries to raise the generations of these groups in the stored metadata (R12).

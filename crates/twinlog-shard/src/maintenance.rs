@@ -6,9 +6,9 @@ use twinlog_consensus::{CommitMode, GroupId};
 use twinlog_state_machine::ProducerId;
 use twinlog_storage::RetentionLimits;
 
-use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::{Output, Shard};
 
 /// The progress of the periodic work.
 #[derive(Default)]
@@ -23,6 +23,9 @@ impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (context, state) = (&mut self.context, &mut self.maintenance);
         context.clock.compare_clocks(context.now);
+        context
+            .outputs
+            .extend(context.clock.take_unsaved_time(context.now).map(|unix_ms| Output::SaveTime { unix_ms }));
         state.visit_credit += context.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(context.config.maintenance_interval) {
             state.visit_credit = remaining_credit;

@@ -296,6 +296,7 @@ impl Shard {
         context.adopt_metadata_format_version();
         self.node_record.update_config(context);
         self.generation_check.request_check();
+        context.clock.set_racks(&context.metadata, context.get_node_id());
         context.probes.set_node_count(context.metadata.nodes.len());
         context.peers.is_outdated = true;
         let store_id = StoreId(context.metadata.store_id);

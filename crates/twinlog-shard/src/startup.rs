@@ -76,6 +76,7 @@ impl Shard {
             replica_outputs: Default::default(),
         };
         context.adopt_metadata_format_version();
+        context.clock.set_racks(&context.metadata, context.get_node_id());
         let mut shard = Self {
             node_record: NodeRecordDriver::new(&mut context, setup.record_schedule, setup.disk_status),
             context,

@@ -1,4 +1,4 @@
-//! The nodes' clocks, of which one can be wrong, and the final check that old data does not stay.
+//! The nodes' clocks, of which those of one rack can be wrong, and the final check that old data does not stay.
 
 use std::time::Duration;
 
@@ -42,7 +42,9 @@ impl Simulation {
             _ => None,
         });
         let mut errors = self.config.wrong_clock.into_iter().chain(injected_errors);
-        let error_ms = errors.rfind(|(id, _)| *id == node_id).map_or(0, |(_, error_ms)| error_ms);
+        let get_rack = |node_id| self.get_metadata().find_node(node_id).map(|node| &node.rack);
+        let shares_clock = |id| id == node_id || (self.config.has_rack_clocks && get_rack(id) == get_rack(node_id));
+        let error_ms = errors.rfind(|(id, _)| shares_clock(*id)).map_or(0, |(_, error_ms)| error_ms);
         Now {
             monotonic: MonotonicTime::default() + (self.now - start_time),
             unix_ms: convert_to_unix_ms(self.now).saturating_add_signed(error_ms),

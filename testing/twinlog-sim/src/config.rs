@@ -23,6 +23,8 @@ pub struct SimulationConfig {
     pub retention: RetentionPolicy,
     /// A node, and by how many ms its wall clock is ahead for the whole run.
     pub wrong_clock: Option<(u32, i64)>,
+    /// Whether the error of a node's wall clock applies to its whole rack.
+    pub has_rack_clocks: bool,
     /// The capacity of each node's disk. A node beyond the end has no limit.
     pub disk_capacities: Vec<Option<u64>>,
     /// Whether one request in a hundred is a trim.
@@ -64,6 +66,7 @@ impl SimulationConfig {
             storage: StorageConfig::new_for_simulation(),
             retention: RetentionPolicy::default(),
             wrong_clock: None,
+            has_rack_clocks: seed.is_multiple_of(2),
             disk_capacities: Vec::new(),
             has_client_trims: true,
             has_two_copy_appends: true,

@@ -18,6 +18,7 @@ use twinlog_witness::{ProbeConfig, RecordSchedule, SchedulerConfig};
 use crate::{
     Fault, Simulation, Target, Violation,
     checker::{Attempt, Contact, NodeView, OperationId},
+    clock::convert_to_unix_ms,
     event::{Event, ProcessKey},
     link::ConnectionId,
     records::{DiskBackup, RecordProgress},
@@ -61,6 +62,8 @@ pub(crate) struct Node {
     pub is_undetectably_old: bool,
     /// The groups that may have lost entries on this node, until they have caught up again.
     pub damaged_groups: BTreeSet<GroupId>,
+    /// How far the last [`Output::SaveTime`] since the boot was ahead of the true time.
+    saved_time_error_ms: Option<i64>,
     start_count: u32,
 }
 
@@ -83,6 +86,7 @@ impl Default for Node {
             is_corrupted: false,
             is_undetectably_old: false,
             damaged_groups: BTreeSet::new(),
+            saved_time_error_ms: None,
             start_count: 0,
         }
     }
@@ -142,7 +146,11 @@ impl Simulation {
         if self.get_process(node_id).is_some() || self.faults.values().any(|fault| fault.keeps_node_down(node_id)) {
             return Ok(());
         }
-        self.nodes[node_id as usize].is_powered = true;
+        let node = &mut self.nodes[node_id as usize];
+        if !node.is_powered {
+            node.saved_time_error_ms = None;
+        }
+        node.is_powered = true;
         let result = self.create_process(node_id);
         let node = &mut self.nodes[node_id as usize];
         match result {
@@ -211,10 +219,14 @@ impl Simulation {
             replicas,
             disk_status,
         };
+        let mut shard = Shard::new(setup, self.read_clocks(node_id, self.now));
+        if let Some(error_ms) = self.nodes[node_id as usize].saved_time_error_ms {
+            shard.restore_saved_time(convert_to_unix_ms(self.now).saturating_add_signed(error_ms));
+        }
         Ok(Some(Process {
             key: ProcessKey { node_id, start_count },
             process_id,
-            shard: Shard::new(setup, self.read_clocks(node_id, self.now)),
+            shard,
             peer_ids: Vec::new(),
             connection_ids: BTreeMap::new(),
             pending_dials: BTreeSet::new(),
@@ -390,6 +402,10 @@ impl Simulation {
             Output::RegisterBatch { batch, call_id } => self.send_store_call(key, StoreCall::Batch(batch, call_id)),
             Output::RecordCall { call_id, request } => self.send_store_call(key, StoreCall::Record(call_id, request)),
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
+            Output::SaveTime { unix_ms } => {
+                let error_ms = unix_ms as i64 - convert_to_unix_ms(self.now) as i64;
+                self.nodes[node_id as usize].saved_time_error_ms = Some(error_ms);
+            }
             Output::RefreshMetadata => self.refresh_metadata(node_id),
             Output::RecordGenerations(generations) => self.record_generations(node_id, &generations),
             Output::AdminReply { request_id, reply } => self.operator.record_reply(request_id, reply),

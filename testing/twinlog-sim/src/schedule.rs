@@ -261,7 +261,7 @@ impl Schedule {
             }
             Action::FlushError => Fault::FlushError { node_id },
             Action::WrongClock => {
-                // Two wrong clocks can confirm each other, so it is always the same node's.
+                // Wrong clocks in both racks can confirm each other, so it is always the same node's.
                 let (node_id, _) = self.simulation.config.wrong_clock.expect("a drawn configuration names the node");
                 let error_ms = choose(&mut self.random, &CLOCK_ERRORS_MS);
                 // It lasts long, so that restarts and failovers happen meanwhile.

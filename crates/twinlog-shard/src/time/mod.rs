@@ -1,6 +1,6 @@
-//! The time with which entries are stamped, and the age of entries. One wrong wall clock changes no age.
+//! The time with which entries are stamped, and the age of entries. One rack's wrong clocks change no age.
 //!
-//! [`NodeClock`] knows whether a second clock confirms the time. A leader writes that into its log as time marks, from
+//! [`NodeClock`] knows whether the other rack confirms the time. A leader writes that into its log as time marks, from
 //! which any later leader derives ages. docs/guarantees.md has the resulting bounds.
 
 mod group_clock;
@@ -14,6 +14,7 @@ use twinlog_storage::{RecoveredReplica, Storage};
 
 pub(crate) use self::group_clock::GroupClock;
 pub(crate) use self::node_clock::NodeClock;
+use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -21,6 +22,13 @@ use crate::group::Group;
 const ACCURATE_MARK_INTERVAL_MS: u64 = 60 * 60 * 1000;
 /// Otherwise marks determine all ages, and the shortest configured age spans this many.
 const MARKS_PER_AGE: u64 = 16;
+
+impl Shard {
+    /// Sets the time at [`Shard::new`] to `unix_ms`, which continues the last [`crate::Output::SaveTime`].
+    pub fn restore_saved_time(&mut self, unix_ms: u64) {
+        self.context.clock.restore_saved_time(self.context.now, unix_ms);
+    }
+}
 
 impl Group {
     /// Returns the Unix time in ms with which the leader stamps its next entry. It may first log an entry that has no

@@ -1,9 +1,14 @@
 //! The node's knowledge of the time, from its own clocks and the wall clocks of its peers.
+//!
+//! The nodes of a rack share a time source, so their wall clocks count as one. Only the other rack can confirm the time.
+//! Without confirmation the node continues the last confirmed time with its monotonic clock, which no step affects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use twinlog_consensus::NodeId;
+use twinlog_proto::v1::ClusterMetadata;
 
 use crate::Now;
 use crate::peers::report::LinkReport;
@@ -12,8 +17,9 @@ use crate::peers::report::LinkReport;
 const READING_LIFETIME_MS: i64 = 5000;
 /// A longer step of the monotonic clock may be a fault of that clock, so it adds to no age.
 const MAX_COUNTED_PAUSE: Duration = Duration::from_secs(10);
-/// A clock that nothing confirms may move the timestamps forward by this much. They never come back.
-const MAX_UNCONFIRMED_STEP_MS: i64 = 24 * 60 * 60 * 1000;
+/// After a reboot, an unconfirmed clock may move the timestamps forward by this much: the age of the last time mark of
+/// an idle group, and an hour of downtime. Timestamps never decrease, so a larger error would stay in them.
+const MAX_UNCONFIRMED_ADVANCE_MS: i64 = 2 * super::ACCURATE_MARK_INTERVAL_MS as i64;
 /// Later readings count as this one, in the year 10889, so that no sum overflows.
 const MAX_UNIX_MS: u64 = 1 << 48;
 
@@ -38,13 +44,16 @@ pub(crate) struct NodeClock {
     min_echoed_uptime_ms: u64,
     own_origin_ms: i64,
     peers: BTreeMap<NodeId, PeerClock>,
+    /// The nodes whose clocks can confirm this node's.
+    other_rack_node_ids: BTreeSet<NodeId>,
     /// The origin of timestamps.
     estimated_origin_ms: i64,
-    /// Whether a majority of at least two clocks agrees with `estimated_origin_ms`.
+    /// Whether this node's wall clock and those of the other rack agree with `estimated_origin_ms`.
     is_confirmed: bool,
-    last_confirmed_origin_ms: Option<i64>,
-    /// The origin if no time has passed since the timestamp that the node found in its logs at its start.
-    stored_origin_ms: Option<i64>,
+    /// The origins to which an unconfirmed clock may set the estimate. `None` once a confirmed time is known.
+    plausible_origins_ms: Option<RangeInclusive<i64>>,
+    /// The last origin for which [`Self::take_unsaved_time`] has returned a time.
+    saved_origin_ms: Option<i64>,
     /// How far this node's wall clock is ahead of the other evidence.
     own_offset_ms: i64,
 }
@@ -58,16 +67,49 @@ impl NodeClock {
             min_echoed_uptime_ms: 1,
             own_origin_ms: 0,
             peers: BTreeMap::new(),
+            other_rack_node_ids: BTreeSet::new(),
             estimated_origin_ms: 0,
             is_confirmed: false,
-            last_confirmed_origin_ms: None,
-            stored_origin_ms: None,
+            plausible_origins_ms: Some(i64::MIN..=i64::MAX),
+            saved_origin_ms: None,
             own_offset_ms: 0,
         };
         clock.own_origin_ms = clock.compute_origin_ms(now, now.unix_ms);
-        clock.stored_origin_ms = stored_timestamp_ms.map(|timestamp_ms| clock.compute_origin_ms(now, timestamp_ms));
+        clock.estimated_origin_ms = clock.own_origin_ms;
+        if let Some(timestamp_ms) = stored_timestamp_ms {
+            let stored_origin_ms = clock.compute_origin_ms(now, timestamp_ms);
+            // The stored timestamp can itself be from a clock that was ahead, and must not spread to the other groups.
+            clock.estimated_origin_ms = stored_origin_ms.min(clock.own_origin_ms);
+            clock.plausible_origins_ms =
+                Some(stored_origin_ms - clock.max_offset_ms..=stored_origin_ms + MAX_UNCONFIRMED_ADVANCE_MS);
+        }
         clock.compare_clocks(now);
         clock
+    }
+
+    /// Applies the racks in `metadata`, in which this node has `own_node_id`.
+    pub fn set_racks(&mut self, metadata: &ClusterMetadata, own_node_id: NodeId) {
+        let own_rack = metadata.find_node(own_node_id.0).map(|node| &node.rack);
+        let other_rack_nodes = metadata.nodes.iter().filter(|node| own_rack.is_some_and(|rack| *rack != node.rack));
+        self.other_rack_node_ids = other_rack_nodes.map(|node| NodeId(node.node_id)).collect();
+    }
+
+    /// Returns the confirmed Unix time in ms, unless the last result, continued by the monotonic clock, still gives it.
+    pub fn take_unsaved_time(&mut self, now: Now) -> Option<u64> {
+        let unix_ms = self.get_confirmed_unix_ms(now)?;
+        let drift_ms = self.saved_origin_ms.map(|origin_ms| (origin_ms - self.estimated_origin_ms).abs());
+        if drift_ms.is_some_and(|drift_ms| drift_ms <= self.max_offset_ms / 4) {
+            return None;
+        }
+        self.saved_origin_ms = Some(self.estimated_origin_ms);
+        Some(unix_ms)
+    }
+
+    /// Continues from `unix_ms`, the confirmed time of an earlier process plus the monotonic time since.
+    pub fn restore_saved_time(&mut self, now: Now, unix_ms: u64) {
+        self.estimated_origin_ms = self.compute_origin_ms(now, unix_ms);
+        self.plausible_origins_ms = None;
+        self.compare_clocks(now);
     }
 
     /// Returns a time that never runs faster than real time, whatever any wall clock does. It is at least 1.
@@ -80,7 +122,7 @@ impl NodeClock {
         self.get_uptime_ms(now).saturating_add_signed(self.estimated_origin_ms)
     }
 
-    /// Returns the Unix time in ms, if another node's clock confirms it.
+    /// Returns the Unix time in ms, if the other rack confirms it.
     pub fn get_confirmed_unix_ms(&self, now: Now) -> Option<u64> {
         self.is_confirmed.then(|| self.estimate_unix_ms(now))
     }
@@ -135,13 +177,22 @@ impl NodeClock {
 
     /// Records that the monotonic clock has advanced by `pause` in one step.
     pub fn handle_own_pause(&mut self, now: Now, pause: Duration) {
-        if pause > MAX_COUNTED_PAUSE {
-            self.skipped_ms += convert_to_ms(pause);
-            self.own_origin_ms += convert_to_ms(pause);
-            self.min_echoed_uptime_ms = self.get_uptime_ms(now);
-            self.peers.clear();
-            self.compare_clocks(now);
+        if pause <= MAX_COUNTED_PAUSE {
+            return;
         }
+        self.skipped_ms += convert_to_ms(pause);
+        // Timestamps advance by the part of the pause that both clocks show.
+        let wall_clock_pause_ms = self.compute_origin_ms(now, now.unix_ms) - self.own_origin_ms;
+        let advance_ms = wall_clock_pause_ms.clamp(0, convert_to_ms(pause));
+        self.own_origin_ms += advance_ms;
+        self.estimated_origin_ms += advance_ms;
+        if let Some(origins_ms) = &mut self.plausible_origins_ms {
+            *origins_ms = *origins_ms.start()..=origins_ms.end().saturating_add(advance_ms);
+        }
+        self.saved_origin_ms = None;
+        self.min_echoed_uptime_ms = self.get_uptime_ms(now);
+        self.peers.clear();
+        self.compare_clocks(now);
     }
 
     /// Updates the estimate of the time, and logs a clock that has become wrong. Call it at each tick.
@@ -153,52 +204,50 @@ impl NodeClock {
         }
         self.own_origin_ms = own_origin_ms;
 
-        let oldest_valid_ms = self.get_uptime_ms(now) as i64 - READING_LIFETIME_MS;
-        let mut origins_ms = Vec::with_capacity(self.peers.len() + 1);
-        for peer in self.peers.values_mut() {
-            peer.reading.take_if(|reading| reading.received_at_ms < oldest_valid_ms);
-            origins_ms.extend(peer.reading.map(|reading| reading.origin_ms));
-        }
-        origins_ms.sort_unstable();
-        let peer_origin_ms = origins_ms.get(origins_ms.len() / 2).copied();
-        origins_ms.insert(origins_ms.partition_point(|origin_ms| *origin_ms < own_origin_ms), own_origin_ms);
-
-        let majority_origin_ms = self.find_majority_origin(&origins_ms);
-        self.is_confirmed = majority_origin_ms.is_some();
-        self.estimated_origin_ms = majority_origin_ms.unwrap_or_else(|| self.choose_unconfirmed_origin(&origins_ms));
-        self.last_confirmed_origin_ms = majority_origin_ms.or(self.last_confirmed_origin_ms);
+        let peer_origins_ms = self.collect_peer_origins(now);
+        let is_close = |origin_ms: &&i64| (*origin_ms - own_origin_ms).abs() <= self.max_offset_ms;
+        let agreeing_count = peer_origins_ms.iter().filter(is_close).count();
+        self.is_confirmed = agreeing_count > 0 && 2 * agreeing_count >= peer_origins_ms.len();
+        let other_rack_origin_ms = peer_origins_ms.get(peer_origins_ms.len() / 2).copied();
 
         let had_disagreement = self.has_disagreement();
-        let other_origin_ms = majority_origin_ms.or(peer_origin_ms).unwrap_or(self.estimated_origin_ms);
-        self.own_offset_ms = own_origin_ms - other_origin_ms;
+        if self.is_confirmed {
+            self.estimated_origin_ms = own_origin_ms;
+            self.plausible_origins_ms = None;
+            self.own_offset_ms = 0;
+        } else {
+            for origin_ms in other_rack_origin_ms.into_iter().chain([own_origin_ms]) {
+                self.adopt_plausible_origin(origin_ms);
+            }
+            self.own_offset_ms = own_origin_ms - other_rack_origin_ms.unwrap_or(self.estimated_origin_ms);
+        }
         if self.has_disagreement() != had_disagreement {
-            self.log_agreement(origins_ms.len() - 1);
+            self.log_agreement(peer_origins_ms.len());
         }
     }
 
-    /// Returns an origin with which more than half of the sorted `origins_ms`, and at least two, agree.
-    fn find_majority_origin(&self, origins_ms: &[i64]) -> Option<i64> {
-        let median_ms = origins_ms[origins_ms.len() / 2];
-        // This node's own reading has no delay.
-        [self.own_origin_ms, median_ms].into_iter().find(|candidate_ms| {
-            let is_close = |origin_ms: &&i64| (*origin_ms - candidate_ms).abs() <= self.max_offset_ms;
-            let agreeing_count = origins_ms.iter().filter(is_close).count();
-            agreeing_count >= 2 && 2 * agreeing_count > origins_ms.len()
-        })
+    /// Drops the expired readings, and returns the origins of the other rack's clocks in ascending order.
+    fn collect_peer_origins(&mut self, now: Now) -> Vec<i64> {
+        let oldest_valid_ms = self.get_uptime_ms(now) as i64 - READING_LIFETIME_MS;
+        let mut origins_ms = Vec::with_capacity(self.peers.len());
+        for (node_id, peer) in &mut self.peers {
+            peer.reading.take_if(|reading| reading.received_at_ms < oldest_valid_ms);
+            if self.other_rack_node_ids.contains(node_id) {
+                origins_ms.extend(peer.reading.map(|reading| reading.origin_ms));
+            }
+        }
+        origins_ms.sort_unstable();
+        origins_ms
     }
 
-    /// Chooses among the sorted `origins_ms` of clocks that disagree. No age depends on the choice. A timestamp that
-    /// is too early is harmless, while one that is too late holds back all later ones of its group.
-    fn choose_unconfirmed_origin(&self, origins_ms: &[i64]) -> i64 {
-        let Some(earliest_origin_ms) = self.last_confirmed_origin_ms.or(self.stored_origin_ms) else {
-            return origins_ms[0];
-        };
-        let is_possible = |origin_ms: &&i64| **origin_ms >= earliest_origin_ms - self.max_offset_ms;
-        match origins_ms.iter().find(is_possible) {
-            Some(&origin_ms) if origin_ms > earliest_origin_ms + MAX_UNCONFIRMED_STEP_MS => earliest_origin_ms,
-            Some(&origin_ms) => origin_ms,
-            // The stored timestamp can itself be from a wrong clock, and must not spread to the other groups.
-            None => self.last_confirmed_origin_ms.unwrap_or(origins_ms[origins_ms.len() - 1]),
+    /// Follows the earliest plausible clock while no confirmed time is known. No age depends on the choice. A timestamp
+    /// that is too early affects one entry, while one that is too late holds back all later ones of its group.
+    fn adopt_plausible_origin(&mut self, origin_ms: i64) {
+        if let Some(origins_ms) = &mut self.plausible_origins_ms
+            && origins_ms.contains(&origin_ms)
+        {
+            *origins_ms = *origins_ms.start()..=origin_ms;
+            self.estimated_origin_ms = origin_ms;
         }
     }
 
@@ -207,24 +256,17 @@ impl NodeClock {
     }
 
     fn log_agreement(&self, peer_count: usize) {
-        let (offset_ms, max_clock_offset_ms) = (self.own_offset_ms, self.max_offset_ms);
         if !self.has_disagreement() {
-            tracing::info!(peer_count, "this node's wall clock no longer disagrees with another");
-        } else if self.is_confirmed {
-            tracing::warn!(
-                offset_ms,
-                max_clock_offset_ms,
-                peer_count,
-                "this node's wall clock disagrees with the majority of its peers, and is ignored"
-            );
-        } else {
-            tracing::warn!(
-                offset_ms,
-                max_clock_offset_ms,
-                peer_count,
-                "this node's wall clock disagrees with its peers or its log; ages now count only the time that the node runs"
-            );
+            return tracing::info!(peer_count, "this node's wall clock no longer disagrees with another");
         }
+        tracing::warn!(
+            offset_ms = self.own_offset_ms,
+            timestamp_offset_ms = self.own_origin_ms - self.estimated_origin_ms,
+            max_clock_offset_ms = self.max_offset_ms,
+            peer_count,
+            "this node's wall clock disagrees with the other rack or with the last known time; timestamps and ages now \
+             follow the monotonic clock"
+        );
     }
 
     fn compute_origin_ms(&self, now: Now, unix_ms: u64) -> i64 {
@@ -239,11 +281,13 @@ fn convert_to_ms(duration: Duration) -> i64 {
 #[cfg(test)]
 mod tests {
     use twinlog_consensus::MonotonicTime;
+    use twinlog_proto::v1::NodeDescriptor;
 
     use super::*;
 
     const START_MS: i64 = 1_800_000_000_000;
     const DAY_MS: i64 = 86_400_000;
+    const STEPS_MS: [i64; 5] = [-9000 * DAY_MS, -3000, 3000, 9 * DAY_MS / 24, 9000 * DAY_MS];
     const MAX_OFFSET: Duration = Duration::from_millis(500);
 
     fn read_clocks(elapsed_ms: i64, offset_ms: i64) -> Now {
@@ -258,51 +302,111 @@ mod tests {
         clock.record_report(now, NodeId(node_id), &report);
     }
 
-    /// Returns the error of the estimate and whether it is confirmed, for clocks with the given errors.
-    fn compare(own_offset_ms: i64, peer_offsets_ms: &[i64], stored_age_ms: Option<i64>) -> (i64, bool) {
-        let now = read_clocks(0, own_offset_ms);
+    /// Creates the clock of node 0. Nodes 1 to 9 are in the other rack, and node 10 is in its own.
+    fn create_clock(now: Now, stored_age_ms: Option<i64>) -> NodeClock {
         let mut clock = NodeClock::new(now, MAX_OFFSET, stored_age_ms.map(|age_ms| (START_MS - age_ms) as u64));
+        let create_node = |node_id: u32| {
+            let rack = if node_id.is_multiple_of(10) { "a" } else { "b" };
+            NodeDescriptor { node_id, rack: rack.into(), ..Default::default() }
+        };
+        clock.set_racks(
+            &ClusterMetadata { nodes: (0..=10).map(create_node).collect(), ..Default::default() },
+            NodeId(0),
+        );
+        clock
+    }
+
+    /// Sets the errors of the wall clocks. Returns the error of the estimate, and whether it is confirmed.
+    fn set_offsets(clock: &mut NodeClock, own_offset_ms: i64, peer_offsets_ms: &[i64]) -> (i64, bool) {
+        let now = read_clocks(0, own_offset_ms);
+        clock.peers.retain(|node_id, _| node_id.0 as usize <= peer_offsets_ms.len());
         for (node_id, offset_ms) in (1..).zip(peer_offsets_ms) {
-            receive_reading(&mut clock, now, node_id, START_MS + offset_ms, 0);
+            receive_reading(clock, now, node_id, START_MS + offset_ms, 0);
         }
+        clock.compare_clocks(now);
         (clock.estimate_unix_ms(now) as i64 - START_MS, clock.get_confirmed_unix_ms(now).is_some())
     }
 
+    /// Returns the result of [`set_offsets`] for a node that boots with these errors.
+    fn boot_with_offsets(own_offset_ms: i64, peer_offsets_ms: &[i64], stored_age_ms: Option<i64>) -> (i64, bool) {
+        set_offsets(&mut create_clock(read_clocks(0, own_offset_ms), stored_age_ms), own_offset_ms, peer_offsets_ms)
+    }
+
     #[test]
-    fn majority_outvotes_one_wrong_clock() {
-        for error_ms in [-9000 * DAY_MS, -3000, 3000, 9000 * DAY_MS] {
-            assert_eq!(compare(error_ms, &[0, 0], None), (0, true));
-            assert_eq!(compare(0, &[error_ms, 0], None), (0, true));
-            assert_eq!(compare(0, &[error_ms, 0, 0], None), (0, true));
+    fn step_of_either_rack_is_neither_confirmed_nor_used() {
+        for step_ms in STEPS_MS {
+            let mut clock = create_clock(read_clocks(0, 0), None);
+            assert_eq!(set_offsets(&mut clock, 0, &[0; 3]), (0, true));
+            assert_eq!(set_offsets(&mut clock, 0, &[step_ms; 3]), (0, false));
+            assert_eq!(set_offsets(&mut clock, step_ms, &[0; 3]), (0, false));
+            assert_eq!(set_offsets(&mut clock, step_ms, &[step_ms, 0, 0]), (0, false));
+            assert_eq!(set_offsets(&mut clock, step_ms, &[]), (0, false));
+            assert_eq!(set_offsets(&mut clock, 0, &[step_ms, 0]), (0, true));
         }
+    }
+
+    #[test]
+    fn node_of_the_same_rack_confirms_nothing() {
+        let now = read_clocks(0, 0);
+        let mut clock = create_clock(now, None);
+        receive_reading(&mut clock, now, 10, START_MS, 0);
+        assert_eq!(clock.get_confirmed_unix_ms(now), None);
+    }
+
+    #[test]
+    fn restarted_process_continues_the_saved_time() {
+        for step_ms in STEPS_MS {
+            let now = read_clocks(0, step_ms);
+            let mut clock = create_clock(now, Some(600_000));
+            clock.restore_saved_time(now, START_MS as u64);
+            assert_eq!(set_offsets(&mut clock, step_ms, &[]), (0, false));
+            assert_eq!(clock.take_unsaved_time(now), None);
+            set_offsets(&mut clock, 0, &[0]);
+            assert_eq!([clock.take_unsaved_time(now), clock.take_unsaved_time(now)], [Some(START_MS as u64), None]);
+        }
+    }
+
+    #[test]
+    fn rebooted_node_follows_a_correction_and_no_later_forward_step() {
+        let mut clock = create_clock(read_clocks(0, DAY_MS / 8), Some(1000));
+        assert_eq!(set_offsets(&mut clock, DAY_MS / 8, &[]), (-1000, false));
+        assert_eq!(set_offsets(&mut clock, 0, &[]), (0, false));
+        assert_eq!(set_offsets(&mut clock, 60_000, &[]), (0, false));
+    }
+
+    #[test]
+    fn empty_node_that_is_ahead_keeps_the_time_of_a_lost_peer() {
+        let mut clock = create_clock(read_clocks(0, DAY_MS), None);
+        assert_eq!(set_offsets(&mut clock, DAY_MS, &[0]), (0, false));
+        assert_eq!(set_offsets(&mut clock, DAY_MS, &[]), (0, false));
     }
 
     #[test]
     fn time_is_unconfirmed_without_a_second_clock_that_agrees() {
-        assert_eq!(compare(0, &[], Some(1000)), (0, false));
-        assert_eq!(compare(0, &[400], None), (0, true));
+        assert_eq!(boot_with_offsets(0, &[], Some(1000)), (0, false));
+        assert_eq!(boot_with_offsets(0, &[400], None), (0, true));
         for error_ms in [-91 * DAY_MS, 3000, 91 * DAY_MS] {
-            assert_eq!(compare(error_ms, &[0], Some(1000)), (0, false));
-            assert_eq!(compare(0, &[error_ms], Some(1000)), (0, false));
+            assert_eq!(boot_with_offsets(error_ms, &[0], Some(1000)), (0, false));
+            assert_eq!(boot_with_offsets(0, &[error_ms], Some(1000)), (0, false));
         }
     }
 
     #[test]
     fn lone_clock_far_ahead_of_the_log_does_not_reach_timestamps() {
-        assert_eq!(compare(91 * DAY_MS, &[], Some(1000)), (-1000, false));
+        assert_eq!(boot_with_offsets(91 * DAY_MS, &[], Some(1000)), (-1000, false));
     }
 
     #[test]
     fn delayed_reading_does_not_confirm_a_clock_that_is_behind() {
         let now = read_clocks(9000, -3000);
-        let mut clock = NodeClock::new(now, MAX_OFFSET, None);
+        let mut clock = create_clock(now, None);
         receive_reading(&mut clock, now, 1, START_MS + 6000, 3000);
         assert_eq!(clock.get_confirmed_unix_ms(now), None);
     }
 
     #[test]
     fn confirmation_ends_with_a_jump_or_with_the_silence_of_the_peer() {
-        let mut clock = NodeClock::new(read_clocks(0, 0), MAX_OFFSET, None);
+        let mut clock = create_clock(read_clocks(0, 0), None);
         receive_reading(&mut clock, read_clocks(0, 0), 1, START_MS, 0);
         let after_jump = read_clocks(100, 91 * DAY_MS);
         assert_eq!(clock.get_confirmed_unix_ms(after_jump), Some(START_MS as u64 + 100));
@@ -316,16 +420,17 @@ mod tests {
 
     #[test]
     fn readings_that_waited_through_a_long_pause_do_not_outvote_the_node() {
-        let mut clock = NodeClock::new(read_clocks(0, 0), MAX_OFFSET, None);
+        let mut clock = create_clock(read_clocks(0, 0), None);
         let now = read_clocks(60_050, 0);
         clock.handle_own_pause(now, Duration::from_secs(60));
         (1..3).for_each(|node_id| receive_reading(&mut clock, now, node_id, START_MS, 50));
         assert_eq!(clock.get_confirmed_unix_ms(now), None);
+        assert_eq!(clock.estimate_unix_ms(now), now.unix_ms);
     }
 
     #[test]
     fn jump_of_the_monotonic_clock_adds_no_uptime() {
-        let mut clock = NodeClock::new(read_clocks(0, 0), MAX_OFFSET, None);
+        let mut clock = create_clock(read_clocks(0, 0), None);
         let now = read_clocks(91 * DAY_MS + 50, 0);
         clock.handle_own_pause(now, Duration::from_millis(91 * DAY_MS as u64));
         assert_eq!(clock.get_uptime_ms(now), 51);

@@ -1,4 +1,4 @@
-//! One wrong wall clock neither deletes data early nor keeps it for ever.
+//! The wrong wall clocks of one rack neither delete data early nor keep it for ever, and do not enter timestamps.
 
 use std::fs;
 use std::process::Command;
@@ -201,7 +201,7 @@ async fn records_stamped_91_days_in_the_past_stay_for_90_days() {
     test.wait_until_node_0_leads_a_pair().await;
     test.assert_nothing_is_trimmed().await;
 
-    // Two clocks that agree are right, so this is the passing of time.
+    // Two racks that agree are right, so this is the passing of time.
     (0..2).for_each(|node_id| test.set_clock(node_id, 89 * DAY_S));
     let expected_ms = read_true_time_ms() + 88 * DAY_S as u64 * 1000;
     let has_jumped = async || test.stamp_record().await > expected_ms;
@@ -235,7 +235,7 @@ async fn retention_goes_on_with_a_clock_that_stays_decades_behind() {
 }
 
 #[tokio::test]
-async fn majority_of_a_larger_cluster_outvotes_a_clock_that_is_seconds_wrong() {
+async fn clock_that_is_seconds_wrong_in_a_larger_cluster_is_reported_and_not_used() {
     let test = ClockCluster::start(&[0; 4], SHORT_RETENTION).await;
     test.wait_until_node_0_leads_a_pair().await;
     for offset_s in [-20, 20] {
@@ -244,5 +244,41 @@ async fn majority_of_a_larger_cluster_outvotes_a_clock_that_is_seconds_wrong() {
         test.check_short_retention().await;
         test.assert_timestamp_is_right().await;
         test.wait_for_gauge(1, "clock_disagrees", 0).await;
+    }
+}
+
+#[tokio::test]
+async fn wrong_time_source_of_either_rack_trims_nothing_and_keeps_idempotency_keys() {
+    let test = ClockCluster::start(&[0; 4], LONG_RETENTION).await;
+    let payment = AppendRequest { idempotency_key: "order-17".into(), ..create_put("alice", 100) };
+    test.client.append(payment.clone()).await.unwrap();
+    test.fill_segment().await;
+    for (node_ids, offset_days) in [([1, 3], 91), ([0, 2], 91), ([1, 3], -91), ([0, 2], -91)] {
+        test.wait_for_gauge(0, "clock_confirmed", 1).await;
+        node_ids.iter().for_each(|node_id| test.set_clock(*node_id, offset_days * DAY_S));
+        test.wait_for_gauge(0, "clock_disagrees", 1).await;
+        test.assert_timestamp_is_right().await;
+        test.assert_nothing_is_trimmed().await;
+        node_ids.iter().for_each(|node_id| test.set_clock(*node_id, 0));
+        assert!(test.client.append(payment.clone()).await.unwrap().deduplicated);
+        // It takes over a second, in which every node receives the corrected readings.
+        test.assert_nothing_is_trimmed().await;
+    }
+}
+
+#[tokio::test]
+async fn step_of_a_solo_leaders_clock_stays_out_of_timestamps_also_across_a_restart() {
+    let test = ClockCluster::start(&[0, 0], LONG_RETENTION).await;
+    test.wait_for_gauge(0, "clock_confirmed", 1).await;
+    test.stop_node_1().await;
+    for offset_s in [9 * 3600, 60, -60] {
+        test.set_clock(0, offset_s);
+        test.wait_for_gauge(0, "clock_disagrees", 1).await;
+        test.assert_timestamp_is_right().await;
+        test.restart_with_clock(0, offset_s).await;
+        test.assert_timestamp_is_right().await;
+        test.set_clock(0, 0);
+        test.wait_for_gauge(0, "clock_disagrees", 0).await;
+        test.assert_timestamp_is_right().await;
     }
 }

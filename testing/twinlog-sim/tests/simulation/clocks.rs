@@ -54,3 +54,25 @@ fn time_in_which_both_nodes_are_down_counts_once_their_clocks_agree() -> TestRes
     assert!(simulation.get_start_offset(0) > 0);
     simulation.finish()
 }
+
+#[test]
+fn wrong_time_source_of_either_rack_deletes_nothing_early() -> TestResult {
+    for (node_id, error_ms) in [(NODE_A, YEAR_MS), (NODE_A, -YEAR_MS), (NODE_B, YEAR_MS), (NODE_B, -YEAR_MS)] {
+        let mut config =
+            SimulationConfig { request_rate: 0.0, has_rack_clocks: true, ..SimulationConfig::new(1, 4, 16) };
+        config.retention.max_age_ms = 20_000;
+        config.shard.maintenance_interval = SECOND;
+        let mut simulation = start_cluster(config)?;
+        fill_segments(&mut simulation)?;
+        let fault = simulation.start_fault(Fault::WrongClock { node_id, error_ms });
+        simulation.run_for(SECOND * 3)?;
+        simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+        simulation.run_for(SECOND * 6)?;
+        simulation.end_fault(fault);
+        simulation.run_for(SECOND * 3)?;
+        assert_eq!(simulation.get_start_offset(0), 0, "node_id {node_id}, error_ms {error_ms}");
+        simulation.finish()?;
+        assert!(simulation.get_start_offset(0) > 0);
+    }
+    Ok(())
+}
