@@ -1,0 +1,154 @@
+//! Measures the CPU time and the allocations of a payment in a leader's and a follower's shard, without I/O.
+
+#[path = "../tests/shard/pair.rs"]
+mod pair;
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::{cell::Cell, time::Duration};
+
+use bytes::Bytes;
+use clap::Parser;
+use mimalloc::MiMalloc;
+use prost::Message;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustix::time::{ClockId, clock_gettime};
+use twinlog_proto::v1::{self as api, call_reply::Result as Reply};
+use twinlog_storage::JobClass;
+
+use crate::pair::{ShardPair, create_payment};
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 600_000)]
+    calls: u64,
+    #[arg(long, default_value_t = 1000)]
+    groups: u32,
+    #[arg(long, default_value_t = 250_000)]
+    accounts: u32,
+    /// The calls of one loop iteration
+    #[arg(long, default_value_t = 16)]
+    batch: u64,
+    /// The calls per second of virtual time
+    #[arg(long, default_value_t = 100_000)]
+    rate: u32,
+    #[arg(long, default_value_t = 128)]
+    value_bytes: usize,
+    /// Send a producer's appends of one record instead of payments
+    #[arg(long)]
+    blind: bool,
+}
+
+thread_local!(static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) });
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+// SAFETY: each method passes its arguments on to `MiMalloc`.
+#[allow(unsafe_code, reason = "an allocator cannot be written without it")]
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
+
+/// The totals of one thread of a real node.
+#[derive(Default)]
+struct Cost {
+    cpu_time: Duration,
+    allocation_count: u64,
+}
+
+impl Cost {
+    fn measure_work(&mut self, work: impl FnOnce()) {
+        let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        // Reading this clock is a system call, whose own duration is subtracted.
+        let (calibration_time, start_time) = (read_cpu_time(), read_cpu_time());
+        let start_count = ALLOCATION_COUNT.get();
+        work();
+        self.cpu_time += (read_cpu_time() - start_time).saturating_sub(start_time - calibration_time);
+        self.allocation_count += ALLOCATION_COUNT.get() - start_count;
+    }
+}
+
+struct CallGenerator<'a> {
+    arguments: &'a Arguments,
+    random: SmallRng,
+    accounts: rand_distr::Zipf<f64>,
+    value: Bytes,
+    /// The producer's last sent and last answered sequence in each group.
+    sequences: Vec<(u64, u64)>,
+}
+
+impl CallGenerator<'_> {
+    /// Returns a call whose ID is its group.
+    fn create_call(&mut self) -> api::Call {
+        let account_number = self.random.sample(self.accounts) as u32;
+        let group = account_number % self.arguments.groups;
+        let account = Bytes::from(format!("account-{account_number:016}"));
+        let request = if self.arguments.blind {
+            let (sequence, confirmed_sequence) = &mut self.sequences[group as usize];
+            *sequence += 1;
+            api::AppendRequest {
+                group: Some(group),
+                producer_id: "producer".into(),
+                sequence: *sequence,
+                confirmed_sequence: *confirmed_sequence,
+                ..api::AppendRequest::new([api::NewRecord::put(account, self.value.clone())])
+            }
+        } else {
+            let receipt_key = format!("receipt-{:016x}", self.random.random::<u64>());
+            create_payment(group, account, 1, receipt_key.into(), self.value.clone())
+        };
+        api::Call { id: group.into(), request: Some(request.into()), ..Default::default() }
+    }
+
+    /// Returns calls that share one buffer, as those of a decoded message do.
+    fn create_batch(&mut self) -> Vec<api::Call> {
+        let calls = (0..self.arguments.batch).map(|_| self.create_call()).collect();
+        api::BatchRequest::decode(Bytes::from(api::BatchRequest { calls }.encode_to_vec())).unwrap().calls
+    }
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let mut pair = ShardPair::start(arguments.groups);
+    let mut generator = CallGenerator {
+        arguments: &arguments,
+        random: SmallRng::seed_from_u64(1),
+        accounts: rand_distr::Zipf::new(arguments.accounts.into(), 0.9).expect("--accounts is at least 1"),
+        value: vec![b'v'; arguments.value_bytes].into(),
+        sequences: vec![(0, 0); arguments.groups as usize],
+    };
+    let (mut shard_costs, mut wal_cost, mut background_cost) = <([Cost; 2], Cost, Cost)>::default();
+    let mut reply_count = 0;
+    while reply_count < arguments.calls {
+        pair.advance_time(Duration::from_secs(arguments.batch) / arguments.rate);
+        pair.submit_calls(0, generator.create_batch());
+        for (node_index, shard_cost) in shard_costs.iter_mut().enumerate() {
+            shard_cost.measure_work(|| pair.run_iteration(node_index));
+            pair.perform_outputs(node_index);
+            wal_cost.measure_work(|| pair.run_jobs(node_index, |class| class == JobClass::Wal));
+            background_cost.measure_work(|| pair.run_jobs(node_index, |_| true));
+        }
+        for reply in pair.replies.drain(..) {
+            assert!(matches!(&reply.result, Some(Reply::Append(append)) if append.copies == 2), "{reply:?}");
+            generator.sequences[reply.id as usize].1 += 1;
+            reply_count += 1;
+        }
+    }
+    println!("per call      CPU (µs)  allocations");
+    let [leader_cost, follower_cost] = shard_costs;
+    let costs =
+        [("leader", leader_cost), ("follower", follower_cost), ("WAL jobs", wal_cost), ("other jobs", background_cost)];
+    for (name, cost) in costs {
+        let cpu_us = cost.cpu_time.as_secs_f64() * 1e6 / reply_count as f64;
+        println!("{name:<12}{cpu_us:>10.2}{:>13.2}", cost.allocation_count as f64 / reply_count as f64);
+    }
+}

@@ -1,0 +1,40 @@
+//! Repeats of a payment, and payments that depend on uncommitted ones.
+
+use crate::*;
+
+#[test]
+fn repeat_of_an_uncommitted_payment_waits_for_its_commit_and_has_its_result() {
+    let mut pair = ShardPair::start(1);
+    pair.nodes[FOLLOWER].is_wal_stalled = true;
+    let call_ids = ["a", "a", "b"].map(|key| pair.start_call(LEADER, create_payment(key, 5)));
+    assert_eq!(pair.replies, []);
+    pair.nodes[FOLLOWER].is_wal_stalled = false;
+    pair.run_for(COMMIT_TIME);
+    let results = call_ids.map(|call_id| {
+        let reply = pair.get_append_reply(call_id);
+        (reply.first_offset, reply.balances[0], reply.deduplicated)
+    });
+    assert_eq!(results, [(0, 5, false), (0, 5, true), (2, 10, false)]);
+}
+
+#[test]
+fn refusal_is_repeated_although_the_balance_has_risen() {
+    let mut pair = ShardPair::start(1);
+    let payments = [("debit", -5), ("credit", 10), ("debit", -5)];
+    let [first_id, credit_id, repeat_id] =
+        payments.map(|(key, delta)| pair.start_call(LEADER, create_payment(key, delta)));
+    assert_eq!(pair.get_append_reply(credit_id).balances, [10]);
+    for call_id in [first_id, repeat_id] {
+        assert_eq!(pair.get_error(call_id).code(), api::ErrorCode::Overdraft);
+    }
+}
+
+#[test]
+fn new_leader_knows_the_idempotency_keys_of_the_previous_one() {
+    let mut pair = ShardPair::start(1);
+    pair.start_call(LEADER, create_payment("a", 5));
+    pair.fail_over_to(FOLLOWER);
+    let [repeat_id, other_id] = [5, 6].map(|delta| pair.start_call(FOLLOWER, create_payment("a", delta)));
+    assert!(pair.get_append_reply(repeat_id).deduplicated);
+    assert_eq!(pair.get_error(other_id).code(), api::ErrorCode::IdempotencyMismatch);
+}

@@ -1,0 +1,211 @@
+//! Two shards in one thread, on virtual time, with disks, a link and a witness in memory.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::runtime::Runtime;
+use twinlog_consensus::{BootId, CommitMode, GroupId, NodeId, ProcessId, ReplicaId};
+use twinlog_proto::v1 as api;
+use twinlog_shard::{ClientId, ConnectionKind, Input, LinkId, Now, Output, Shard, ShardSetup};
+use twinlog_storage::{Job, JobClass, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
+use twinlog_witness::{MemoryStore, Witness};
+
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+const TIME_STEP: Duration = Duration::from_micros(250);
+
+pub struct TestNode {
+    pub shard: Shard,
+    /// While this is set, no flush of the WAL finishes.
+    pub is_wal_stalled: bool,
+    /// While this is false, the node's witness calls get no reply.
+    pub reaches_witness: bool,
+    inputs: Vec<Input>,
+    outputs: Vec<Output>,
+    jobs: Vec<Job>,
+}
+
+pub struct ShardPair {
+    /// Node 0 starts as the leader of every group.
+    pub nodes: [TestNode; 2],
+    /// While this is set, frames wait in `delayed_frames`.
+    pub is_link_cut: bool,
+    pub replies: Vec<api::CallReply>,
+    delayed_frames: [Vec<Input>; 2],
+    now: Now,
+    witness: Witness,
+    runtime: Runtime,
+}
+
+impl ShardPair {
+    /// Returns a pair in which all of `group_count` groups commit on two copies.
+    pub fn start(group_count: u32) -> Self {
+        let opened = [0, 1].map(|node_id| {
+            let boot_id = BootId(u64::from(node_id) + 1);
+            let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
+            let file_system = Arc::new(SimulatedFileSystem::default());
+            let (storage, recovery) = Storage::open(file_system, StorageConfig::default(), options).unwrap();
+            let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: recovery.storage_id };
+            (ProcessId { replica_id, boot_id }, storage, recovery)
+        });
+        let process_ids = [opened[0].0, opened[1].0];
+        let metadata = Arc::new(create_metadata(process_ids, group_count));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        runtime.block_on(async {
+            witness.create_registers(&twinlog_cluster::build_initial_registers(&metadata)).await.unwrap();
+            witness.create_metadata(api::ClusterMetadata::clone(&metadata)).await.unwrap();
+        });
+        let now = Now { unix_ms: START_UNIX_MS, ..Now::default() };
+        let nodes = opened.map(|(process_id, storage, recovery)| {
+            let setup = ShardSetup {
+                config: Default::default(),
+                scheduler_config: Default::default(),
+                probe_config: Default::default(),
+                record_schedule: Default::default(),
+                process_id,
+                random_seed: process_id.boot_id.0,
+                metadata: metadata.clone(),
+                storage,
+                replicas: recovery.replicas,
+                disk_status: recovery.disk_status,
+            };
+            TestNode {
+                shard: Shard::new(setup, now),
+                is_wal_stalled: false,
+                reaches_witness: true,
+                inputs: create_link_inputs(process_ids[usize::from(process_id == process_ids[0])]),
+                outputs: Vec::new(),
+                jobs: Vec::new(),
+            }
+        });
+        let (replies, delayed_frames) = Default::default();
+        let mut pair = Self { nodes, is_link_cut: false, replies, delayed_frames, now, witness, runtime };
+        pair.run_for(Duration::from_secs(2));
+        for group_id in (0..group_count).map(GroupId) {
+            assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
+        }
+        pair
+    }
+
+    /// Returns `None` unless the node leads the group.
+    pub fn get_commit_mode(&self, node_index: usize, group_id: GroupId) -> Option<CommitMode> {
+        self.nodes[node_index].shard.get_replica(group_id)?.get_commit_mode()
+    }
+
+    pub fn submit_calls(&mut self, node_index: usize, calls: Vec<api::Call>) {
+        self.nodes[node_index].inputs.push(Input::Calls { client_id: ClientId(1), calls });
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now.monotonic = self.now.monotonic + duration;
+        self.now.unix_ms = START_UNIX_MS + self.now.monotonic.0 / 1_000_000;
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now.monotonic + duration;
+        while self.now.monotonic < end_time {
+            self.advance_time(TIME_STEP);
+            for node_index in 0..2 {
+                if self.is_iteration_due(node_index) {
+                    self.run_iteration(node_index);
+                }
+                self.perform_outputs(node_index);
+                self.run_jobs(node_index, |_| true);
+            }
+        }
+    }
+
+    pub fn is_iteration_due(&self, node_index: usize) -> bool {
+        let node = &self.nodes[node_index];
+        !node.inputs.is_empty() || node.shard.get_next_deadline() <= self.now.monotonic
+    }
+
+    /// Does what the shard's thread does in one loop iteration.
+    pub fn run_iteration(&mut self, node_index: usize) {
+        let node = &mut self.nodes[node_index];
+        node.inputs.drain(..).for_each(|input| node.shard.handle_input(self.now, input));
+        node.shard.poll_outputs(self.now, &mut node.outputs);
+    }
+
+    /// Runs the node's queued jobs whose class satisfies `is_selected`.
+    pub fn run_jobs(&mut self, node_index: usize, is_selected: impl Fn(JobClass) -> bool) {
+        let node = &mut self.nodes[node_index];
+        let is_stalled = |class| class == JobClass::Wal && node.is_wal_stalled;
+        let jobs = node.jobs.extract_if(.., |job| is_selected(job.get_class()) && !is_stalled(job.get_class()));
+        node.inputs.extend(jobs.map(|job| Input::StorageJobCompleted(job.run())));
+    }
+
+    pub fn perform_outputs(&mut self, node_index: usize) {
+        let mut outputs = mem::take(&mut self.nodes[node_index].outputs);
+        for output in outputs.drain(..) {
+            let node = &mut self.nodes[node_index];
+            match output {
+                Output::Replies { replies, .. } => self.replies.extend(replies),
+                Output::SendFrame { link_id, frame } => {
+                    self.delayed_frames[node_index].push(Input::Frame { link_id, frame });
+                }
+                Output::StorageJob(job) => node.jobs.push(job),
+                Output::Fatal(cause) => panic!("node {node_index} has failed: {cause}"),
+                output if node.reaches_witness => {
+                    node.inputs.extend(self.runtime.block_on(call_witness(&self.witness, output)));
+                }
+                _ => {}
+            }
+        }
+        self.nodes[node_index].outputs = outputs;
+        if !self.is_link_cut {
+            self.nodes[1 - node_index].inputs.append(&mut self.delayed_frames[node_index]);
+        }
+    }
+}
+
+/// Returns an idempotent change of the balance of `account`, with an expiring receipt.
+pub fn create_payment(
+    group: u32,
+    account: Bytes,
+    delta: i64,
+    receipt_key: Bytes,
+    receipt: Bytes,
+) -> api::AppendRequest {
+    let change = api::NewRecord::add_to_balance(account, delta, Some(0));
+    let receipt = api::NewRecord::put(receipt_key.clone(), receipt).with_expiry();
+    api::AppendRequest {
+        group: Some(group),
+        ..api::AppendRequest::new([change, receipt]).with_idempotency_key(receipt_key)
+    }
+}
+
+fn create_metadata(process_ids: [ProcessId; 2], group_count: u32) -> api::ClusterMetadata {
+    let infos = process_ids.map(|ProcessId { replica_id, .. }| api::NodeInfo {
+        node_id: replica_id.node_id.0,
+        rack: format!("rack-{}", replica_id.node_id),
+        storage_id: replica_id.storage_id.0,
+        ..Default::default()
+    });
+    let mut metadata = twinlog_cluster::build_initial_metadata(&infos, group_count, 1).unwrap();
+    for placement in &mut metadata.groups {
+        (placement.primary_node_id, placement.secondary_node_id) = (0, 1);
+    }
+    metadata
+}
+
+fn create_link_inputs(remote: ProcessId) -> Vec<Input> {
+    let ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id } = remote;
+    let links = [(LinkId(1), ConnectionKind::Replication), (LinkId(2), ConnectionKind::Bulk)];
+    links.map(|(link_id, kind)| Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id }).into()
+}
+
+/// Returns the reply to `output`, if that is a call of the witness.
+async fn call_witness(witness: &Witness, output: Output) -> Option<Input> {
+    Some(match output {
+        Output::RegisterBatch { batch, call_id } => {
+            let (result, reading) = witness.execute_checked_batch(batch, call_id.key).await;
+            Input::RegisterBatchCompleted { result, call_id, reading }
+        }
+        Output::RecordCall { call_id, request } => {
+            Input::RecordCallCompleted { call_id, reading: witness.execute_record_call(call_id.key, request).await }
+        }
+        Output::Probe(probe_id) => Input::ProbeCompleted { probe_id, is_answered: witness.probe().await.is_ok() },
+        _ => return None,
+    })
+}

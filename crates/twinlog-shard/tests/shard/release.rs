@@ -1,0 +1,40 @@
+//! When the reply to a write is released.
+
+use crate::*;
+
+#[test]
+fn reply_waits_for_the_flush_of_each_replica() {
+    for node_index in [LEADER, FOLLOWER] {
+        let mut pair = ShardPair::start(1);
+        pair.nodes[node_index].is_wal_stalled = true;
+        let call_id = pair.start_call(LEADER, create_payment("a", 5));
+        assert_eq!(pair.find_reply(call_id), None);
+        pair.nodes[node_index].is_wal_stalled = false;
+        pair.run_for(COMMIT_TIME);
+        assert_eq!(pair.get_append_reply(call_id).copies, 2);
+    }
+}
+
+#[test]
+fn solo_leader_without_the_witness_acknowledges_neither_a_write_nor_a_repeat() {
+    let mut pair = ShardPair::start(1);
+    pair.fail_over_to(LEADER);
+    pair.nodes[LEADER].reaches_witness = false;
+    let call_ids = ["a", "failover"].map(|key| pair.start_call(LEADER, create_payment(key, 100)));
+    pair.run_for(CALL_TIMEOUT + FAILOVER_TIME);
+    for call_id in call_ids {
+        assert_eq!(pair.get_error(call_id).outcome(), api::Outcome::Unknown);
+    }
+}
+
+#[test]
+fn write_that_needs_two_copies_waits_through_a_fence() {
+    let mut pair = ShardPair::start(1);
+    pair.is_link_cut = true;
+    let call_id = pair.start_call(LEADER, api::AppendRequest { min_copies: 2, ..create_payment("a", 5) });
+    pair.fail_over_to(LEADER);
+    assert_eq!(pair.find_reply(call_id), None);
+    pair.is_link_cut = false;
+    pair.run_for(FAILOVER_TIME);
+    assert_eq!(pair.get_append_reply(call_id).copies, 2);
+}
