@@ -40,7 +40,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Slow nodes
 
-- One slow disk in 24 takes p99 from 3 to 59 ms.
+- A node with over 20,000 operations/s is found slow only by its flushes, not by its network (`slow-nodes.md`).
 
 ## Cost on the commit path
 
