@@ -45,6 +45,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, is not ready or misses a peer. One more failure stops every failover."
 
+      - alert: TwinlogWitnessRelayDown
+        expr: up{job="twinlog-witness-relay"} == 0 or twinlog_relay_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or does not reach the store. Without relays, writes on one copy are slow."
+
+      - alert: TwinlogProbesSpaced
+        expr: twinlog_relay_probe_spacing_seconds > 0.002 or twinlog_cas_probe_spacing_seconds > 0.002
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives more probes than its capacity, which delays writes on one copy. Add relays."
+
       - alert: TwinlogWitnessStoreLost
         expr: twinlog_store_lost == 1
         labels: {severity: critical}

@@ -16,10 +16,17 @@ scrape_configs:
   - job_name: twinlog-witness
     scrape_interval: 15s
     scheme: https
-    tls_config:
+    tls_config: &witness_tls
       ca_file: /etc/prometheus/twinlog/ca.pem
       cert_file: /etc/prometheus/twinlog/monitor.pem
       key_file: /etc/prometheus/twinlog/monitor-key.pem
       server_name: witness.twinlog.internal
     static_configs:
       - targets: ["witness-0.example.net:7502", "witness-1.example.net:7502", "witness-2.example.net:7502"]
+
+  - job_name: twinlog-witness-relay
+    scrape_interval: 15s
+    scheme: https
+    tls_config: *witness_tls
+    static_configs:
+      - targets: []  # Such as relay-0.example.net:7512, if the cluster has relays.

@@ -10,19 +10,21 @@ use std::{
 };
 
 use futures::StreamExt;
+use prometheus_client::registry::Registry;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
     time::{Instant, sleep},
 };
-use twinlog_net::{Connection, ConnectionInfo, Listener, Permission};
-use twinlog_witness::cas::{MAX_FRAME_BYTES, receive_messages, send_messages};
+use twinlog_net::{Connection, ConnectionInfo, Listener};
+use twinlog_proto::v1::{WitnessRequest, WitnessStatus};
+use twinlog_witness::cas::{receive_messages, send_messages};
 
-use crate::{frontend::Frontend, key_value::MAX_REQUEST_BYTES};
+use crate::faults::ReplyQueue;
 
 const REPLY_QUEUE_MESSAGES: usize = 4096;
-/// Enough for a health check, whose refusal tells the caller that its role is wrong.
-const MAX_UNAUTHORIZED_FRAME_BYTES: usize = 256;
+/// Enough for a probe, and for a health check whose refusal tells the caller that its role is wrong.
+pub const MAX_CONTROL_FRAME_BYTES: usize = 256;
 /// A client sends a health check as soon as it has connected.
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is closed after one or two such intervals without a message. Its client reconnects.
@@ -30,8 +32,20 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(150);
 /// At most one connection with a malformed message is logged in this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A process that speaks the protocol: one of the CAS service, or a relay.
+pub trait Service: Send + Sync + 'static {
+    fn handle_request(self: &Arc<Self>, info: &ConnectionInfo, replies: &ReplyQueue, request: WitnessRequest);
+
+    /// A message is buffered before it is checked, so its size limit depends on the caller's role.
+    fn get_max_frame_bytes(info: &ConnectionInfo) -> usize;
+
+    fn get_status(&self) -> WitnessStatus;
+
+    fn collect_metrics(&self) -> Registry;
+}
+
 /// Serves the connections of `listener` until it closes. Dropping the future closes them.
-pub async fn accept_connections(mut listener: Listener, frontend: &Arc<Frontend>) {
+pub async fn accept_connections(mut listener: Listener, service: &Arc<impl Service>) {
     let mut connections = JoinSet::new();
     let mut next_log_time = Instant::now();
     let mut total_count = 0u64;
@@ -39,8 +53,8 @@ pub async fn accept_connections(mut listener: Listener, frontend: &Arc<Frontend>
         tokio::select! {
             accepted = listener.next() => {
                 let Some(Ok(connection)) = accepted else { return };
-                let (frontend, remote_address) = (frontend.clone(), connection.get_info().remote_address);
-                connections.spawn(async move { (remote_address, serve_connection(&frontend, connection).await) });
+                let (service, remote_address) = (service.clone(), connection.get_info().remote_address);
+                connections.spawn(async move { (remote_address, serve_connection(&service, connection).await) });
             }
             Some(finished) = connections.join_next() => {
                 if let Ok((remote_address, Err(error))) = finished && error.kind() == io::ErrorKind::InvalidData {
@@ -55,14 +69,14 @@ pub async fn accept_connections(mut listener: Listener, frontend: &Arc<Frontend>
     }
 }
 
-async fn serve_connection(frontend: &Arc<Frontend>, connection: Connection) -> io::Result<()> {
+async fn serve_connection<S: Service>(service: &Arc<S>, connection: Connection) -> io::Result<()> {
     let info = connection.get_info().clone();
     let (reader, writer) = tokio::io::split(connection);
     let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_MESSAGES);
     let has_new_message = AtomicBool::new(false);
     let handle_request = |request| {
         has_new_message.store(true, Ordering::Relaxed);
-        frontend.handle_request(&info, &replies, request);
+        service.handle_request(&info, &replies, request);
     };
     let wait_for_silence = async {
         sleep(FIRST_MESSAGE_TIMEOUT).await;
@@ -72,20 +86,8 @@ async fn serve_connection(frontend: &Arc<Frontend>, connection: Connection) -> i
     };
     tokio::select! {
         biased;
-        result = receive_messages(reader, get_max_frame_bytes(&info), handle_request) => result,
+        result = receive_messages(reader, S::get_max_frame_bytes(&info), handle_request) => result,
         result = send_messages(writer, queued_replies) => result,
         () = wait_for_silence => Ok(()),
-    }
-}
-
-/// A message is buffered before it is checked, so its size limit depends on the caller's role.
-fn get_max_frame_bytes(info: &ConnectionInfo) -> usize {
-    if info.check_permission(Permission::ReplicateWitness).is_ok() {
-        MAX_FRAME_BYTES
-    } else if info.check_permission(Permission::UseWitness).is_ok() {
-        // The margin lets a slightly oversized request get a refusal that names the limit.
-        2 * MAX_REQUEST_BYTES
-    } else {
-        MAX_UNAUTHORIZED_FRAME_BYTES
     }
 }

@@ -9,26 +9,36 @@ use std::{
     time::Duration,
 };
 
+use futures::{TryFutureExt, future::select_ok};
+use prometheus_client::{
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
 use prost::Message;
 use tokio::{
     sync::{Semaphore, SetOnce},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use twinlog_net::{ConnectionInfo, Permission};
+use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::v1::{
-    WitnessEmpty, WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
-    witness_reply::Kind as Reply, witness_request::Kind as Request,
+    WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation, witness_reply::Kind as Reply,
+    witness_request::Kind as Request,
 };
-use twinlog_witness::cas::PROTOCOL_VERSION;
+use twinlog_witness::{
+    ProbeConfig,
+    cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION},
+};
 
 use crate::{
     admission::PeerMonitor,
+    connection::{MAX_CONTROL_FRAME_BYTES, Service},
     executor::{Executor, MAJORITY_TIMEOUT},
     faults::{ReplyClass, ReplyQueue, ReplySender},
     format::{decode_extended, encode_extended},
-    key_value::validate_request,
-    probes::ProbeConfirmer,
+    key_value::{MAX_REQUEST_BYTES, validate_request},
+    monitoring::register_probe_metrics,
+    probes::{ProbeConfirmer, create_acknowledgement},
     raft::{PeerMessage, Peers},
 };
 
@@ -57,11 +67,11 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(index: u64, monitor: PeerMonitor, reply_sender: ReplySender) -> Self {
+    pub fn new(index: u64, monitor: PeerMonitor, reply_sender: ReplySender, probe_capacity: u32) -> Self {
         Self {
             index,
             monitor,
-            probe_confirmer: ProbeConfirmer::default(),
+            probe_confirmer: ProbeConfirmer::new(ProbeConfig::default(), 1, probe_capacity),
             executor: SetOnce::new(),
             stopped: CancellationToken::new(),
             reply_sender,
@@ -70,45 +80,6 @@ impl Frontend {
             cas_count: AtomicU64::new(0),
             probe_count: AtomicU64::new(0),
         }
-    }
-
-    pub fn handle_request(self: &Arc<Self>, info: &ConnectionInfo, replies: &ReplyQueue, request: WitnessRequest) {
-        let id = request.id;
-        let send_reply =
-            |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
-        let (class, permit, request) = match check_request(info, request) {
-            Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
-            Ok(Request::Probe(_)) => {
-                if let Err(reason) = self.accept_probe(id, replies) {
-                    send_reply(ReplyClass::Client, Reply::Unavailable(reason));
-                }
-                return;
-            }
-            Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
-            Ok(Request::Ping(_)) => return send_reply(ReplyClass::Internal, Reply::Acknowledgement(WitnessEmpty {})),
-            // Raft limits its own messages, and clients must not be able to crowd them out.
-            Ok(request @ Request::Replicate(_)) => (ReplyClass::Internal, None, request),
-            Ok(request) => {
-                let (Request::Execute(operations) | Request::ExecuteAsLeader(operations)) = &request else { return };
-                let class = if matches!(request, Request::Execute(_)) {
-                    self.count_operations(operations)
-                } else {
-                    ReplyClass::Internal
-                };
-                let cost = (operations.encoded_len() + REQUEST_OVERHEAD_BYTES) as u32;
-                let Ok(permit) = self.request_budget.clone().try_acquire_many_owned(cost) else {
-                    let reason = format!("the requests in progress exceed {REQUEST_BUDGET_BYTES} bytes");
-                    return send_reply(class, Reply::Unavailable(reason));
-                };
-                (class, Some(permit), request)
-            }
-        };
-        let (frontend, replies) = (self.clone(), replies.clone());
-        tokio::spawn(async move {
-            let kind = frontend.stopped.run_until_cancelled(frontend.execute_request(request)).await;
-            frontend.reply_sender.send_reply(class, &replies, WitnessReply { id, kind });
-            drop(permit);
-        });
     }
 
     async fn execute_request(&self, request: Request) -> Reply {
@@ -123,7 +94,9 @@ impl Frontend {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }
                 Request::Replicate(message) => self.handle_peer_message(&message).await?,
-                Request::Probe(_) | Request::GetStatus(_) | Request::Ping(_) => unreachable!("answered without a task"),
+                Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) | Request::Ping(_) => {
+                    unreachable!("answered without a task")
+                }
             })
         };
         result.await.unwrap_or_else(|error: std::io::Error| Reply::Unavailable(error.to_string()))
@@ -155,17 +128,21 @@ impl Frontend {
         self.executor.get()?.member.get_leader(max_age)
     }
 
-    fn accept_probe(&self, id: u64, replies: &ReplyQueue) -> Result<(), String> {
+    fn admit_probe(&self) -> Result<(), String> {
         self.probe_count.fetch_add(1, Ordering::Relaxed);
         if self.get_leader(MAJORITY_TIMEOUT).is_none() {
             return Err(self.describe_unavailability());
         }
-        self.probe_confirmer.add_probe(id, replies)
+        Ok(())
     }
 
     /// Answers the accepted probes, for ever.
     pub async fn answer_probes(self: Arc<Self>, peers: Peers) -> Infallible {
-        self.probe_confirmer.run(&peers, self.index, &self.reply_sender).await
+        let ping_peers = || {
+            let pings = peers.list_other_peers(self.index).map(|peer| Box::pin(peer.send_ping()));
+            select_ok(pings).map_ok(|_| None)
+        };
+        self.probe_confirmer.answer_probes(&self.reply_sender, ping_peers).await
     }
 
     /// Says why this process is not ready, and what an operator can do about it.
@@ -187,7 +164,76 @@ impl Frontend {
         causes.join("; ")
     }
 
-    pub fn get_status(&self) -> WitnessStatus {
+    /// Counts the register operations of a client's request, and returns the class of its reply.
+    fn count_operations(&self, request: &WitnessOperations) -> ReplyClass {
+        let mut class = ReplyClass::Client;
+        for operation in request.operations.iter().filter(|operation| operation.is_register) {
+            let is_read = operation.kind() == witness_operation::Kind::Read;
+            if is_read { &self.read_count } else { &self.cas_count }.fetch_add(1, Ordering::Relaxed);
+            class = ReplyClass::Register;
+        }
+        class
+    }
+}
+
+impl Service for Frontend {
+    fn handle_request(self: &Arc<Self>, info: &ConnectionInfo, replies: &ReplyQueue, request: WitnessRequest) {
+        let id = request.id;
+        let send_reply =
+            |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
+        let (class, permit, request) = match check_request(info, request) {
+            Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
+            Ok(Request::Probe(_)) => {
+                if let Err(reason) = self.admit_probe().and_then(|()| self.probe_confirmer.add_probe(id, replies)) {
+                    send_reply(ReplyClass::Client, Reply::Unavailable(reason));
+                }
+                return;
+            }
+            Ok(Request::ProbeProcess(_)) => {
+                let acknowledge = |()| create_acknowledgement(Duration::ZERO, Some(self.index));
+                return send_reply(ReplyClass::Client, self.admit_probe().map_or_else(Reply::Unavailable, acknowledge));
+            }
+            Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
+            Ok(Request::Ping(_)) => {
+                return send_reply(ReplyClass::Internal, Reply::Acknowledgement(Default::default()));
+            }
+            // Raft limits its own messages, and clients must not be able to crowd them out.
+            Ok(request @ Request::Replicate(_)) => (ReplyClass::Internal, None, request),
+            Ok(request) => {
+                let (Request::Execute(operations) | Request::ExecuteAsLeader(operations)) = &request else { return };
+                let class = if matches!(request, Request::Execute(_)) {
+                    self.count_operations(operations)
+                } else {
+                    ReplyClass::Internal
+                };
+                let cost = (operations.encoded_len() + REQUEST_OVERHEAD_BYTES) as u32;
+                let Ok(permit) = self.request_budget.clone().try_acquire_many_owned(cost) else {
+                    let reason = format!("the requests in progress exceed {REQUEST_BUDGET_BYTES} bytes");
+                    return send_reply(class, Reply::Unavailable(reason));
+                };
+                (class, Some(permit), request)
+            }
+        };
+        let (frontend, replies) = (self.clone(), replies.clone());
+        tokio::spawn(async move {
+            let kind = frontend.stopped.run_until_cancelled(frontend.execute_request(request)).await;
+            frontend.reply_sender.send_reply(class, &replies, WitnessReply { id, kind });
+            drop(permit);
+        });
+    }
+
+    fn get_max_frame_bytes(info: &ConnectionInfo) -> usize {
+        if info.check_permission(Permission::ReplicateWitness).is_ok() {
+            MAX_FRAME_BYTES
+        } else if info.check_permission(Permission::UseWitness).is_ok() {
+            // The margin lets a slightly oversized request get a refusal that names the limit.
+            2 * MAX_REQUEST_BYTES
+        } else {
+            MAX_CONTROL_FRAME_BYTES
+        }
+    }
+
+    fn get_status(&self) -> WitnessStatus {
         let leader = self.get_leader(READINESS_TIMEOUT);
         let has_log = self.executor.get().is_some_and(|executor| executor.member.find_missing_log_id().is_none());
         let is_ready = leader.is_some() && has_log && self.monitor.has_service_id();
@@ -201,26 +247,42 @@ impl Frontend {
         }
     }
 
-    /// Counts the register operations of a client's request, and returns the class of its reply.
-    fn count_operations(&self, request: &WitnessOperations) -> ReplyClass {
-        let mut class = ReplyClass::Client;
-        for operation in request.operations.iter().filter(|operation| operation.is_register) {
-            let is_read = operation.kind() == witness_operation::Kind::Read;
-            if is_read { &self.read_count } else { &self.cas_count }.fetch_add(1, Ordering::Relaxed);
-            class = ReplyClass::Register;
+    fn collect_metrics(&self) -> Registry {
+        let status = self.get_status();
+        let absent_count = self.monitor.list_absent_peers().len() as i64;
+        let mut registry = Registry::with_prefix("twinlog_cas");
+        for (name, help, value) in [
+            ("ready", "1 while the process has caught up and is in contact with a majority", status.is_ready.into()),
+            ("leader", "1 while the process leads", status.is_leader.into()),
+            ("absent_peers", "Other processes that do not answer or are not admitted", absent_count),
+        ] {
+            registry.register(name, help, ConstGauge::new(value));
         }
-        class
+        for (name, help, value) in [
+            ("reads", "Register reads that clients have sent to this process", status.read_count),
+            ("writes", "Register writes that clients have sent to this process", status.cas_count),
+        ] {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        register_probe_metrics(&mut registry, status.probe_count, &self.probe_confirmer);
+        registry
     }
 }
 
 /// Checks the version, the caller's permission and the limits of a request.
-fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<Request, String> {
+pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<Request, String> {
     if request.protocol_version != PROTOCOL_VERSION {
         return Err(format!("protocol_version is {}, expected {PROTOCOL_VERSION}", request.protocol_version));
     }
     let request = request.kind.ok_or("the request has no kind")?;
     let permission = match request {
-        Request::Probe(_) | Request::GetStatus(_) | Request::Execute(_) => Permission::UseWitness,
+        // A relay has the role of a witness process.
+        Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) if info.role == Some(Role::Witness) => {
+            Permission::ReplicateWitness
+        }
+        Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) | Request::Execute(_) => {
+            Permission::UseWitness
+        }
         Request::Ping(_) | Request::ExecuteAsLeader(_) | Request::Replicate(_) => Permission::ReplicateWitness,
     };
     info.check_permission(permission).map_err(|error| error.to_string())?;

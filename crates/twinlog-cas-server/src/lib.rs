@@ -3,7 +3,7 @@
 //!
 //! A request passes from `frontend` (connections, permissions, counters) through `executor`
 //! (forwarding to the leader, Raft) to `key_value` (the operations). `admission` decides
-//! when a process may take part in Raft.
+//! when a process may take part in Raft. `relay` is a separate kind of process that shares the protocol and `probes`.
 
 mod admission;
 mod connection;
@@ -16,7 +16,10 @@ mod local;
 mod monitoring;
 mod probes;
 mod raft;
+mod relay;
 mod server;
 
 pub use local::LocalService;
+pub use probes::DEFAULT_PROBE_CAPACITY;
+pub use relay::Relay;
 pub use server::{CasServer, DEFAULT_MARKER_DIRECTORY, PROCESS_COUNT, ServerConfig, ServerError};

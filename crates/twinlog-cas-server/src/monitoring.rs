@@ -1,6 +1,6 @@
 //! The HTTP endpoints `/metrics`, `/healthz` and `/readyz`. With TLS on, they accept a certificate of any role.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -14,51 +14,61 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
+use tokio::time::sleep;
 use twinlog_net::{Listener, create_grpc_server};
 
-use crate::{ServerError, frontend::Frontend};
+use crate::{ServerError, connection::Service, probes::ProbeConfirmer};
 
+/// A problem is logged once it has lasted this long, so that an election logs none.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const CONTENT_TYPE_VALUE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves the endpoints on `listener`, if there is one, until it fails.
-pub async fn serve_monitoring(listener: Option<Listener>, frontend: Arc<Frontend>) -> Result<(), ServerError> {
+pub async fn serve_monitoring<S: Service>(listener: Option<Listener>, service: Arc<S>) -> Result<(), ServerError> {
     let Some(listener) = listener else { return Ok(()) };
     let router = Router::new()
         .route("/healthz", get(async || "healthy\n"))
-        .route("/readyz", get(serve_readiness))
-        .route("/metrics", get(serve_metrics))
-        .with_state(frontend);
+        .route("/readyz", get(serve_readiness::<S>))
+        .route("/metrics", get(serve_metrics::<S>))
+        .with_state(service);
     let result = create_grpc_server().accept_http1(true).serve_with_incoming(router, listener).await;
     result.map_err(|error| ServerError::Stopped(format!("the server at metrics_address failed: {error}")))
 }
 
-async fn serve_readiness(State(frontend): State<Arc<Frontend>>) -> (StatusCode, String) {
-    let status = frontend.get_status();
+async fn serve_readiness<S: Service>(State(service): State<Arc<S>>) -> (StatusCode, String) {
+    let status = service.get_status();
     if status.is_ready {
         return (StatusCode::OK, "ready\n".into());
     }
     (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.problem))
 }
 
-async fn serve_metrics(State(frontend): State<Arc<Frontend>>) -> Result<impl IntoResponse, StatusCode> {
-    let status = frontend.get_status();
-    let absent_count = frontend.monitor.list_absent_peers().len() as i64;
-    let mut registry = Registry::with_prefix("twinlog_cas");
-    for (name, help, value) in [
-        ("ready", "1 while the process has caught up and is in contact with a majority", status.is_ready.into()),
-        ("leader", "1 while the process leads", status.is_leader.into()),
-        ("absent_peers", "Other processes that do not answer or are not admitted", absent_count),
-    ] {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    for (name, help, value) in [
-        ("reads", "Register reads that clients have sent to this process", status.read_count),
-        ("writes", "Register writes that clients have sent to this process", status.cas_count),
-        ("probes", "Probes that clients have sent to this process", status.probe_count),
-    ] {
-        registry.register(name, help, ConstCounter::new(value));
-    }
+async fn serve_metrics<S: Service>(State(service): State<Arc<S>>) -> Result<impl IntoResponse, StatusCode> {
     let mut text = String::new();
-    encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    encode(&mut text, &service.collect_metrics()).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     Ok(([(CONTENT_TYPE, CONTENT_TYPE_VALUE)], text))
+}
+
+pub fn register_probe_metrics(registry: &mut Registry, probe_count: u64, confirmer: &ProbeConfirmer) {
+    registry.register("probes", "Probes that clients have sent to this process", ConstCounter::new(probe_count));
+    let spacing = ConstGauge::new(confirmer.get_requested_spacing().as_secs_f64());
+    registry.register("probe_spacing_seconds", "The spacing that replies ask for, 0 below probe_capacity", spacing);
+}
+
+/// Logs why the process is not ready whenever that changes, and when it is ready again.
+pub async fn log_problems(service: &impl Service) -> Infallible {
+    let (mut previous_problem, mut logged_problem) = (String::new(), String::new());
+    loop {
+        sleep(STATUS_INTERVAL).await;
+        let problem = service.get_status().problem;
+        if problem == previous_problem && problem != logged_problem {
+            if problem.is_empty() {
+                tracing::info!("the witness process serves again");
+            } else {
+                tracing::error!(problem, "the witness process does not serve");
+            }
+            logged_problem.clone_from(&problem);
+        }
+        previous_problem = problem;
+    }
 }

@@ -1,102 +1,137 @@
-//! Proves that a second process was running after a probe arrived.
+//! Answers probes in batches, each after one request that was sent after they arrived.
 //!
-//! A process that remembers a recent majority would answer probes for a while after it is cut off. A
-//! ping to both other processes closes that window, and unlike a read it needs no leader, so an
-//! election fails no probe. All probes that arrive during one ping share the next one.
+//! In a relay that request goes to the store. In a process of the service it is a ping to both other processes: one
+//! that only remembered a recent majority would answer for a while after it is cut off, and a read would fail in
+//! every election.
 
 use std::{
-    collections::VecDeque,
     convert::Infallible,
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::{Duration, Instant},
+    pin::pin,
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
+    sync::Notify,
+    time::{Instant, sleep_until, timeout},
 };
-use twinlog_proto::v1::{WitnessEmpty, WitnessReply, witness_reply::Kind as Reply};
+use twinlog_consensus::MonotonicTime;
+use twinlog_proto::v1::{WitnessAcknowledgement, WitnessReply, witness_reply::Kind as Reply};
+use twinlog_witness::{PROBE_WAIT_TIMEOUT, ProbeConfig, ProbeQueue};
 
-use crate::{
-    faults::{ReplyClass, ReplyQueue, ReplySender},
-    raft::{Peer, Peers},
-};
+use crate::faults::{ReplyClass, ReplyQueue, ReplySender};
 
-/// Limits a ping, and a probe's wait for one.
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The probes per second above which a process asks for a spacing. They take about half a core.
+pub const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
 /// Probes have their own limit, so that other requests cannot crowd them out.
 const MAX_WAITING_PROBES: usize = 1 << 17;
 
-/// Holds probes in one queue instead of a task each, because there can be 100,000 per second.
-#[derive(Default)]
+/// Holds probes in one queue instead of a task each.
 pub struct ProbeConfirmer {
-    /// In the order of arrival.
-    waiting_probes: Mutex<VecDeque<WaitingProbe>>,
-    /// Changes when `waiting_probes` stops being empty.
-    wake_signal: watch::Sender<()>,
+    queue: Mutex<ProbeQueue<WaitingProbe>>,
+    deadline_changed: Notify,
+    origin: Instant,
+    upstream_probe_count: AtomicU64,
 }
 
 struct WaitingProbe {
-    arrival_time: Instant,
     id: u64,
     replies: ReplyQueue,
 }
 
 impl ProbeConfirmer {
-    fn lock_waiting_probes(&self) -> MutexGuard<'_, VecDeque<WaitingProbe>> {
-        self.waiting_probes.lock().unwrap_or_else(PoisonError::into_inner)
+    /// See [`ProbeQueue::new`].
+    pub fn new(config: ProbeConfig, process_count: usize, capacity: u32) -> Self {
+        Self {
+            queue: Mutex::new(ProbeQueue::new(config, process_count, capacity)),
+            deadline_changed: Notify::new(),
+            origin: Instant::now(),
+            upstream_probe_count: AtomicU64::new(0),
+        }
     }
 
-    /// Answers the probe `id` once another process has answered a ping that is sent after this call.
+    fn lock_queue(&self) -> MutexGuard<'_, ProbeQueue<WaitingProbe>> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn read_time(&self) -> MonotonicTime {
+        MonotonicTime(0) + self.origin.elapsed()
+    }
+
+    pub fn get_requested_spacing(&self) -> Duration {
+        let mut queue = self.lock_queue();
+        queue.update_spacing(self.read_time());
+        queue.get_requested_spacing()
+    }
+
+    pub fn get_upstream_probe_count(&self) -> u64 {
+        self.upstream_probe_count.load(Ordering::Relaxed)
+    }
+
+    /// Answers the probe `id` once an upstream probe that is sent after this call has succeeded.
     pub fn add_probe(&self, id: u64, replies: &ReplyQueue) -> Result<(), String> {
-        let mut probes = self.lock_waiting_probes();
-        if probes.len() >= MAX_WAITING_PROBES {
-            return Err(format!("{MAX_WAITING_PROBES} probes already wait for another process"));
+        let mut queue = self.lock_queue();
+        if queue.get_waiting_count() >= MAX_WAITING_PROBES {
+            return Err(format!("{MAX_WAITING_PROBES} probes already wait"));
         }
-        probes.push_back(WaitingProbe { arrival_time: Instant::now(), id, replies: replies.clone() });
-        if probes.len() == 1 {
-            self.wake_signal.send_replace(());
+        let (now, previous_deadline) = (self.read_time(), queue.get_next_deadline());
+        queue.add_probe(now, WaitingProbe { id, replies: replies.clone() });
+        // A deadline that has passed is reported too, because the timer fires up to 2 ms late.
+        let deadline = queue.get_next_deadline();
+        if deadline != previous_deadline || deadline <= Some(now) {
+            self.deadline_changed.notify_one();
         }
         Ok(())
     }
 
-    pub async fn run(&self, peers: &Peers, own_index: u64, sender: &ReplySender) -> Infallible {
-        join_all(peers.list_other_peers(own_index).map(|peer| self.send_pings(peer, sender))).await.remove(0)
-    }
-
-    async fn send_pings(&self, peer: &Peer, sender: &ReplySender) -> Infallible {
-        let mut wake_signal = self.wake_signal.subscribe();
-        loop {
-            while self.lock_waiting_probes().is_empty() {
-                let _sender_is_alive = wake_signal.changed().await;
+    /// Answers the probes, for ever. Calls of `probe_upstream` overlap, and return the spacing that they are asked for.
+    pub async fn answer_probes<F, E>(&self, sender: &ReplySender, probe_upstream: impl Fn() -> F) -> Infallible
+    where
+        F: Future<Output = Result<Option<Duration>, E>>,
+    {
+        let send_replies = |probes: Vec<WaitingProbe>, reply: Reply| {
+            for WaitingProbe { id, replies } in probes {
+                sender.send_reply(ReplyClass::Client, &replies, WitnessReply { id, kind: Some(reply.clone()) });
             }
-            let send_time = Instant::now();
-            if let Ok(Ok(())) = timeout(PING_TIMEOUT, peer.send_ping()).await {
-                let reply = Reply::Acknowledgement(WitnessEmpty {});
-                self.answer_probes(|arrival_time| arrival_time < send_time, &reply, sender);
-            } else {
-                let reply = Reply::Unavailable(format!("no other process has answered within {PING_TIMEOUT:?}"));
-                self.answer_probes(|arrival_time| arrival_time.elapsed() >= PING_TIMEOUT, &reply, sender);
-                sleep(RETRY_INTERVAL).await;
-            }
-        }
-    }
-
-    /// Sends `reply` to the oldest probes, for as long as their arrival time meets `is_due`.
-    fn answer_probes(&self, is_due: impl Fn(Instant) -> bool, reply: &Reply, sender: &ReplySender) {
-        let due_probes: Vec<_> = {
-            let mut probes = self.lock_waiting_probes();
-            let due_count = probes.partition_point(|probe| is_due(probe.arrival_time));
-            probes.drain(..due_count).collect()
         };
-        for probe in due_probes {
-            sender.send_reply(
-                ReplyClass::Client,
-                &probe.replies,
-                WitnessReply { id: probe.id, kind: Some(reply.clone()) },
-            );
+        let mut upstream_probes = FuturesUnordered::new();
+        let mut timer = pin!(sleep_until(self.origin));
+        loop {
+            let now = self.read_time();
+            let expired_probes = self.lock_queue().remove_expired_probes(now);
+            if !expired_probes.is_empty() {
+                let reason = format!("no majority of the store's processes has answered within {PROBE_WAIT_TIMEOUT:?}");
+                send_replies(expired_probes, Reply::Unavailable(reason));
+            }
+            if let Some(id) = self.lock_queue().poll_upstream_probe(now) {
+                self.upstream_probe_count.fetch_add(1, Ordering::Relaxed);
+                let probe = timeout(PROBE_WAIT_TIMEOUT, probe_upstream());
+                upstream_probes.push(async move { (id, probe.await.ok().and_then(Result::ok)) });
+            }
+            let deadline = self.lock_queue().get_next_deadline();
+            if let Some(deadline) = deadline {
+                timer.as_mut().reset(self.origin + Duration::from_nanos(deadline.0));
+            }
+            tokio::select! {
+                biased;
+                Some((id, reply)) = upstream_probes.next() => match reply {
+                    Some(spacing) => {
+                        let probes = self.lock_queue().handle_reply(self.read_time(), id, spacing);
+                        send_replies(probes, create_acknowledgement(self.get_requested_spacing(), None));
+                    }
+                    None => self.lock_queue().handle_failure(self.read_time(), id),
+                },
+                () = self.deadline_changed.notified() => {}
+                () = &mut timer, if deadline.is_some() => {}
+            }
         }
     }
+}
+
+pub fn create_acknowledgement(spacing: Duration, process_index: Option<u64>) -> Reply {
+    Reply::Acknowledgement(WitnessAcknowledgement { probe_spacing_us: Some(spacing.as_micros() as u32), process_index })
 }

@@ -1,8 +1,7 @@
 //! The start and the stop of one process of the service.
 
-use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc};
 
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{Listener, NetError, Network, parse_address};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,15 +12,14 @@ use crate::{
     executor::Executor,
     faults::{RateLimiter, ReplySender},
     frontend::Frontend,
-    monitoring::serve_monitoring,
+    monitoring::{log_problems, serve_monitoring},
+    probes::DEFAULT_PROBE_CAPACITY,
     raft::{LogStore, Member, Peers, StateMachine},
 };
 
 /// The number of processes of the service. It works while any two are in contact.
 pub const PROCESS_COUNT: usize = 3;
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
-/// A problem is logged once it has lasted this long, so that an election logs none.
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The identity and the storage of one process.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +40,8 @@ pub enum ServerError {
     InvalidConfig(String),
     #[error(transparent)]
     Network(#[from] NetError),
+    #[error(transparent)]
+    Store(#[from] twinlog_witness::WitnessError),
     #[error("cannot use the data directory {path}: {cause}")]
     DataDirectory { path: PathBuf, cause: io::Error },
     #[error("the witness process has stopped: {0}")]
@@ -87,6 +87,7 @@ pub struct CasServer {
     state_machine: StateMachine,
     directory: DirectoryState,
     monitoring_listener: Option<Listener>,
+    probe_capacity: u32,
 }
 
 impl CasServer {
@@ -104,19 +105,25 @@ impl CasServer {
             state_machine,
             directory,
             monitoring_listener: None,
+            probe_capacity: DEFAULT_PROBE_CAPACITY,
         })
     }
 
     /// Makes [`Self::serve`] answer `/metrics`, `/healthz` and `/readyz` on `listener`.
-    pub fn set_monitoring_listener(&mut self, listener: Listener) {
-        self.monitoring_listener = Some(listener);
+    pub fn set_monitoring_listener(&mut self, listener: Option<Listener>) {
+        self.monitoring_listener = listener;
+    }
+
+    /// Sets the probes per second above which this process asks for a spacing.
+    pub fn set_probe_capacity(&mut self, probe_capacity: u32) {
+        self.probe_capacity = probe_capacity;
     }
 
     /// Serves the connections of `listener` until `shutdown` completes or the disk fails.
     pub async fn serve(mut self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
         let monitor = PeerMonitor::new(self.index as usize, self.directory, self.log_store.clone(), self.peers.clone());
-        let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
+        let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender, self.probe_capacity));
         // A task runs on a worker thread, and so saves each probe the wake-ups of the caller's thread.
         let probe_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_probes(self.peers.clone())));
         let monitoring = serve_monitoring(self.monitoring_listener.take(), frontend.clone());
@@ -126,7 +133,7 @@ impl CasServer {
             Err(error) = self.run_member(&frontend) => Err(error),
             never = frontend.monitor.run() => match never {},
             Err(error) = probe_task => Err(ServerError::Stopped(error.to_string())),
-            never = log_problems(&frontend) => match never {},
+            never = log_problems(&*frontend) => match never {},
             () = shutdown => Ok(()),
         };
         frontend.stopped.cancel();
@@ -161,23 +168,5 @@ impl CasServer {
             return Ok(());
         }
         self.log_store.save_service_id(executor.establish_service_id().await).await
-    }
-}
-
-/// Logs why the process is not ready whenever that changes, and when it is ready again.
-async fn log_problems(frontend: &Frontend) -> Infallible {
-    let (mut previous_problem, mut logged_problem) = (String::new(), String::new());
-    loop {
-        sleep(STATUS_INTERVAL).await;
-        let problem = frontend.get_status().problem;
-        if problem == previous_problem && problem != logged_problem {
-            if problem.is_empty() {
-                tracing::info!("the witness process serves again");
-            } else {
-                tracing::error!(problem, "the witness process does not serve");
-            }
-            logged_problem.clone_from(&problem);
-        }
-        previous_problem = problem;
     }
 }

@@ -191,7 +191,10 @@ impl EventLoop {
             Output::Probe(probe_id) => {
                 let witness = self.witness.clone();
                 self.spawn_for_input(async move {
-                    Input::ProbeCompleted { probe_id, is_answered: witness.probe().await.is_ok() }
+                    match witness.send_probe(probe_id.route).await {
+                        Ok(spacing) => Input::ProbeAnswered { probe_id, spacing },
+                        Err(_) => Input::ProbeFailed { probe_id },
+                    }
                 });
             }
             Output::SetPeers(node_ids) => {

@@ -128,6 +128,7 @@ impl Node {
             is_initialized = metadata.get_current().is_some(),
             "the node has started"
         );
+        auxiliary_tasks.spawn(witness.clone().maintain_relay_connection());
         auxiliary_tasks.spawn(metadata.poll_store(witness.clone(), config.metadata_poll_interval));
         let launcher = ShardLauncher {
             config,

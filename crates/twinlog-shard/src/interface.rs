@@ -79,9 +79,13 @@ pub enum Input {
         call_id: CounterCallId,
         reading: Option<RecordReading>,
     },
-    ProbeCompleted {
+    ProbeAnswered {
         probe_id: ProbeId,
-        is_answered: bool,
+        /// The time that the reply asks for between two probes.
+        spacing: Option<Duration>,
+    },
+    ProbeFailed {
+        probe_id: ProbeId,
     },
     /// Newer metadata, which the driver has cached durably.
     Metadata(Arc<api::ClusterMetadata>),

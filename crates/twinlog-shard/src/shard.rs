@@ -60,7 +60,11 @@ impl Shard {
                 self.handle_register_batch(result, call_id, reading)
             }
             Input::RecordCallCompleted { call_id, reading } => self.handle_record_reply(call_id, reading),
-            Input::ProbeCompleted { probe_id, is_answered } => self.handle_probe_result(probe_id, is_answered),
+            Input::ProbeAnswered { probe_id, spacing } => {
+                self.context.probes.set_requested_spacing(probe_id.route, spacing);
+                self.handle_probe_result(probe_id, true);
+            }
+            Input::ProbeFailed { probe_id } => self.handle_probe_result(probe_id, false),
             Input::Metadata(metadata) => self.handle_metadata(metadata),
             Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),
             Input::BeginShutdown => self.begin_shutdown(),

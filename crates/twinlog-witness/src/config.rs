@@ -13,6 +13,7 @@ use crate::{
         s3::S3Store,
     },
     node_record::RECORD_OPERATION_COUNT,
+    relay_client::RelayClient,
 };
 
 const MAX_PREFIX_BYTES: usize = 128;
@@ -39,7 +40,11 @@ pub struct WitnessConfig {
     pub endpoints: Vec<String>,
     /// The prefix of every key. Clusters that share a store need distinct prefixes.
     pub prefix: String,
-    /// The most probes per second from the whole cluster (R9). The default depends on the backend.
+    /// `HOST:PORT` of each `twinlog witness-relay`. Probes go to the store only while no relay answers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
+    /// The most probes per second from the whole cluster to the store (R9). By default the CAS service sets the
+    /// spacing itself, and the other backends have a fixed budget.
     pub probe_budget: Option<u32>,
     /// The most writes of node records per second from the whole cluster (R17). The default depends on the backend.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -84,6 +89,7 @@ impl Default for WitnessConfig {
             backend: Backend::default(),
             endpoints: Vec::new(),
             prefix: "twinlog".into(),
+            relays: Vec::new(),
             probe_budget: None,
             record_budget: None,
             contact_grace: Duration::ZERO,
@@ -102,14 +108,15 @@ impl WitnessConfig {
     /// while the store is down. Needs a Tokio runtime.
     pub fn connect(&self, network: &Network) -> Result<Witness, WitnessError> {
         self.validate()?;
-        self.create_store(network).map(Witness::new).map_err(WitnessError::InvalidConfig)
+        let store = self.create_store(network).map_err(WitnessError::InvalidConfig)?;
+        Ok(Witness::new(store).with_relays(RelayClient::new(network, &self.relays).map(Arc::new)))
     }
 
     fn create_store(&self, network: &Network) -> Result<Arc<dyn Store>, String> {
         let credentials = self.load_credentials()?;
         let faults = network.get_faults().clone();
         Ok(match self.backend {
-            Backend::Cas => Arc::new(CasStore::new(network, &self.endpoints, &self.prefix)),
+            Backend::Cas => Arc::new(CasStore::new(network, self)),
             Backend::Etcd => {
                 let network = Network::new(&self.tls).map_err(|error| format!("witness.tls: {error}"))?;
                 Arc::new(EtcdStore::new(network.with_faults(faults), &self.endpoints, &self.prefix, credentials))
@@ -139,6 +146,9 @@ impl WitnessConfig {
                 "prefix {:?} must be at most {MAX_PREFIX_BYTES} letters, digits, '-' and '_', with '/' between segments",
                 self.prefix
             ));
+        }
+        for relay in &self.relays {
+            parse_address(relay).map_err(|error| format!("relays: {error}"))?;
         }
         if self.probe_budget == Some(0) {
             return Err("probe_budget must be at least 1, but is 0".into());
@@ -214,7 +224,11 @@ impl WitnessConfig {
             Backend::Etcd => 5000,
             Backend::S3 => 4000,
         };
-        ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), contact_grace: self.contact_grace }
+        ProbeConfig {
+            probe_budget: self.probe_budget.unwrap_or(default_budget),
+            has_relays: !self.relays.is_empty(),
+            contact_grace: self.contact_grace,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where each node's data directory is. The store keeps that, because a disk that is not mounted cannot tell.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -35,9 +35,9 @@ impl Witness {
         self.replace_value(get_directory_key(node_id), encode_value(record)).await
     }
 
-    /// Returns a client of the same store whose requests and probes wait until `permission` is set.
+    /// Returns a client of the same store whose requests wait until `permission` is set.
     pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>) -> Self {
-        Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission }))
+        Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission })).with_relays(self.get_relays())
     }
 }
 
@@ -58,8 +58,11 @@ impl Store for DelayedStore {
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
-        self.permission.wait().await;
         self.store.probe().await
+    }
+
+    fn get_probe_spacing(&self) -> Option<Duration> {
+        self.store.get_probe_spacing()
     }
 
     async fn refuses_cas_on_absent_key(&self) -> bool {

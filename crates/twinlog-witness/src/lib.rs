@@ -12,6 +12,7 @@ mod directory_record;
 mod metadata;
 mod node_record;
 mod race_check;
+mod relay_client;
 mod scheduler;
 mod store;
 mod witness;
@@ -26,8 +27,8 @@ pub use directory_record::DirectoryRecord;
 pub use metadata::{MetadataSummary, StoredMetadata};
 pub use node_record::RecordSchedule;
 pub use scheduler::{
-    BatchId, BatchResult, Priority, ProbeConfig, ProbeId, ProbeScheduler, ProbeSequence, RegisterBatch,
-    RegisterScheduler, SchedulerConfig, SchedulerStatistics,
+    BatchId, BatchResult, PROBE_WAIT_TIMEOUT, Priority, ProbeConfig, ProbeId, ProbeQueue, ProbeRoute, ProbeScheduler,
+    ProbeSequence, RegisterBatch, RegisterScheduler, SchedulerConfig, SchedulerStatistics,
 };
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;

@@ -1,6 +1,6 @@
 //! The key-value interface that every backend implements.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -128,6 +128,11 @@ pub trait Store: Send + Sync {
 
     /// Sends the store's cheapest request, and succeeds only when the store answers that request.
     async fn probe(&self) -> Result<(), StoreError>;
+
+    /// Returns the spacing that the latest reply to a probe has asked for, if this kind of store does so.
+    fn get_probe_spacing(&self) -> Option<Duration> {
+        None
+    }
 
     /// Returns whether a compare-and-swap on an absent key is certain to write nothing. Otherwise
     /// [`crate::Witness`] checks the store's identity after every request.

@@ -15,9 +15,10 @@ use twinlog_consensus::{
 };
 
 use crate::{
-    BatchResult, Key, Operation, Outcome, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
+    BatchResult, Key, Operation, Outcome, ProbeRoute, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
     codec::{decode_value, encode_value},
     node_record::{convert_record_outcomes, list_record_operations},
+    relay_client::RelayClient,
     write_check::ObservedStore,
 };
 
@@ -55,13 +56,22 @@ pub struct Witness {
     store: Arc<dyn Store>,
     /// The same object as `store`.
     observed_store: Arc<ObservedStore>,
+    relays: Option<Arc<RelayClient>>,
 }
 
 impl Witness {
     /// Wraps `store`. [`crate::WitnessConfig::connect`] does this for a configured backend.
     pub fn new(store: Arc<dyn Store>) -> Self {
         let observed_store = Arc::new(ObservedStore::new(store));
-        Self { store: observed_store.clone(), observed_store }
+        Self { store: observed_store.clone(), observed_store, relays: None }
+    }
+
+    pub(crate) fn with_relays(self, relays: Option<Arc<RelayClient>>) -> Self {
+        Self { relays, ..self }
+    }
+
+    pub(crate) fn get_relays(&self) -> Option<Arc<RelayClient>> {
+        self.relays.clone()
     }
 
     pub(crate) fn get_observed_store(&self) -> &ObservedStore {
@@ -106,7 +116,22 @@ impl Witness {
 
     /// Sends one probe (R9), and succeeds when the store has answered it.
     pub async fn probe(&self) -> Result<(), StoreError> {
-        timeout(PROBE_TIMEOUT, self.store.probe()).await.unwrap_or_else(|_| Err(create_timeout_error(PROBE_TIMEOUT)))
+        limit_probe_duration(self.store.probe()).await
+    }
+
+    /// Sends one probe on `route`, and returns the spacing that its reply asks for.
+    pub async fn send_probe(&self, route: ProbeRoute) -> Result<Option<Duration>, StoreError> {
+        match (route, &self.relays) {
+            (ProbeRoute::Relay, Some(relays)) => relays.send_probe().await,
+            _ => self.probe().await.map(|()| self.store.get_probe_spacing()),
+        }
+    }
+
+    /// Keeps a connection to one of the relays open, for ever. Returns at once if there are none.
+    pub async fn maintain_relay_connection(self) {
+        if let Some(relays) = self.relays {
+            relays.maintain_connection().await;
+        }
     }
 
     /// Reads the registers of `group_ids`, in order. A missing or invalid register is `None`.
@@ -282,6 +307,12 @@ fn interpret_outcome(operation: &Operation, outcome: Outcome) -> Outcome {
         }
         (_, outcome) => outcome,
     }
+}
+
+pub(crate) async fn limit_probe_duration<T>(
+    probe: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, StoreError> {
+    timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(create_timeout_error(PROBE_TIMEOUT)))
 }
 
 fn create_timeout_error(duration: Duration) -> StoreError {

@@ -65,6 +65,10 @@ impl Store for ObservedStore {
         self.store.probe().await
     }
 
+    fn get_probe_spacing(&self) -> Option<Duration> {
+        self.store.get_probe_spacing()
+    }
+
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.store.refuses_cas_on_absent_key().await
     }

@@ -73,6 +73,11 @@ async fn promises_hold_in_every_scenario() {
 }
 
 #[tokio::test]
+async fn promises_hold_with_relays() {
+    audit_scenarios(8, 2, &[RelayOutage, Isolation, ForgottenLeader, WitnessOutage, StoreRollback]).await;
+}
+
+#[tokio::test]
 async fn promises_hold_on_old_copied_and_incomplete_directories() {
     tokio::join!(
         audit_scenarios(5, 2, &[OldSurvivorDisks, CopiedNode]),

@@ -55,7 +55,8 @@ pub async fn record_local_run(
     let settings =
         local.settings.iter().map(String::as_str).chain(has_corruption.then_some("storage.scrub_interval=1s"));
     let settings: String = settings.map(|setting| format!(" --set {setting}")).collect();
-    let shape = format!("--nodes {} --groups {}", local.node_count, options.group_count);
+    let relay_count = if local.scenarios.contains(&Scenario::RelayOutage) { 2 } else { 0 };
+    let shape = format!("--nodes {} --groups {} --witness-relays {relay_count}", local.node_count, options.group_count);
     cluster.run_command(&format!("local up --detach {shape}{settings}")).await?;
     let (load, setup) = prepare_load(&cluster.read_layout()?.list_node_addresses(), true, &recorder, options).await?;
 

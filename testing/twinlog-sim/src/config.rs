@@ -52,6 +52,7 @@ pub struct SimulationConfig {
     pub disk_latency: Duration,
     /// Whether the store returns the current value with a conflict, as etcd does and S3 does not.
     pub returns_conflicting_value: bool,
+    pub relay_count: u32,
 }
 
 impl SimulationConfig {
@@ -81,6 +82,7 @@ impl SimulationConfig {
             network_latency: Duration::from_micros(300),
             disk_latency: Duration::from_micros(500),
             returns_conflicting_value: true,
+            relay_count: 0,
         }
     }
 
@@ -115,6 +117,7 @@ impl SimulationConfig {
         config.returns_conflicting_value = random.random();
         config.library_share = choose(random, &[0.2, 0.5, 0.9]);
         config.scan_share = 0.05;
+        config.relay_count = (seed % 3) as u32;
         config.idempotency_share = choose(random, &[0.1, 0.4]);
         config.retention.idempotency_window_ms = choose(random, &[0, 200, 2000]);
         if seed % 4 == 3 {

@@ -6,7 +6,10 @@ use twinlog_proto::v1::call_reply::Result as CallResult;
 use twinlog_shard::{ConnectionKind, Input};
 use twinlog_storage::Job;
 
-use crate::{FaultId, checker::OperationId, library_client::LibraryEvent, link::ConnectionId, store::StoreRequest};
+use crate::{
+    FaultId, checker::OperationId, library_client::LibraryEvent, link::ConnectionId, relay::RelayEvent,
+    store::StoreRequest,
+};
 
 /// Identifies one run of a node's process. Events for an earlier run are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,7 @@ pub(crate) enum Event {
         request_time: Duration,
         input: Input,
     },
+    Relay(u32, RelayEvent),
     CreateOperation,
     /// Sends another attempt, unless the operation has ended or has made more than `attempt_count`.
     RetryOperation {

@@ -121,6 +121,10 @@ pub enum Fault {
     WitnessLimit {
         operations_per_second: u32,
     },
+    /// The relay forgets its probes, and answers none.
+    KillRelay {
+        index: u32,
+    },
     /// The store loses all its data.
     EmptyStore,
     /// The store returns to the state of [`Simulation::back_up_store`].
@@ -157,6 +161,7 @@ impl Fault {
             Self::WrongClock { .. } => "fault_wrong_clock",
             Self::WitnessDelay { .. } => "fault_witness_delay",
             Self::WitnessLimit { .. } => "fault_witness_limit",
+            Self::KillRelay { .. } => "fault_kill_relay",
             Self::EmptyStore => "fault_empty_store",
             Self::RestoreStore => "fault_restore_store",
         }
@@ -209,6 +214,7 @@ impl Simulation {
             }
             Fault::FlipBit { node_id, file_name_part } => self.flip_bit(node_id, file_name_part),
             Fault::DeleteFile { node_id, file_name_part } => self.delete_file(node_id, file_name_part),
+            Fault::KillRelay { index } => self.store.relays[index as usize].restart_process(),
             Fault::EmptyStore => self.lose_store(StoreContents::new_empty(self.config.group_count)),
             Fault::RestoreStore => self.store.backup.clone().into_iter().for_each(|backup| self.lose_store(backup)),
             _ => {}

@@ -23,6 +23,7 @@ mod network;
 mod node;
 mod operator;
 mod records;
+mod relay;
 mod schedule;
 mod simulation;
 mod store;

@@ -13,7 +13,10 @@ pub enum Target {
     /// Rack 0 holds the even node IDs, and rack 1 the odd ones.
     Rack(u32),
     AllNodes,
+    /// The store and the relays. As a single host, the store.
     Witness,
+    Store,
+    Relay(u32),
     Clients,
 }
 
@@ -22,7 +25,7 @@ impl Target {
     pub(crate) fn contains(self, host: Self) -> bool {
         match (self, host) {
             (Self::Rack(rack), Self::Node(node_id)) => node_id % 2 == rack,
-            (Self::AllNodes, Self::Node(_)) => true,
+            (Self::AllNodes, Self::Node(_)) | (Self::Witness, Self::Relay(_)) | (Self::Store, Self::Witness) => true,
             _ => self == host,
         }
     }

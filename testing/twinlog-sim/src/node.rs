@@ -210,7 +210,7 @@ impl Simulation {
         let setup = ShardSetup {
             config: self.config.shard.clone(),
             scheduler_config: SchedulerConfig::default(),
-            probe_config: ProbeConfig::default(),
+            probe_config: ProbeConfig { has_relays: self.config.relay_count > 0, ..ProbeConfig::default() },
             record_schedule: RecordSchedule::default(),
             process_id,
             random_seed: self.random.random(),

@@ -212,7 +212,27 @@ impl Schedule {
         if self.random.random() { (first, second) } else { (second, first) }
     }
 
+    /// Makes a relay fail during every third action.
+    fn inject_relay_fault(&mut self) {
+        let relay_count = self.simulation.config.relay_count;
+        if relay_count == 0 || !self.random.random_ratio(1, 3) {
+            return;
+        }
+        let index = self.random.random_range(0..relay_count);
+        let (from, to) = (Target::Relay(index), choose(&mut self.random, &[Target::Store, Target::AllNodes]));
+        let delay = Duration::from_millis(choose(&mut self.random, &[10, 300, 1500]));
+        let faults = [
+            Fault::KillRelay { index },
+            Fault::Cut { from, to },
+            Fault::Delay { from, to, delay },
+            Fault::Delay { from: to, to: from, delay },
+        ];
+        let (fault, duration) = (choose(&mut self.random, &faults), self.draw_duration() * 2);
+        self.simulation.inject_fault(fault, duration);
+    }
+
     fn perform_action(&mut self, action: Action) -> Result<(), Violation> {
+        self.inject_relay_fault();
         let node_count = self.simulation.config.node_count;
         let node_id = self.random.random_range(0..node_count);
         let (from, to) = self.draw_link(node_id);

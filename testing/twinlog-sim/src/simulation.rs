@@ -18,6 +18,7 @@ use crate::{
     link::Links,
     node::Node,
     operator::Operator,
+    relay::Relay,
     store::Store,
     violation::{require, violation},
 };
@@ -96,6 +97,7 @@ impl Simulation {
             digest: Xxh3::new(),
             config,
         };
+        simulation.store.relays = (0..simulation.config.relay_count).map(|_| Relay::new(0)).collect();
         simulation.initialize_cluster()?;
         for (node_id, capacity_bytes) in (0..).zip(simulation.config.disk_capacities.clone()) {
             simulation.set_disk_capacity(node_id, capacity_bytes);
@@ -203,6 +205,7 @@ impl Simulation {
             Event::DeliverStoreReply { process, request_time, input } => {
                 self.deliver_store_reply(process, request_time, input);
             }
+            Event::Relay(index, event) => self.handle_relay_event(index, event),
             Event::CreateOperation => self.create_operations()?,
             Event::RetryOperation { operation_id, attempt_count } => self.retry_operation(operation_id, attempt_count),
             Event::DeliverCall { operation_id, node_id } => self.deliver_call(operation_id, node_id),

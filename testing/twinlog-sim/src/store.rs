@@ -8,12 +8,13 @@ use twinlog_consensus::{
     ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
-use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
+use twinlog_witness::{BatchResult, ProbeId, ProbeRoute, RegisterBatch};
 
 use crate::{
     Fault, Simulation, Target,
     event::{Event, ProcessKey},
     records::RecordTable,
+    relay::Relay,
 };
 
 /// The record and the identity.
@@ -37,6 +38,7 @@ impl StoreContents {
 #[derive(Default)]
 pub(crate) struct Store {
     pub contents: StoreContents,
+    pub relays: Vec<Relay>,
     pub backup: Option<StoreContents>,
     /// For each group, the fences that were sent, each with its node and the version that it expects.
     sent_fences: Vec<Vec<(NodeId, RegisterVersion)>>,
@@ -69,7 +71,7 @@ impl StoreCall {
                 reading: None,
             },
             Self::Record(call_id, _) => Input::RecordCallCompleted { call_id, reading: None },
-            Self::Probe(probe_id) => Input::ProbeCompleted { probe_id, is_answered: false },
+            Self::Probe(probe_id) => Input::ProbeFailed { probe_id },
         }
     }
 
@@ -122,6 +124,9 @@ impl Simulation {
     }
 
     pub(crate) fn send_store_call(&mut self, process: ProcessKey, call: StoreCall) {
+        if let StoreCall::Probe(probe_id @ ProbeId { route: ProbeRoute::Relay, .. }) = call {
+            return self.send_relay_probe(process, probe_id);
+        }
         let host = Target::Node(process.node_id);
         if let StoreCall::Batch(batch, _) = &call {
             for (group_id, request) in &batch.calls {
@@ -185,7 +190,7 @@ impl Simulation {
         match call {
             StoreCall::Probe(probe_id) => {
                 self.statistics.add_count("witness_probes", 1);
-                Input::ProbeCompleted { probe_id, is_answered: true }
+                Input::ProbeAnswered { probe_id, spacing: None }
             }
             StoreCall::Batch(RegisterBatch { id, calls }, call_id) => {
                 let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 pub use log_store::{LogPosition, LogStore};
 pub use member::Member;
-pub use network::{MessageBody, Peer, PeerMessage, Peers};
+pub use network::{MessageBody, PeerMessage, Peers};
 pub use state_machine::StateMachine;
 
 /// An encoded `WitnessOperations`.

@@ -205,7 +205,9 @@ async fn call_witness(witness: &Witness, output: Output) -> Option<Input> {
         Output::RecordCall { call_id, request } => {
             Input::RecordCallCompleted { call_id, reading: witness.execute_record_call(call_id.key, request).await }
         }
-        Output::Probe(probe_id) => Input::ProbeCompleted { probe_id, is_answered: witness.probe().await.is_ok() },
+        Output::Probe(probe_id) => {
+            Input::ProbeAnswered { probe_id, spacing: witness.send_probe(probe_id.route).await.ok()? }
+        }
         _ => return None,
     })
 }

@@ -1,31 +1,29 @@
 //! R9: proves that the node was in contact with the store after a write arrived.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
-use super::congestion::RoundTripEstimate;
+use super::probe_channel::ProbeChannel;
 
-/// A probe runs beside a flush, so closer probes would cost CPU time and release no write sooner.
-const MIN_SPACING: Duration = Duration::from_micros(500);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// Beyond this many unanswered probes, probes are sent only at the retry interval.
-const MAX_PIPELINED_PROBES: usize = 256;
+/// The store is probed too once a relay has been silent for this long plus two of the store's round trips.
+const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// The settings of a [`ProbeScheduler`], from [`crate::WitnessConfig::get_probe_config`]. The
 /// default is that of the CAS service.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProbeConfig {
-    /// The most probes per second from the whole cluster.
+    /// The most probes per second from the whole cluster to a store whose replies ask for no spacing.
     pub probe_budget: u32,
+    /// Whether probes go to a relay first.
+    pub has_relays: bool,
     /// A probe reply also proves contact for the writes of this period after it.
     pub contact_grace: Duration,
 }
 
 impl Default for ProbeConfig {
     fn default() -> Self {
-        Self { probe_budget: 100_000, contact_grace: Duration::ZERO }
+        Self { probe_budget: 100_000, has_relays: false, contact_grace: Duration::ZERO }
     }
 }
 
@@ -33,9 +31,20 @@ impl Default for ProbeConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProbeSequence(pub u64);
 
+/// Where a probe goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ProbeRoute {
+    Relay,
+    Store,
+}
+
 /// Identifies a probe of one scheduler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ProbeId(pub u64);
+pub struct ProbeId {
+    /// The probe covers the writes up to this sequence.
+    sequence: ProbeSequence,
+    pub route: ProbeRoute,
+}
 
 /// Schedules the probes of one node.
 ///
@@ -44,21 +53,16 @@ pub struct ProbeId(pub u64);
 /// acknowledgement when [`Self::get_proven_sequence`] is at least the sequence.
 pub struct ProbeScheduler {
     config: ProbeConfig,
-    spacing: Duration,
+    store: ProbeChannel,
+    relay: ProbeChannel,
     /// The sequence of the writes that arrive now. No probe that has been sent covers it.
     current_sequence: ProbeSequence,
     proven_sequence: ProbeSequence,
     /// The newest sequence for which a write waits.
     requested_sequence: ProbeSequence,
-    /// The unanswered probes in ascending order. A probe covers the sequences up to its ID.
-    probes_in_flight: VecDeque<(ProbeId, MonotonicTime)>,
-    last_probe: Option<(ProbeId, MonotonicTime)>,
-    last_reply_time: Option<MonotonicTime>,
+    last_reply: Option<(MonotonicTime, ProbeRoute)>,
     /// Set if a write used the grace period when half of it had elapsed.
     is_refresh_due: bool,
-    /// Probes that failed or were repeated since the last reply.
-    failure_count: u32,
-    round_trip: RoundTripEstimate,
 }
 
 impl ProbeScheduler {
@@ -66,16 +70,13 @@ impl ProbeScheduler {
     pub fn new(config: ProbeConfig, node_count: usize) -> Self {
         let mut scheduler = Self {
             config,
-            spacing: MIN_SPACING,
+            store: ProbeChannel::default(),
+            relay: ProbeChannel::default(),
             current_sequence: ProbeSequence(1),
             proven_sequence: ProbeSequence(0),
             requested_sequence: ProbeSequence(0),
-            probes_in_flight: VecDeque::new(),
-            last_probe: None,
-            last_reply_time: None,
+            last_reply: None,
             is_refresh_due: false,
-            failure_count: 0,
-            round_trip: RoundTripEstimate::default(),
         };
         scheduler.set_node_count(node_count);
         scheduler
@@ -84,7 +85,12 @@ impl ProbeScheduler {
     /// Divides the probe budget among `node_count` nodes.
     pub fn set_node_count(&mut self, node_count: usize) {
         let seconds = node_count as f64 / f64::from(self.config.probe_budget.max(1));
-        self.spacing = Duration::from_secs_f64(seconds).max(MIN_SPACING);
+        self.store.set_default_spacing(Duration::from_secs_f64(seconds));
+    }
+
+    /// Applies the spacing that a reply on `route` has asked for, or the budget if it has asked for none.
+    pub fn set_requested_spacing(&mut self, route: ProbeRoute, spacing: Option<Duration>) {
+        self.get_channel(route).set_requested_spacing(spacing);
     }
 
     /// Returns the sequence of a write that arrives now.
@@ -107,7 +113,7 @@ impl ProbeScheduler {
     /// Returns the newest sequence for which contact is proven. The result never decreases.
     pub fn get_proven_sequence(&mut self, now: MonotonicTime) -> ProbeSequence {
         if self.is_write_waiting()
-            && let Some(reply_age) = self.last_reply_time.map(|reply_time| now.duration_since(reply_time))
+            && let Some(reply_age) = self.last_reply.map(|(reply_time, _)| now.duration_since(reply_time))
             && reply_age < self.config.contact_grace
         {
             self.proven_sequence = self.close_current_sequence();
@@ -119,72 +125,64 @@ impl ProbeScheduler {
     /// Returns a probe to send, if one is due. Call [`Self::get_proven_sequence`] first, so that the
     /// grace period saves the probe.
     pub fn poll_probe(&mut self, now: MonotonicTime) -> Option<ProbeId> {
-        if self.get_next_deadline()? > now {
-            return None;
-        }
-        if !self.can_pipeline_probe() && !self.probes_in_flight.is_empty() {
-            self.failure_count = self.failure_count.saturating_add(1);
-        }
-        if self.probes_in_flight.len() >= 2 * MAX_PIPELINED_PROBES {
-            self.probes_in_flight.pop_front();
-        }
-        let id = ProbeId(self.close_current_sequence().0);
-        self.probes_in_flight.push_back((id, now));
-        self.last_probe = Some((id, now));
+        let (_, route) = self.find_next_probe().filter(|(send_time, _)| *send_time <= now)?;
+        let (sequence, requested_sequence) = (self.close_current_sequence(), self.get_waiting_sequence());
+        self.get_channel(route).record_probe(now, sequence, requested_sequence);
         self.is_refresh_due = false;
-        Some(id)
+        Some(ProbeId { sequence, route })
     }
 
     /// Takes the result of a probe. Results may come late, in any order, or never.
     pub fn complete_probe(&mut self, now: MonotonicTime, id: ProbeId, is_answered: bool) {
-        let Ok(index) = self.probes_in_flight.binary_search_by_key(&id, |(id, _)| *id) else { return };
-        if !is_answered {
-            self.probes_in_flight.remove(index);
-            self.failure_count = self.failure_count.saturating_add(1);
-            return;
+        if self.get_channel(id.route).record_result(now, id.sequence, is_answered) {
+            self.proven_sequence = self.proven_sequence.max(id.sequence);
+            self.last_reply = Some((now, id.route));
+            self.is_refresh_due = false;
         }
-        self.round_trip.record_reply(now, self.probes_in_flight[index].1);
-        self.probes_in_flight.drain(..=index);
-        self.proven_sequence = self.proven_sequence.max(ProbeSequence(id.0));
-        self.last_reply_time = Some(now);
-        self.is_refresh_due = false;
-        self.failure_count = 0;
     }
 
     /// Returns when the next probe is due.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.find_next_probe().map(|(send_time, _)| send_time)
+    }
+
+    /// Returns the measured latency of a probe, on the route that has answered last.
+    pub fn get_round_trip(&self) -> Duration {
+        match self.last_reply {
+            Some((_, ProbeRoute::Relay)) => self.relay.get_round_trip(),
+            _ => self.store.get_round_trip(),
+        }
+    }
+
+    fn find_next_probe(&self) -> Option<(MonotonicTime, ProbeRoute)> {
         if !self.is_write_waiting() && !self.is_refresh_due {
             return None;
         }
-        let Some((_, last_send_time)) = self.last_probe else { return Some(MonotonicTime::default()) };
-        if self.can_pipeline_probe() {
-            // With a distant store, this adds at most a sixteenth to the wait.
-            return Some(last_send_time + self.spacing.max(self.round_trip.get_value() / 16));
+        let store_time = self.store.get_send_time(self.get_waiting_sequence());
+        if !self.config.has_relays {
+            return Some((store_time, ProbeRoute::Store));
         }
-        let base_interval = (self.round_trip.get_value() * 2).max(MIN_RETRY_INTERVAL);
-        let retry_interval =
-            (base_interval * (1 << self.failure_count.saturating_sub(1).min(8))).min(MAX_RETRY_INTERVAL);
-        Some(last_send_time + retry_interval.max(self.spacing))
+        let relay_probe = (self.relay.get_send_time(self.get_waiting_sequence()), ProbeRoute::Relay);
+        match self.relay.get_failure_time(MIN_RELAY_TIMEOUT + self.store.get_round_trip() * 2) {
+            Some(failure_time) => Some(relay_probe.min((store_time.max(failure_time), ProbeRoute::Store))),
+            None => Some(relay_probe),
+        }
     }
 
-    /// Returns the measured latency of a probe.
-    pub fn get_round_trip(&self) -> Duration {
-        self.round_trip.get_value()
+    fn get_channel(&mut self, route: ProbeRoute) -> &mut ProbeChannel {
+        match route {
+            ProbeRoute::Relay => &mut self.relay,
+            ProbeRoute::Store => &mut self.store,
+        }
     }
 
     fn is_write_waiting(&self) -> bool {
         self.requested_sequence > self.proven_sequence
     }
 
-    /// Returns whether the next probe is a new one to a responsive store, and not a retry.
-    fn can_pipeline_probe(&self) -> bool {
-        let is_store_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
-        is_store_responsive && (self.probes_in_flight.is_empty() || self.has_uncovered_write())
-    }
-
-    /// Returns whether a waiting write arrived after the last probe was sent.
-    fn has_uncovered_write(&self) -> bool {
-        self.is_write_waiting() && self.last_probe.is_none_or(|(id, _)| id.0 < self.requested_sequence.0)
+    /// Returns the newest sequence for which a write waits, or 0 if none does.
+    fn get_waiting_sequence(&self) -> ProbeSequence {
+        if self.is_write_waiting() { self.requested_sequence } else { ProbeSequence(0) }
     }
 
     /// Returns the current sequence, and gives later writes a greater one.

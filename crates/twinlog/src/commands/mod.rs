@@ -13,6 +13,7 @@ mod local;
 mod node;
 mod tls;
 mod witness;
+mod witness_relay;
 
 /// A subcommand with its arguments.
 #[derive(clap::Subcommand)]
@@ -31,6 +32,7 @@ pub enum Command {
     // Servers.
     Node(node::Arguments),
     Witness(witness::Arguments),
+    WitnessRelay(witness_relay::Arguments),
 
     // Operator commands.
     Cluster(cluster::Arguments),
@@ -63,6 +65,7 @@ impl Command {
             // Servers.
             Self::Node(arguments) => node::run(arguments),
             Self::Witness(arguments) => witness::run(arguments),
+            Self::WitnessRelay(arguments) => witness_relay::run(arguments),
 
             // Operator commands.
             Self::Cluster(arguments) => cluster::run(arguments),

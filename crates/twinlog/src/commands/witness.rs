@@ -1,13 +1,13 @@
 //! `twinlog witness`.
 
-use std::path::PathBuf;
+use std::{num::NonZeroU32, path::PathBuf};
 
 use anyhow::Context;
 use serde::Deserialize;
 use twinlog_cas_server::{CasServer, DEFAULT_MARKER_DIRECTORY, ServerConfig};
 use twinlog_net::{
-    ConnectionLimits, FaultInjector, LogOptions, Network, Role, TlsOptions, initialize_logging, listen_for_termination,
-    load_toml_file, raise_open_file_limit,
+    ConnectionLimits, FaultInjector, Listener, LogOptions, Network, Role, TlsOptions, initialize_logging,
+    listen_for_termination, load_toml_file, raise_open_file_limit,
 };
 
 /// More threads add wake-ups to each probe, and four serve the largest supported cluster.
@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Serve /metrics, /healthz and /readyz on this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
+    /// Above this many probes per second, ask the nodes to space theirs [default: 75000]
+    #[arg(long, value_name = "N")]
+    probe_capacity: Option<NonZeroU32>,
     /// For tests: JSON file of injected faults, read at the start and on SIGUSR1
     #[arg(long, value_name = "FILE")]
     fault_file: Option<PathBuf>,
@@ -76,9 +79,20 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
         let network = network.with_faults(FaultInjector::from_file(flags.fault_file.or(file.fault_file).as_deref())?);
         let listener = network.listen(&listen_address, ConnectionLimits::default()).await?;
         let mut server = CasServer::open(&config, network.clone())?;
-        if let Some(address) = flags.metrics_address.or(file.metrics_address) {
-            server.set_monitoring_listener(network.listen(&address, MONITORING_LIMITS).await?);
+        server.set_monitoring_listener(
+            listen_for_monitoring(&network, flags.metrics_address.or(file.metrics_address)).await?,
+        );
+        if let Some(probe_capacity) = flags.probe_capacity.or(file.probe_capacity) {
+            server.set_probe_capacity(probe_capacity.get());
         }
         Ok(server.serve(listener, termination).await?)
     })
+}
+
+pub(super) async fn listen_for_monitoring(
+    network: &Network,
+    address: Option<String>,
+) -> anyhow::Result<Option<Listener>> {
+    let Some(address) = address else { return Ok(None) };
+    Ok(Some(network.listen(&address, MONITORING_LIMITS).await?))
 }

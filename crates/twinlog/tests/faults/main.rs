@@ -7,6 +7,7 @@ mod disks;
 mod namespaces;
 mod network;
 mod processes;
+mod relays;
 mod scenario;
 #[path = "../support/mod.rs"]
 mod support;

@@ -37,6 +37,8 @@ pub enum Scenario {
     Isolation,
     /// Kills, pauses or cuts off the whole witness.
     WitnessOutage,
+    /// Kills, slows or cuts off the relays during a rack cut, and then leaves the nodes only relays without the store.
+    RelayOutage,
     /// Kills, stops or pauses one node.
     NodeOutage,
     /// Stops one rack, then kills the other, and restarts the stale rack first.
@@ -162,6 +164,22 @@ impl Driver<'_> {
                 let fault = self.choose_item(&faults);
                 self.inject_fault(fault).await?;
                 self.hold_faults(&[Progress], None).await;
+            }
+            Scenario::RelayOutage => {
+                self.inject_fault(RACK_CUT).await?;
+                for fault in
+                    ["kill --target relays", "pause --target relay:0", "delay --from relays --to store --delay-ms 300"]
+                {
+                    let fault_id = self.start_fault(fault).await?;
+                    self.hold_faults(&[SingleCopy, Progress], None).await;
+                    self.end_fault(fault_id).await?;
+                }
+                // Answers from before the isolation then still arrive during it.
+                self.inject_fault("delay --from relays --to nodes --one-way --delay-ms 200").await?;
+                self.inject_fault("cut --from nodes --to store").await?;
+                self.hold_faults(&[SingleCopy], None).await;
+                self.inject_fault("cut --from relays --to store").await?;
+                self.hold_faults(&[NoAcknowledgement], None).await;
             }
             Scenario::NodeOutage => {
                 let kind = self.choose_item(&["kill", "kill --reboot", "stop", "pause"]);

@@ -181,6 +181,7 @@ impl<'a> Run<'a> {
         let settings = ClusterSettings {
             record_period_us: has_records.then_some(record_period.as_micros() as u64),
             contact_grace_us: target.witness_config.contact_grace.as_micros() as u64,
+            relay_count: target.witness_config.relays.len() as u32,
             has_retention: has_retention(&snapshot.metadata),
         };
         let history =

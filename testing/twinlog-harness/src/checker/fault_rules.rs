@@ -145,12 +145,17 @@ impl<'a> FaultRules<'a> {
         let leader_id = u32::from(writer.operation.node_id);
         let leader = Endpoint::Node(leader_id);
         let get_peer_ids = || self.log.node_ids.iter().copied().filter(|node_id| *node_id != leader_id);
-        let has_no_round_trip = |remote: Endpoint, interval_us: &Range<u64>| {
-            self.is_blocked(leader, remote, interval_us) || self.is_blocked(remote, leader, interval_us)
+        let has_no_round_trip = |local: Endpoint, remote: Endpoint, interval_us: &Range<u64>| {
+            self.is_blocked(local, remote, interval_us) || self.is_blocked(remote, local, interval_us)
         };
         let contact_us = interval_us.start.saturating_sub(self.history.settings.contact_grace_us)..interval_us.end;
-        if get_peer_ids().all(|peer_id| has_no_round_trip(Endpoint::Node(peer_id), &interval_us))
-            && (0..WITNESS_PROCESS_COUNT).all(|index| has_no_round_trip(Endpoint::Witness(index), &contact_us))
+        let lacks_store = |local: Endpoint| {
+            (0..WITNESS_PROCESS_COUNT).all(|index| has_no_round_trip(local, Endpoint::Witness(index), &contact_us))
+        };
+        let mut relays = (0..self.history.settings.relay_count).map(Endpoint::Relay);
+        if get_peer_ids().all(|peer_id| has_no_round_trip(leader, Endpoint::Node(peer_id), &interval_us))
+            && lacks_store(leader)
+            && relays.all(|relay| has_no_round_trip(leader, relay, &contact_us) || lacks_store(relay))
         {
             return Some((ViolationKind::IsolatedAcknowledgement, "the node reached neither its peer nor the witness"));
         }

@@ -310,6 +310,13 @@ fn acknowledgement_under_isolation_is_rejected_after_the_contact_grace() {
     test.assert_violations(&[]);
     test.add_fault("cut --from node:0 --to witness --one-way", 2400..9000);
     test.assert_violations(&[IsolatedAcknowledgement]);
+    test.history.settings.relay_count = 1;
+    test.assert_violations(&[IsolatedAcknowledgement]);
+    test.history.faults.pop();
+    test.add_fault("cut --from node:0 --to store", 2400..9000);
+    test.assert_violations(&[]);
+    test.add_fault("cut --from relays --to store", 2400..9000);
+    test.assert_violations(&[IsolatedAcknowledgement]);
     test.history.settings.contact_grace_us = 700;
     test.assert_violations(&[]);
 }

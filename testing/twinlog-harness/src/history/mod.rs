@@ -30,6 +30,8 @@ pub struct History {
 pub struct ClusterSettings {
     /// `witness.contact_grace`: how long an isolated leader may still acknowledge writes.
     pub contact_grace_us: u64,
+    /// The number of `witness.relays`.
+    pub relay_count: u32,
     /// True if the cluster trims old records by itself.
     pub has_retention: bool,
     /// The time between two writes of a node's record (R17). `None` if the cluster's format version has no records.

@@ -21,6 +21,7 @@ const CERTIFICATE_DAYS: u32 = 3650;
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// A node has a client port, a peer port and a metrics port.
 const PORTS_PER_NODE: usize = 3;
+const PORTS_PER_RELAY: usize = 2;
 
 /// The contents of `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub struct ClusterFile {
     pub witness: WitnessConfig,
     /// Holds the restart markers of the nodes.
     pub marker_dir: PathBuf,
-    /// The nodes by ID, then the witness processes.
+    /// The nodes by ID, then the witness processes, then the relays.
     pub processes: Vec<ProcessEntry>,
     pub faults: Vec<ActiveFault>,
     /// Identifies the settings with which the cluster was created.
@@ -83,9 +84,10 @@ pub struct ActiveFault {
     pub is_suspended: bool,
 }
 
-/// Returns the number of ports that a cluster of `shape` needs.
-pub(super) fn count_ports(shape: &ClusterShape) -> usize {
-    shape.nodes as usize * PORTS_PER_NODE + WITNESS_PROCESS_COUNT as usize
+/// Returns the number of ports that a new cluster needs.
+pub(super) fn count_ports(options: &ClusterOptions) -> usize {
+    let relay_port_count = options.setup.witness_relays as usize * PORTS_PER_RELAY;
+    options.shape.nodes as usize * PORTS_PER_NODE + WITNESS_PROCESS_COUNT as usize + relay_port_count
 }
 
 impl ClusterFile {
@@ -155,6 +157,7 @@ impl ClusterFile {
         } else if options.setup.witness.witness_prefix.is_none() {
             witness.prefix = format!("twinlog-local-{:016x}", rand::random::<u64>());
         }
+        witness.relays = (0..options.setup.witness_relays).map(|_| allocate_address(RACK_NAMES.len())).collect();
         witness.validate()?;
         let marker_parent = Some(PathBuf::from(MEMORY_DIRECTORY)).filter(|path| path.is_dir());
         let marker_dir = marker_parent
@@ -188,6 +191,16 @@ impl ClusterFile {
                 marker_directory: DEFAULT_MARKER_DIRECTORY.into(),
             };
             entry.marker_file = Some(config.get_marker_path());
+            processes.push(entry);
+        }
+        for (index, address) in (0..).zip(&witness.relays) {
+            let command = build_command(options, RACK_NAMES.len(), "witness-relay", &witness_tls);
+            let mut entry = ProcessEntry::new(directory, Endpoint::Relay(index), "witness", command);
+            let metrics_address = allocate_address(RACK_NAMES.len());
+            entry.set_flag("--config", node_config_path.display());
+            entry.set_flag("--listen-address", address);
+            entry.set_flag("--metrics-address", &metrics_address);
+            (entry.address, entry.metrics_address) = (address.clone(), Some(metrics_address));
             processes.push(entry);
         }
         if let Some(entry) = processes.iter().find(|entry| entry.data_dir.exists()) {
@@ -253,6 +266,7 @@ impl ProcessEntry {
         let name = match endpoint {
             Endpoint::Node(node_id) => format!("node-{node_id}"),
             Endpoint::Witness(index) => format!("witness-{index}"),
+            Endpoint::Relay(index) => format!("relay-{index}"),
             Endpoint::Clients => unreachable!("clients are not a process of the cluster"),
         };
         let (data_dir, fault_file) = (directory.join(&name), directory.join(format!("faults/{name}.json")));
@@ -275,7 +289,9 @@ impl ProcessEntry {
             is_paused: false,
             failed_flush_count: 0,
         };
-        entry.set_flag("--data-dir", data_dir.display());
+        if !matches!(endpoint, Endpoint::Relay(_)) {
+            entry.set_flag("--data-dir", data_dir.display());
+        }
         entry.set_flag("--fault-file", fault_file.display());
         entry
     }

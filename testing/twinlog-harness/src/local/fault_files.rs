@@ -3,7 +3,7 @@
 use twinlog_net::fault::{CLIENTS_REMOTE, DirectionFaults, FaultFile, LinkRule};
 
 use super::{ClusterFile, ProcessEntry};
-use crate::workload::{Endpoint, Fault, FaultKind};
+use crate::workload::{Endpoint, Fault, FaultKind, WITNESS_PROCESS_COUNT};
 
 fn round_milliseconds(value: Option<f64>) -> u32 {
     value.unwrap_or(0.0).ceil() as u32
@@ -20,7 +20,9 @@ pub(super) fn build_fault_file(cluster: &ClusterFile, process: &ProcessEntry) ->
     } else if cluster.is_store_external() && base_delay_ms > 0 {
         let inbound = DirectionFaults { delay_ms: base_delay_ms, ..DirectionFaults::default() };
         file.links.push(LinkRule {
-            remotes: get_addresses(cluster, Endpoint::Witness(0)),
+            remotes: (0..WITNESS_PROCESS_COUNT)
+                .flat_map(|index| get_addresses(cluster, Endpoint::Witness(index)))
+                .collect(),
             inbound,
             ..LinkRule::default()
         });
@@ -76,6 +78,6 @@ fn get_addresses(cluster: &ClusterFile, endpoint: Endpoint) -> Vec<String> {
             let addresses = cluster.witness.endpoints.iter().skip(index as usize).step_by(3);
             addresses.map(|url| url.split("://").last().unwrap_or(url).trim_end_matches('/').to_owned()).collect()
         }
-        (Endpoint::Node(_), None) => Vec::new(),
+        (Endpoint::Node(_) | Endpoint::Relay(_), None) => Vec::new(),
     }
 }

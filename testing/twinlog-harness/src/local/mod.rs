@@ -98,7 +98,7 @@ impl LocalCluster {
         if !ClusterFile::exists_in(directory) {
             fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
             let directory = directory.canonicalize()?;
-            ports = PortReservation::reserve_ports(cluster_file::count_ports(&options.shape))?;
+            ports = PortReservation::reserve_ports(cluster_file::count_ports(options))?;
             ClusterFile::create_layout(&directory, options, &ports.ports)?.write_to(&directory)?;
         }
         let mut cluster = Self::open_directory(directory)?;
@@ -233,7 +233,8 @@ impl LocalCluster {
     pub fn resolve_fault(&self, spec: &FaultSpec, seed: u64) -> Result<Fault> {
         let state = self.read_state()?;
         let nodes = state.processes.iter().filter(|entry| matches!(entry.endpoint, Endpoint::Node(_)));
-        let fault = spec.resolve_targets_in(&nodes.map(|entry| entry.rack.as_str()).collect::<Vec<_>>(), seed)?;
+        let node_racks: Vec<_> = nodes.map(|entry| entry.rack.as_str()).collect();
+        let fault = spec.resolve_targets_in(&node_racks, state.witness.relays.len() as u32, seed)?;
         let needs_witness = matches!(spec.kind, FaultKind::WitnessDelay | FaultKind::WitnessLimit)
             || fault.targets.iter().any(|target| matches!(target, Endpoint::Witness(_)));
         ensure!(
@@ -320,7 +321,7 @@ impl LocalCluster {
         for marker_file in state.processes.iter().filter_map(|entry| entry.marker_file.as_ref()) {
             faults::ignore_missing(fs::remove_file(marker_file))?;
         }
-        faults::ignore_missing(fs::remove_dir(&state.marker_dir))?;
+        faults::ignore_missing(fs::remove_dir_all(&state.marker_dir))?;
         state.processes.iter_mut().for_each(|entry| entry.set_process(None));
         state.faults.clear();
         state.write_to(&self.directory)

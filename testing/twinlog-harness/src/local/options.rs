@@ -8,7 +8,7 @@ use twinlog_proto::v1::RetentionPolicy;
 use twinlog_witness::{WitnessArgs, WitnessConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::workload::ClusterShape;
+use crate::workload::{ClusterShape, MAX_RELAY_COUNT};
 
 /// The flags that `local up` and `bench` share.
 #[derive(Clone, Debug, Default, Args)]
@@ -26,6 +26,9 @@ pub struct ClusterSetup {
     /// Trim the oldest records of a group that is larger than this
     #[arg(long, value_name = "BYTES")]
     pub retention_bytes: Option<u64>,
+    /// The number of relays through which the nodes probe the witness
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_RELAY_COUNT)))]
+    pub witness_relays: u32,
     /// An external store that replaces the three witness processes.
     #[command(flatten)]
     pub witness: WitnessArgs,

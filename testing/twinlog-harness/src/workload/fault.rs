@@ -151,15 +151,16 @@ impl FaultSpec {
 
     /// Validates the keys and values, and selects the endpoints in a new cluster of `node_count` nodes.
     pub fn resolve_targets(&self, node_count: u32, seed: u64) -> Result<Fault> {
-        self.resolve_targets_in(&RACK_NAMES.into_iter().cycle().take(node_count as usize).collect::<Vec<_>>(), seed)
+        let node_racks: Vec<_> = RACK_NAMES.into_iter().cycle().take(node_count as usize).collect();
+        self.resolve_targets_in(&node_racks, super::MAX_RELAY_COUNT, seed)
     }
 
     /// Like [`Self::resolve_targets`], in a cluster whose nodes are in `node_racks`.
-    pub fn resolve_targets_in(&self, node_racks: &[&str], seed: u64) -> Result<Fault> {
+    pub fn resolve_targets_in(&self, node_racks: &[&str], relay_count: u32, seed: u64) -> Result<Fault> {
         self.validate_keys()?;
         let mut rng = StdRng::seed_from_u64(seed);
         let mut select_endpoints = |key: &str, target: Option<Target>| match target {
-            Some(target) => target.select_endpoints(node_racks, &mut rng).context(key.to_owned()),
+            Some(target) => target.select_endpoints(node_racks, relay_count, &mut rng).context(key.to_owned()),
             None => Ok(BTreeSet::new()),
         };
         let fault = Fault {

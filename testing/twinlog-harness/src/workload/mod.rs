@@ -21,7 +21,7 @@ use twinlog_proto::limits::{MAX_CALL_TIMEOUT_MS, MAX_VALUE_BYTES};
 
 pub use self::{
     fault::{Fault, FaultKind, FaultSpec},
-    target::{Endpoint, RACK_NAMES, Target, WITNESS_PROCESS_COUNT},
+    target::{Endpoint, MAX_RELAY_COUNT, RACK_NAMES, Target, WITNESS_PROCESS_COUNT},
 };
 use crate::records::MIN_VALUE_BYTES;
 

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The number of processes of a local cluster's witness service.
 pub const WITNESS_PROCESS_COUNT: u32 = 3;
+/// The most relays of a local cluster.
+pub const MAX_RELAY_COUNT: u32 = 64;
 /// The racks of a local cluster. Node N of a new cluster is in the rack with index N modulo 2.
 pub const RACK_NAMES: [&str; 2] = ["rack-a", "rack-b"];
 
@@ -21,8 +23,12 @@ pub enum Target {
     /// This many nodes, drawn by the seed.
     RandomNodes(u32),
     AllNodes,
+    /// The store and the relays.
     WitnessService,
     WitnessProcess(u32),
+    Store,
+    AllRelays,
+    Relay(u32),
     Clients,
 }
 
@@ -32,13 +38,21 @@ pub enum Target {
 pub enum Endpoint {
     Node(u32),
     Witness(u32),
+    Relay(u32),
     Clients,
 }
 
 impl Target {
     /// Returns the endpoints that the target selects in a cluster whose nodes are in `node_racks`.
-    pub fn select_endpoints(self, node_racks: &[&str], rng: &mut impl Rng) -> Result<BTreeSet<Endpoint>> {
+    pub fn select_endpoints(
+        self,
+        node_racks: &[&str],
+        relay_count: u32,
+        rng: &mut impl Rng,
+    ) -> Result<BTreeSet<Endpoint>> {
         let node_count = node_racks.len() as u32;
+        let (store, relays) =
+            ((0..WITNESS_PROCESS_COUNT).map(Endpoint::Witness), (0..relay_count).map(Endpoint::Relay));
         Ok(match self {
             Self::Rack(rack_index) => (0..node_count)
                 .filter(|node_id| node_racks[*node_id as usize] == RACK_NAMES[rack_index as usize % 2])
@@ -54,7 +68,13 @@ impl Target {
                 node_ids.iter().map(|node_id| Endpoint::Node(node_id as u32)).collect()
             }
             Self::AllNodes => (0..node_count).map(Endpoint::Node).collect(),
-            Self::WitnessService => (0..WITNESS_PROCESS_COUNT).map(Endpoint::Witness).collect(),
+            Self::WitnessService => store.chain(relays).collect(),
+            Self::Store => store.collect(),
+            Self::AllRelays if relay_count > 0 => relays.collect(),
+            Self::Relay(index) if index < relay_count => [Endpoint::Relay(index)].into(),
+            Self::AllRelays | Self::Relay(_) => {
+                bail!("target {self} does not exist: --witness-relays is {relay_count}")
+            }
             Self::WitnessProcess(index) => {
                 ensure!(
                     index < WITNESS_PROCESS_COUNT,
@@ -80,12 +100,16 @@ impl FromStr for Target {
             ("rack-b", None) => Self::Rack(1),
             ("nodes", None) => Self::AllNodes,
             ("witness", None) => Self::WitnessService,
+            ("store", None) => Self::Store,
+            ("relays", None) => Self::AllRelays,
+            ("relay", Some(Ok(index))) => Self::Relay(index),
             ("clients", None) => Self::Clients,
             ("node", Some(Ok(node_id))) => Self::Node(node_id),
             ("random", Some(Ok(count))) => Self::RandomNodes(count),
             ("witness", Some(Ok(index))) => Self::WitnessProcess(index),
             _ => bail!(
-                "unknown target {text:?}: expected rack-a, rack-b, node:N, random:K, nodes, witness, witness:N or clients"
+                "unknown target {text:?}: expected rack-a, rack-b, node:N, random:K, nodes, witness, witness:N, store, \
+                 relays, relay:N or clients"
             ),
         })
     }
@@ -100,6 +124,9 @@ impl fmt::Display for Target {
             Self::AllNodes => formatter.write_str("nodes"),
             Self::WitnessService => formatter.write_str("witness"),
             Self::WitnessProcess(index) => write!(formatter, "witness:{index}"),
+            Self::Store => formatter.write_str("store"),
+            Self::AllRelays => formatter.write_str("relays"),
+            Self::Relay(index) => write!(formatter, "relay:{index}"),
             Self::Clients => formatter.write_str("clients"),
         }
     }

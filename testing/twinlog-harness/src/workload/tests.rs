@@ -97,7 +97,7 @@ fn random_targets_depend_only_on_the_seed() {
 #[test]
 fn rack_target_follows_the_racks_of_added_nodes() {
     let spec = FaultSpec::parse_arguments("kill --target rack-b").unwrap();
-    let fault = spec.resolve_targets_in(&["rack-a", "rack-b", "rack-b"], 0).unwrap();
+    let fault = spec.resolve_targets_in(&["rack-a", "rack-b", "rack-b"], 0, 0).unwrap();
     assert_eq!(fault.targets, [Endpoint::Node(1), Endpoint::Node(2)].into());
 }
 

@@ -8,6 +8,7 @@ mod producers;
 mod rack_cut;
 mod records;
 mod regressions;
+mod relays;
 mod scenarios;
 mod seeds;
 mod support;

@@ -4,16 +4,19 @@ mod connection;
 mod framing;
 mod session;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 pub use framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
 pub use session::{HealthCheck, Session};
+use tokio::sync::watch;
 use twinlog_net::Network;
 use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessStatus, witness_operation,
     witness_outcome, witness_reply, witness_request,
 };
 
-use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
+use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig};
 
 /// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
 pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
@@ -29,12 +32,19 @@ pub(crate) struct CasStore {
     operation_session: Session,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_session: Session,
+    /// The spacing of the latest reply. `None` if the setting `probe_budget` replaces it.
+    probe_spacing: Option<watch::Sender<Option<Duration>>>,
 }
 
 impl CasStore {
-    pub fn new(network: &Network, endpoints: &[String], prefix: &str) -> Self {
-        let create_session = || Session::new(network.clone(), endpoints.to_vec(), HealthCheck::Majority);
-        Self { prefix: prefix.into(), operation_session: create_session(), probe_session: create_session() }
+    pub fn new(network: &Network, config: &WitnessConfig) -> Self {
+        let create_session = || Session::new(network.clone(), config.endpoints.clone(), HealthCheck::Majority);
+        Self {
+            prefix: config.prefix.clone(),
+            operation_session: create_session(),
+            probe_session: create_session(),
+            probe_spacing: config.probe_budget.is_none().then(watch::Sender::default),
+        }
     }
 
     fn encode_operation(&self, (key, operation): (Key, Operation)) -> WitnessOperation {
@@ -76,10 +86,15 @@ impl Store for CasStore {
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
-        match self.probe_session.send_request(witness_request::Kind::Probe(WitnessEmpty {})).await? {
-            witness_reply::Kind::Acknowledgement(_) => Ok(()),
-            _ => Err(StoreError::new_mismatch()),
+        let spacing = self.probe_session.send_probe().await?;
+        if let Some(probe_spacing) = &self.probe_spacing {
+            probe_spacing.send_replace(spacing);
         }
+        Ok(())
+    }
+
+    fn get_probe_spacing(&self) -> Option<Duration> {
+        *self.probe_spacing.as_ref()?.borrow()
     }
 }
 

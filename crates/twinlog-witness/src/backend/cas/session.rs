@@ -19,6 +19,8 @@ pub enum HealthCheck {
     Majority,
     /// It answers. For the processes of the service, which establish the majority.
     Reachable,
+    /// It answers a probe. For the clients of relays.
+    Probe,
 }
 
 /// Sends calls to one of several processes, and fails over when that process stops working.
@@ -39,6 +41,16 @@ impl Session {
     pub async fn send_request(&self, request: witness_request::Kind) -> Result<witness_reply::Kind, StoreError> {
         self.0.run_call(|connection| async move { connection.send_request(request).await }).await
     }
+
+    /// Sends a probe, and returns the spacing that its reply asks for.
+    pub(crate) async fn send_probe(&self) -> Result<Option<Duration>, StoreError> {
+        match self.send_request(witness_request::Kind::Probe(WitnessEmpty {})).await? {
+            witness_reply::Kind::Acknowledgement(reply) => {
+                Ok(reply.probe_spacing_us.map(|spacing_us| Duration::from_micros(spacing_us.into())))
+            }
+            _ => Err(StoreError::new_mismatch()),
+        }
+    }
 }
 
 struct CasConnector {
@@ -58,6 +70,7 @@ impl Connector for CasConnector {
     async fn check_health(&self, connection: &Self::Connection) -> Result<(), StoreError> {
         let request = match self.health_check {
             HealthCheck::Majority => witness_request::Kind::GetStatus(WitnessEmpty {}),
+            HealthCheck::Probe => witness_request::Kind::Probe(WitnessEmpty {}),
             HealthCheck::Reachable => witness_request::Kind::Ping(WitnessEmpty {}),
         };
         match connection.send_request(request).await? {

@@ -1,0 +1,56 @@
+//! A relay's own probes.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use twinlog_net::Network;
+use twinlog_proto::v1::{WitnessEmpty, witness_reply::Kind as Reply, witness_request::Kind as Request};
+use twinlog_witness::{
+    Backend, ProbeRoute, StoreError, Witness, WitnessConfig, WitnessError,
+    cas::{HealthCheck, Session},
+};
+
+/// Proves contact with the store.
+pub struct Upstream {
+    witness: Witness,
+    /// One for each process of the CAS service, and none for another backend.
+    process_sessions: Vec<Session>,
+}
+
+impl Upstream {
+    pub fn new(config: &WitnessConfig, network: &Network) -> Result<Self, WitnessError> {
+        let witness = config.connect(network)?;
+        let addresses =
+            config.endpoints.iter().filter(|_| config.backend == Backend::Cas && config.endpoints.len() > 1);
+        let create_session =
+            |address: &String| Session::new(network.clone(), vec![address.clone()], HealthCheck::Majority);
+        Ok(Self { witness, process_sessions: addresses.map(create_session).collect() })
+    }
+
+    /// Succeeds once the store has answered, and returns the spacing that it asks for.
+    pub async fn send_probe(&self) -> Result<Option<Duration>, StoreError> {
+        if self.probe_two_processes().await {
+            return Ok(Some(Duration::ZERO));
+        }
+        self.witness.send_probe(ProbeRoute::Store).await
+    }
+
+    /// Asks all processes at once, which saves the round trip of the ping that one of them would send, and hides a
+    /// slow one. Returns whether two have answered. A process of release 0.2.0 refuses this request.
+    async fn probe_two_processes(&self) -> bool {
+        let sessions = self.process_sessions.iter();
+        let mut replies: FuturesUnordered<_> =
+            sessions.map(|session| session.send_request(Request::ProbeProcess(WitnessEmpty {}))).collect();
+        let mut first_index = None;
+        while let Some(reply) = replies.next().await {
+            // Two addresses can lead to the same process.
+            if let Ok(Reply::Acknowledgement(acknowledgement)) = reply
+                && let Some(index) = acknowledgement.process_index
+                && *first_index.get_or_insert(index) != index
+            {
+                return true;
+            }
+        }
+        false
+    }
+}
