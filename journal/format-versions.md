@@ -67,3 +67,23 @@ directly, and a leader of 0.1.0 drops `idempotency_key` and appends every repeat
 its metadata has version 1. Refusing at once was wrong too: only errors make the client fetch metadata, so a client that
 connected before the finalization would have been refused after it. The append therefore waits for one refresh. A generated
 client that calls a node of 0.1.0 cannot be protected, and `docs/api.md` says so.
+
+## Programs that drop fields of the metadata
+
+`cluster drain-node` of 0.1.0 cut an idempotency window of 30 days to 7: it decodes the metadata, loses what it does not know,
+and writes the rest. The options were compared by reading both old releases.
+
+| Option | Result |
+|---|---|
+| Keep unknown fields in every edit | prost has no support for it, and it does nothing about released programs. |
+| Nodes refuse metadata that lacks a field | The store then holds a version that no node adopts, and each later edit builds on it. |
+| A layout number in the head that old programs refuse (chosen, from version 3) | Both releases check it before any write. Nodes of 0.2.0 must read the head, so it cannot protect version 2. |
+| Nodes restore the fields and repair the store (chosen too) | Covers version 2, and a `rebuild-store` of 0.1.0 on an empty store, which has no head. It is sound because no other edit unsets the window or lowers a generation. A node of 0.2.0 has the short window until its next poll. |
+
+This release compares the stored size of the metadata with the size of what it decoded, and edits nothing if they differ.
+
+## The migration from version 1
+
+Version 2 never rewrote data, so the migration only raises the header of `node`. It is a command and not a start flag, because
+a flag stays in a unit file and would migrate the next restored backup too. The store keeps version 1 until
+`finalize-upgrade`. A member ignores that, but an empty node must not join such a cluster, since it may still run 0.1.

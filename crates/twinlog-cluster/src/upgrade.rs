@@ -1,7 +1,8 @@
 //! Raises the format version of a cluster once every node runs a release that supports it.
 
+use futures::future::join_all;
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
-use twinlog_proto::v1::{ClusterMetadata, NodeInfo};
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo, NodeStatus};
 
 use crate::{ClusterEditor, ClusterError, NodeReports};
 
@@ -15,13 +16,29 @@ pub struct Finalization {
 impl ClusterEditor {
     /// Returns what [`Self::finalize_upgrade`] would do or why it would be refused, and changes nothing.
     pub async fn preview_finalization(&self) -> Result<Finalization, ClusterError> {
-        let (mut stored, reports) = self.load_cluster().await?;
+        let (mut stored, mut reports) = self.load_cluster().await?;
+        reports.extend(self.collect_empty_node_reports(&stored.metadata, &reports).await);
         raise_format_version(&mut stored.metadata, &reports)
+    }
+
+    /// Returns the releases of the members that run on an empty directory. They cannot join at format version 1.
+    async fn collect_empty_node_reports(&self, metadata: &ClusterMetadata, reports: &NodeReports) -> NodeReports {
+        let nodes = metadata.nodes.iter().filter(|node| get_node_info(node.node_id, reports).is_none());
+        let infos = join_all(nodes.map(|node| self.admin.get_node_info(&node.client_address))).await;
+        let empty_infos = infos.into_iter().flatten().filter(|info| info.cluster_id == 0);
+        empty_infos.map(|info| (info.node_id, Ok(NodeStatus { info: Some(info), ..NodeStatus::default() }))).collect()
     }
 
     /// Raises the format version to the newest one of this release, and returns once every node has that on disk.
     pub async fn finalize_upgrade(&self) -> Result<Finalization, ClusterError> {
-        let (metadata, finalization) = self.edit_metadata(raise_format_version).await?;
+        let (stored, reports) = self.load_cluster().await?;
+        let empty_node_reports = self.collect_empty_node_reports(&stored.metadata, &reports).await;
+        let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
+            let mut reports = reports.clone();
+            reports.extend(empty_node_reports.clone());
+            raise_format_version(metadata, &reports)
+        };
+        let (metadata, finalization) = self.edit_metadata(edit).await?;
         let failures = self.admin.distribute_metadata(&metadata, |_| true).await;
         if failures.is_empty() {
             return Ok(finalization);
@@ -93,7 +110,7 @@ pub(crate) fn check_editable(metadata: &ClusterMetadata) -> Result<(), ClusterEr
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::{NodeDescriptor, NodeStatus};
+    use twinlog_proto::v1::NodeDescriptor;
 
     use super::*;
 

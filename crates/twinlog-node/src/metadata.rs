@@ -50,7 +50,8 @@ impl MetadataCache {
     /// Loads the metadata that `node_file` holds, if any.
     pub fn load(node_file: NodeFile, info: &NodeInfo) -> Result<Self, NodeError> {
         let metadata = node_file.get_metadata().map(|bytes| {
-            let metadata = ClusterMetadata::decode(bytes).map_err(|error| error.to_string())?;
+            let mut metadata = ClusterMetadata::decode(bytes).map_err(|error| error.to_string())?;
+            raise_to_directory_version(&mut metadata, &node_file);
             validate_metadata(&metadata).map(|_| Arc::new(metadata))
         });
         let metadata = metadata.transpose().map_err(NodeError::InvalidCachedMetadata)?;
@@ -132,6 +133,7 @@ impl MetadataCache {
 
     fn save_metadata(&self, mut metadata: ClusterMetadata) -> Result<(), Error> {
         let _guard = self.update_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        raise_to_directory_version(&mut metadata, &self.node_file);
         let format_version = validate_metadata(&metadata).map_err(Error::invalid_argument)?;
         match self.get_current() {
             None => self.check_membership(&metadata).map_err(Error::invalid_argument)?,
@@ -143,8 +145,6 @@ impl MetadataCache {
         let predecessor = self.get_current().unwrap_or_default();
         let has_restored_fields = metadata.restore_dropped_fields(&predecessor);
         self.node_file.raise_format_version(format_version);
-        // A store that was rebuilt from the cache of a node that had missed the upgrade names the previous version.
-        metadata.format_version = self.node_file.get_format_version().get_number();
         self.node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
             Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))
         })?;
@@ -274,6 +274,14 @@ impl MetadataCache {
             Some(stored) => self.adopt_metadata(stored.metadata).await.map_err(|error| error.message),
             None => Ok(()),
         }
+    }
+}
+
+/// A member's directory is ahead of the metadata after `twinlog migrate`, after a frame of a newer version, and after the
+/// store was rebuilt from the cache of a node that had missed an upgrade.
+fn raise_to_directory_version(metadata: &mut ClusterMetadata, node_file: &NodeFile) {
+    if node_file.get_cluster_id().is_some() {
+        metadata.format_version = metadata.format_version.max(node_file.get_format_version().get_number());
     }
 }
 

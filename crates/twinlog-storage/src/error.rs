@@ -23,8 +23,8 @@ pub enum OpenError {
     #[error("cannot read file {file_name}: {error}; run the release that wrote it")]
     UnsupportedVersion { file_name: String, error: UnsupportedFormatVersion },
     #[error(
-        "the data directory has format version 1, at which this release does not run; \
-         run `twinlog cluster finalize-upgrade` with release 0.2 first"
+        "the data directory has format version 1, at which this release does not run; stop every node and run \
+         `twinlog migrate --data-dir DIR` for each, or finalize an upgrade to release 0.2 first"
     )]
     NotMigrated,
     #[error("the data directory belongs to node {stored_node_id}, not to node {node_id}")]

@@ -71,9 +71,11 @@ impl NodeFile {
             if stored_node_id != options.node_id {
                 return Err(OpenError::WrongNode { stored_node_id, node_id: options.node_id });
             }
-            if node_file.get_format_version() < FormatVersion::OLDEST {
+            // Release 0.2 formats a directory with version 1. Until it joins a cluster, it has no data.
+            if node_file.get_format_version() < FormatVersion::OLDEST && node_file.get_cluster_id().is_some() {
                 return Err(OpenError::NotMigrated);
             }
+            node_file.raise_format_version(FormatVersion::OLDEST);
             return Ok((node_file, false));
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
@@ -121,9 +123,10 @@ impl NodeFile {
             let backup = if version >= FormatVersion::V2 { IdentityBackup::decode(bytes).ok() } else { None };
             Ok((version, backup.and_then(|backup| decode_value::<Contents>(&backup.contents).ok())))
         };
-        let Some((version, Some(contents))) = read_atomic_file(&**file_system, manifest::FILE_NAME, decode_backup)?
-        else {
-            return Ok(false);
+        let (version, contents) = match read_atomic_file(&**file_system, manifest::FILE_NAME, decode_backup)? {
+            Some((FormatVersion::V1, _)) => return Err(OpenError::NotMigrated),
+            Some((version, Some(contents))) => (version, contents),
+            _ => return Ok(false),
         };
         let stored_node_id = contents.identity.node_id;
         if stored_node_id != options.node_id {

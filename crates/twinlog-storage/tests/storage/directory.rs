@@ -4,7 +4,9 @@ use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
-use twinlog_state_machine::{CommandEncoder, ProducerId, ProducerTag};
+use twinlog_state_machine::{
+    CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
+};
 use twinlog_storage::{
     DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
     compute_checksum,
@@ -14,6 +16,7 @@ use crate::model::{ModelLog, create_header, create_result};
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 
 const ARCHIVED_GROUP: GroupId = GroupId(2);
+const PAYMENT_GROUP: GroupId = GroupId(3);
 
 fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
     let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
@@ -44,9 +47,28 @@ fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
     [log, other_log, quarantined_log]
 }
 
+/// Writes payments with every field of format version 2, of which some are compacted, in segments and in the WAL.
+fn write_sample_payments(node: &mut TestNode) -> ModelLog {
+    let mut log = node.create_group(PAYMENT_GROUP);
+    for number in 0..30 {
+        let (account, receipt_key) = (format_key(number % 4), format_key(100 + number));
+        let request_id = RequestId::IdempotencyKey(&receipt_key);
+        let result = ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(number + 1)), outcome: &[2] };
+        let change = Some(LoggedChange { delta: -3, previous_offset: (2 * number).checked_sub(8) });
+        let balance = RecordRef { key: &account, value: b"1", change, ..RecordRef::default() };
+        let receipt = RecordRef { key: &receipt_key, expires: true, headers: b"\x01a\x01b", ..RecordRef::default() };
+        node.commit_entry(PAYMENT_GROUP, log.push_append(Some(result), [balance, receipt].into_iter()));
+        if number == 25 {
+            node.trim_group(PAYMENT_GROUP, &mut log, 30);
+        }
+    }
+    log
+}
+
 fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
     let reader = OfflineReader::open(Arc::new(RealFileSystem::open_offline(&directory.join("data")).unwrap())).unwrap();
-    assert_eq!(reader.list_group_ids(), [GROUP, OTHER_GROUP]);
+    let group_ids = reader.list_group_ids().into_iter().filter(|group_id| *group_id != PAYMENT_GROUP);
+    assert!(group_ids.eq([GROUP, OTHER_GROUP]));
     let (first_index, mut entries) = (reader.get_log(GROUP).unwrap().get_first_index(), Vec::new());
     let mut collect_entry = |entry: &_| {
         entries.push(Clone::clone(entry));
@@ -75,15 +97,40 @@ fn data_survives_a_restart_on_the_real_file_system() {
     verify_sample_data(directory.path(), &logs);
 }
 
-#[test]
-fn fixture_of_format_version_1_opens() {
+fn copy_fixture(version: FormatVersion) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("data")).unwrap();
-    for file in
-        fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap().map(Result::unwrap)
-    {
+    let fixture_path = format!("{}/tests/fixtures/version-{version}", env!("CARGO_MANIFEST_DIR"));
+    for file in fs::read_dir(fixture_path).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), directory.path().join("data").join(file.file_name())).unwrap();
     }
+    directory
+}
+
+#[test]
+fn fixture_of_format_version_2_opens() {
+    let directory = copy_fixture(FormatVersion::V2);
+    let mut model_node = TestNode::open(&SimulatedFileSystem::default());
+    verify_sample_data(directory.path(), &write_sample_data(&mut model_node));
+    let log = write_sample_payments(&mut model_node);
+    let mut node = open_real_node(directory.path(), 0).unwrap();
+    node.storage.commit(PAYMENT_GROUP, log.get_last_index()).unwrap();
+    node.verify_group(PAYMENT_GROUP, &log);
+}
+
+#[test]
+fn directory_of_format_version_1_that_has_lost_a_file_is_not_changed() {
+    for file_name in ["node", "manifest"] {
+        let directory = copy_fixture(FormatVersion::V1);
+        fs::remove_file(directory.path().join("data").join(file_name)).unwrap();
+        assert!(get_open_error(directory.path(), 0).contains("has format version 1"));
+        assert!(directory.path().join("data/0000000000000001.data").exists());
+    }
+}
+
+#[test]
+fn fixture_of_format_version_1_opens() {
+    let directory = copy_fixture(FormatVersion::V1);
     assert!(get_open_error(directory.path(), 0).contains("has format version 1"));
     let file_system = RealFileSystem::open(&directory.path().join("data"), &directory.path().join("run/marker"));
     NodeFile::migrate_directory(Arc::new(file_system.unwrap())).unwrap();
@@ -95,7 +142,9 @@ fn fixture_of_format_version_1_opens() {
 #[ignore = "writes to the source tree"]
 fn write_fixture_of_current_format_version() {
     let disk = SimulatedFileSystem::default();
-    write_sample_data(&mut TestNode::open(&disk));
+    let mut node = TestNode::open(&disk);
+    write_sample_data(&mut node);
+    write_sample_payments(&mut node);
     let version = FormatVersion::NEWEST;
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));
     fs::create_dir(&directory).expect("the fixture does not exist yet");

@@ -10,6 +10,7 @@ mod dump;
 mod fault_test;
 mod floor;
 mod local;
+mod migrate;
 mod node;
 mod tls;
 mod witness;
@@ -38,6 +39,7 @@ pub enum Command {
     Cluster(cluster::Arguments),
     Tls(tls::Arguments),
     Dump(dump::Arguments),
+    Migrate(migrate::Arguments),
 
     // Test tools.
     Demo(demo::Arguments),
@@ -71,6 +73,7 @@ impl Command {
             Self::Cluster(arguments) => cluster::run(arguments),
             Self::Tls(arguments) => tls::run(arguments),
             Self::Dump(arguments) => dump::run(arguments),
+            Self::Migrate(arguments) => migrate::run(arguments),
 
             // Test tools.
             Self::Demo(arguments) => demo::run(arguments),

@@ -241,10 +241,9 @@ async fn history_is_linearizable_and_the_service_recovers() {
     run_seeds(&[PROGRAM], 2).await;
 }
 
-/// Release 0.1.0 does not detect lost directories, so they are left out.
 #[tokio::test]
 #[ignore = "run .ci/test-upgrade"]
 async fn each_start_can_use_this_release_or_the_previous_one() {
     let previous_program = env::var("TWINLOG_PREVIOUS_RELEASE").expect("run .ci/test-upgrade");
-    run_seeds(&[PROGRAM, &previous_program], 0).await;
+    run_seeds(&[PROGRAM, &previous_program], 2).await;
 }

@@ -62,17 +62,15 @@ impl Service {
             return;
         }
         let config = self.get_config(index);
-        let mut command = vec![
+        let command = [
             program.into(),
             "witness".into(),
             format!("--index={index}"),
             format!("--addresses={}", self.addresses.join(",")),
             format!("--data-dir={}", config.data_directory.display()),
+            format!("--marker-dir={}", config.marker_directory.display()),
+            format!("--metrics-address={}", self.get_metrics_address(index)),
         ];
-        if program == PROGRAM {
-            command.push(format!("--marker-dir={}", config.marker_directory.display()));
-            command.push(format!("--metrics-address={}", self.get_metrics_address(index)));
-        }
         self.children[index] = Some(spawn_process(&command, &self.get_log_path(index), true).unwrap());
     }
 

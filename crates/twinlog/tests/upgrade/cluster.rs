@@ -1,4 +1,4 @@
-//! A cluster whose processes each run one of two releases, and which is operated as the runbook says.
+//! A cluster whose processes each run one of three releases, and which is operated as the runbook says.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Output};
@@ -29,6 +29,9 @@ const DECODING_FAILURES: [&str; 4] = ["malformed", "damaged", "corruption", "pan
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
+    /// 0.1.0.
+    First,
+    /// 0.2.0.
     Previous,
     Current,
 }
@@ -36,6 +39,7 @@ pub enum Release {
 impl Release {
     fn get_program(self) -> String {
         match self {
+            Self::First => env::var("TWINLOG_FIRST_RELEASE").expect("run .ci/test-upgrade"),
             Self::Previous => env::var("TWINLOG_PREVIOUS_RELEASE").expect("run .ci/test-upgrade"),
             Self::Current => PROGRAM.to_owned(),
         }
@@ -46,24 +50,24 @@ impl Release {
 pub struct Process {
     pub address: String,
     pub data_directory: PathBuf,
-    /// The arguments that both releases accept.
+    /// The arguments that all releases accept.
     arguments: Vec<String>,
-    /// Further arguments of the current release.
-    current_arguments: Vec<String>,
+    /// Further arguments of the releases after the first.
+    later_arguments: Vec<String>,
     child: Option<Child>,
 }
 
 impl Process {
     fn new(data_directory: PathBuf, address: &str, command: &str) -> Self {
         let arguments = split_arguments(&format!("{command} --data-dir {}", data_directory.display()));
-        Self { address: address.to_owned(), data_directory, arguments, current_arguments: Vec::new(), child: None }
+        Self { address: address.to_owned(), data_directory, arguments, later_arguments: Vec::new(), child: None }
     }
 
     pub fn start(&mut self, release: Release) {
         let mut command_line = vec![release.get_program()];
         command_line.extend(self.arguments.clone());
-        if release == Release::Current {
-            command_line.extend(self.current_arguments.clone());
+        if release != Release::First {
+            command_line.extend(self.later_arguments.clone());
         }
         let child = spawn_process(&command_line, &self.data_directory.with_extension("log"), true).unwrap();
         assert!(self.child.replace(child).is_none(), "{} was running", self.address);
@@ -118,8 +122,8 @@ fn join_addresses(processes: &[Process]) -> String {
 }
 
 impl MixedCluster {
-    /// Starts every process with the previous release. The cluster is not initialized.
-    pub async fn start(node_count: usize, extra_settings: &[&str]) -> Self {
+    /// Starts every process with `release`. The cluster is not initialized.
+    pub async fn start(node_count: usize, release: Release, extra_settings: &[&str]) -> Self {
         let directory = create_temporary_directory().unwrap();
         let ports = PortReservation::reserve_ports(WITNESS_PROCESS_COUNT + 2 * node_count).unwrap();
         let addresses: Vec<_> = ports.ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
@@ -134,7 +138,7 @@ impl MixedCluster {
         for (index, address) in witness_addresses.iter().enumerate() {
             let command = format!("witness --index {index} --addresses {}", witness_addresses.join(","));
             let mut process = Process::new(path.join(format!("witness-{index}")), address, &command);
-            process.current_arguments = split_arguments(&format!("--marker-dir {}", markers.display()));
+            process.later_arguments = split_arguments(&format!("--marker-dir {}", markers.display()));
             cluster.witnesses.push(process);
         }
         let settings: String =
@@ -149,7 +153,7 @@ impl MixedCluster {
             );
             cluster.nodes.push(Process::new(path.join(format!("node-{node_id}")), address, &command));
         }
-        cluster.start_all_processes(Release::Previous).await;
+        cluster.start_all_processes(release).await;
         cluster
     }
 
@@ -163,7 +167,12 @@ impl MixedCluster {
     }
 
     pub async fn start_all_processes(&mut self, release: Release) {
-        self.witnesses.iter_mut().chain(&mut self.nodes).for_each(|process| process.start(release));
+        self.nodes.iter_mut().for_each(|node| node.start(release));
+        self.start_witnesses(release).await;
+    }
+
+    pub async fn start_witnesses(&mut self, release: Release) {
+        self.witnesses.iter_mut().for_each(|process| process.start(release));
         self.wait_for_witnesses().await;
     }
 
@@ -204,10 +213,14 @@ impl MixedCluster {
     /// Starts a node, and waits until it answers and every group is paired.
     pub async fn start_node(&mut self, node_id: usize, release: Release) {
         self.nodes[node_id].start(release);
+        self.wait_for_node(node_id).await;
+        self.wait_until_paired("").await;
+    }
+
+    pub async fn wait_for_node(&self, node_id: usize) {
         let admin = AdminClient::new(Network::default());
         let is_answering = async || admin.get_node_info(&self.nodes[node_id].address).await.is_ok();
         wait_until("a node to answer", CONDITION_TIMEOUT, is_answering).await.unwrap();
-        self.wait_until_paired("").await;
     }
 
     /// One step of the runbook's rolling upgrade.

@@ -41,6 +41,8 @@ struct ExpectedLog {
     records: Vec<ExpectedRecord>,
     start_offset: u64,
     balance: i64,
+    /// The appends that have an idempotency key, and their first offsets.
+    idempotent_appends: Vec<(AppendRequest, u64)>,
 }
 
 /// The only writer of the groups from 1 on. Group 0 is left to the test.
@@ -112,9 +114,14 @@ impl Ledger {
             _ => NewRecord::put(key, format!("{group}/{offset:VALUE_BYTES$}")),
         };
         let records = [record.clone(), NewRecord::add_to_balance("balance", 3, Some(0))];
-        let request = AppendRequest { group: Some(group), ..AppendRequest::new(records) };
-        let reply = self.client.append(request).await.expect("no write fails");
+        let mut request = AppendRequest { group: Some(group), ..AppendRequest::new(records) };
+        let is_idempotent = number.is_multiple_of(20) && self.client.get_metadata().format_version >= 2;
+        if is_idempotent {
+            request = request.with_idempotency_key(format!("payment-{number}"));
+        }
+        let reply = self.client.append(request.clone()).await.expect("no write fails");
         let mut log = self.lock_log(group);
+        log.idempotent_appends.extend(is_idempotent.then_some((request, offset)));
         log.balance += 3;
         assert_eq!((reply.first_offset, reply.balances), (offset, vec![log.balance]), "group {group}");
         let balance = ExpectedRecord { key: "balance".into(), value: log.balance.to_string().into(), tombstone: false };
@@ -130,14 +137,18 @@ impl Ledger {
         }
     }
 
-    /// Compares every retained record on both replicas, and the latest record of every key, with the acknowledgements.
-    /// The load must be stopped.
+    /// Compares every retained record on both replicas, the latest record of every key and the result of every
+    /// idempotency key with the acknowledgements. The load must be stopped.
     pub async fn verify_cluster(&self) {
         let metadata = self.client.get_metadata();
         for &group in self.logs.keys() {
             let expected = self.lock_log(group).clone();
             verify_records(group, &expected, async |request| self.client.read(request).await.unwrap()).await;
             self.verify_keys(group, &expected).await;
+            for (request, offset) in &expected.idempotent_appends {
+                let reply = self.client.append(request.clone()).await.unwrap();
+                assert_eq!((reply.first_offset, reply.deduplicated), (*offset, true), "group {group}");
+            }
             for node_id in metadata.groups[group as usize].list_node_ids() {
                 verify_replica(&metadata.find_node(node_id).unwrap().client_address, group, &expected).await;
             }

@@ -1,7 +1,9 @@
-//! Upgrades from the previous release, with the real binaries of both. `.ci/test-upgrade` runs the ignored tests.
+//! Upgrades from the earlier releases, with their real binaries. `.ci/test-upgrade` runs the ignored tests.
 
 mod cluster;
 mod load;
+mod metadata;
+mod migration;
 mod producers;
 #[path = "../support/mod.rs"]
 mod support;
@@ -12,22 +14,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cluster::MixedCluster;
-use cluster::Release::{self, Current, Previous};
+use cluster::Release::{self, Current, First, Previous};
 use load::Ledger;
 use producers::Producers;
 use rustix::process::Signal;
 use support::{CONDITION_TIMEOUT, TestCluster};
 use twinlog_harness::wait::wait_until;
-use twinlog_proto::v1::{AppendRequest, ClusterMetadata, ErrorCode, NewRecord};
+use twinlog_proto::v1::ClusterMetadata;
 
 const GROUP_COUNT: u32 = 7;
 const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
 
-/// Starts a cluster of the previous release, which the command line of `init_release` initializes.
-async fn start_cluster(node_count: usize, init_release: Release, settings: &[&str]) -> (MixedCluster, Arc<Ledger>) {
-    let cluster = MixedCluster::start(node_count, settings).await;
+/// Starts a cluster of `release`, which the command line of `init_release` initializes.
+async fn start_cluster(
+    node_count: usize,
+    release: Release,
+    init_release: Release,
+    settings: &[&str],
+) -> (MixedCluster, Arc<Ledger>) {
+    let cluster = MixedCluster::start(node_count, release, settings).await;
     cluster.require_success(init_release, &format!("cluster init --groups {GROUP_COUNT} --node-timeout 2m")).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 1);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], if release == First { 1 } else { 2 });
     let ledger = Ledger::connect(&cluster.list_endpoints()).await;
     (cluster, ledger)
 }
@@ -64,7 +71,7 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record() {
-    let (mut cluster, ledger) = start_cluster(4, Previous, &[]).await;
+    let (mut cluster, ledger) = start_cluster(4, Previous, Previous, &[]).await;
     let producers = Producers::create(&ledger.client, "previous").await;
     let load = ledger.start_load();
     wait_for_new_files(&cluster, &ledger).await;
@@ -90,20 +97,22 @@ async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record(
         fs::remove_file(marker_path).unwrap();
     }
     cluster.start_all_processes(Current).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 2);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 3);
     ledger.verify_cluster().await;
     producers.verify_results(&cluster.list_endpoints()).await;
     cluster.assert_no_decoding_failure();
 
-    // Clients of the previous release keep working.
-    cluster.require_success(Previous, "append --group 0 --key old-client value").await;
-    assert!(cluster.require_success(Previous, "get --group 0 old-client").await.contains("value"));
+    // Clients of the earlier releases keep working.
+    for release in [First, Previous] {
+        cluster.require_success(release, &format!("append --group 0 --key {release:?} value")).await;
+        assert!(cluster.require_success(release, &format!("get --group 0 {release:?}")).await.contains("value"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn each_release_catches_up_from_the_segments_of_the_other() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, &[]).await;
+    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &[]).await;
     let producers = Producers::create(&ledger.client, "previous").await;
     // In the last step, the previous release also recovers the WAL of a crashed process of the current one.
     for (node_id, is_wiped, release) in
@@ -129,7 +138,7 @@ async fn each_release_catches_up_from_the_segments_of_the_other() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn previous_release_replays_the_whole_wal_of_the_current_one() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, &["storage.small_files=false"]).await;
+    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &["storage.small_files=false"]).await;
     for (is_wiped, release) in [(true, Current), (false, Current), (false, Previous)] {
         cluster.stop_node(0, Signal::KILL).await;
         if is_wiped {
@@ -150,25 +159,17 @@ async fn previous_release_replays_the_whole_wal_of_the_current_one() {
 async fn finalization_needs_every_node_and_disturbs_no_link() {
     // With these timeouts, a busy machine causes no fence and no reconnect.
     let settings = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=30s"));
-    let (mut cluster, ledger) = start_cluster(2, Current, &settings.each_ref().map(String::as_str)).await;
+    let (mut cluster, ledger) = start_cluster(2, Previous, Current, &settings.each_ref().map(String::as_str)).await;
     let load = ledger.start_load();
-    // The previous release would ignore the key, and append each repeat again.
-    let payment = AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("key", "value")]) };
-    let append_payment = async || ledger.client.append(payment.clone().with_idempotency_key("payment")).await;
-    let refusal = append_payment().await.unwrap_err();
-    assert!(
-        refusal.code() == ErrorCode::UpgradeNotFinalized && refusal.message.contains(FINALIZE_COMMAND),
-        "{refusal}"
-    );
     cluster.restart_node(0, Current).await;
     let status = cluster.wait_until_paired("").await;
-    assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.1.0"]);
-    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 runs twinlog 0.1.0"));
+    assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.2.0"]);
+    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 runs twinlog 0.2.0"));
     cluster.stop_node(1, Signal::TERM).await;
     assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 does not answer"));
     cluster.start_node(1, Current).await;
     cluster.require_success(Current, &format!("{FINALIZE_COMMAND} --dry-run")).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 1);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 2);
 
     let count_disturbances = async || {
         let link_count = cluster.nodes[0].read_log().matches("the peer link is established").count();
@@ -176,10 +177,8 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     };
     ledger.wait_for_trims().await;
     let expected_counts = count_disturbances().await;
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 1 to 2"));
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 2"));
-    assert_eq!(append_payment().await.unwrap().first_offset, 0);
-    assert!(append_payment().await.unwrap().deduplicated);
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 2 to 3"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 3"));
     ledger.wait_for_trims().await;
     assert_eq!(count_disturbances().await, expected_counts);
     load.stop().await;
@@ -190,7 +189,7 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, &[]).await;
+    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &[]).await;
     let load = ledger.start_load();
     for node_id in 0..2 {
         cluster.restart_node(node_id, Current).await;
@@ -202,13 +201,13 @@ async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
     let expected_files = read_files(&node.data_directory);
     node.start(Previous);
     assert!(!node.wait_for_exit().await);
-    assert!(node.read_log().contains("file node has format version 2, but this program supports version 1"));
+    assert!(node.read_log().contains("format version 3 is not supported: twinlog 0.2.0"));
     assert!(read_files(&node.data_directory) == expected_files);
 
     // On an empty directory it runs, but cannot join.
     fs::remove_dir_all(&node.data_directory).unwrap();
     node.start(Previous);
-    let has_refused_metadata = async || node.read_log().contains("format_version is 2, expected 1");
+    let has_refused_metadata = async || node.read_log().contains("layout version 3 is not");
     wait_until("the refusal of the metadata", CONDITION_TIMEOUT, has_refused_metadata).await.unwrap();
     let arguments = format!("cluster add-node {}", node.address);
     assert!(cluster.require_failure(&arguments).await.contains("upgrade the node first"));
@@ -230,15 +229,15 @@ async fn rebuilt_store_keeps_the_format_version_and_a_later_version_is_not_edite
             ClusterMetadata { format_version, version: stored.metadata.version + 1, ..stored.metadata.clone() };
         witness.replace_metadata(&stored, metadata).await.unwrap().unwrap().metadata
     };
-    store_format_version(1).await;
+    store_format_version(2).await;
     let output = cluster.run_command(&["cluster", "rebuild-store", "--restored-from-backup", "--timeout", "2m"]);
     assert!(output.status.success(), "{output:?}");
-    assert_eq!(read_metadata().await.metadata.format_version, 2);
+    assert_eq!(read_metadata().await.metadata.format_version, 3);
 
-    let expected_metadata = store_format_version(3).await;
+    let expected_metadata = store_format_version(4).await;
     for command in ["finalize-upgrade", "rebalance", "rebuild-store --restored-from-backup"] {
         let output = cluster.run_command(&["cluster"].into_iter().chain(command.split(' ')).collect::<Vec<_>>());
-        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 3 is not supported"), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 4 is not supported"), "{output:?}");
     }
     assert_eq!(read_metadata().await.metadata, expected_metadata);
 }

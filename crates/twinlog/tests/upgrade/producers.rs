@@ -11,6 +11,7 @@ use twinlog_proto::v1::log_client::LogClient;
 use twinlog_proto::v1::{AppendRequest, Error, ErrorCode, NewRecord, TrimRequest};
 
 use crate::cluster::{MixedCluster, Release};
+use crate::migration::migrate_nodes;
 use crate::support::CONDITION_TIMEOUT;
 
 /// Equals the nodes' `shard.max_producers_per_group`.
@@ -70,10 +71,10 @@ impl Producers {
     }
 }
 
-/// Starts two nodes of the previous release with one group, and returns a client.
-async fn start_previous_release() -> (MixedCluster, Client) {
-    let cluster = MixedCluster::start(2, &["storage.small_files=false"]).await;
-    cluster.require_success(Release::Previous, "cluster init --groups 1 --node-timeout 2m").await;
+/// Starts two nodes of the first release with one group, and returns a client.
+async fn start_first_release() -> (MixedCluster, Client) {
+    let cluster = MixedCluster::start(2, Release::First, &["storage.small_files=false"]).await;
+    cluster.require_success(Release::First, "cluster init --groups 1 --node-timeout 2m").await;
     cluster.wait_until_paired("").await;
     let config = ClientConfig { timeout: CONDITION_TIMEOUT, ..ClientConfig::default() };
     let client = Client::connect(&cluster.list_endpoints(), config).await.unwrap();
@@ -81,9 +82,9 @@ async fn start_previous_release() -> (MixedCluster, Client) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the binary of the previous release"]
-async fn other_contents_under_a_sequence_of_the_previous_release_are_refused() {
-    let (mut cluster, client) = start_previous_release().await;
+#[ignore = "needs the binaries of the earlier releases"]
+async fn other_contents_under_a_sequence_of_the_first_release_are_refused() {
+    let (mut cluster, client) = start_first_release().await;
     let create_job = |sequence, record| create_request("job".to_owned(), sequence, record);
     let (payment, note) = (NewRecord::add_to_balance("alice", 100, None), NewRecord::put("note", "text"));
     client.append(create_request("other".to_owned(), 1, note.clone())).await.unwrap();
@@ -94,9 +95,10 @@ async fn other_contents_under_a_sequence_of_the_previous_release_are_refused() {
     client.trim(TrimRequest { before_offset: 1, ..Default::default() }).await.unwrap();
     let has_checkpoint = async || cluster.get_counter(0, "storage_checkpoints").await > 0;
     wait_until("a checkpoint", CONDITION_TIMEOUT, has_checkpoint).await.unwrap();
-    for node_id in 0..2 {
-        cluster.restart_node(node_id, Release::Current).await;
+    for node in &mut cluster.nodes {
+        node.stop(Signal::TERM).await;
     }
+    migrate_nodes(&mut cluster).await;
     for (sequence, record) in
         [(1, NewRecord::add_to_balance("bob", 999, None)), (2, NewRecord::put("note", "other")), (3, note.clone())]
     {
@@ -109,11 +111,11 @@ async fn other_contents_under_a_sequence_of_the_previous_release_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the binary of the previous release"]
+#[ignore = "needs the binaries of the earlier releases"]
 async fn group_whose_producer_state_exceeds_a_frame_gets_its_second_copy() {
     // Each result has 8 KiB of balances, and a frame has at most 64 MiB.
     const APPEND_COUNT: u64 = 8400;
-    let (mut cluster, client) = start_previous_release().await;
+    let (mut cluster, client) = start_first_release().await;
     let small_request = create_request("small".to_owned(), 1, NewRecord::put("key", "value"));
     client.append(small_request.clone()).await.unwrap();
     let change = NewRecord::add_to_balance("a", 0, None);
@@ -132,8 +134,7 @@ async fn group_whose_producer_state_exceeds_a_frame_gets_its_second_copy() {
     fs::remove_dir_all(&cluster.nodes[1].data_directory).unwrap();
     assert_eq!(client.append(create_batch(APPEND_COUNT + 1)).await.unwrap().copies, 1);
     cluster.nodes[0].stop(Signal::TERM).await;
-    cluster.nodes[0].start(Release::Current);
-    cluster.start_node(1, Release::Current).await;
+    migrate_nodes(&mut cluster).await;
     assert!(client.append(small_request).await.unwrap().deduplicated);
     assert_eq!(client.append(create_batch(1)).await.unwrap_err().code(), ErrorCode::ProducerExpired);
 }
