@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use twinlog_proto::format::FormatVersion;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
 use crate::dispatcher::Submission;
@@ -116,15 +115,7 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub async fn scan(&self, request: ScanRequest) -> Result<ScanReply, Error> {
-        let result = ScanReply::try_from(self.execute(request, self.get_config().timeout).await);
-        result.map_err(|mut error| {
-            // Such a node reports only that the call has no request.
-            let may_have_old_nodes = !self.get_metadata().allows_format_version(FormatVersion::V2);
-            if may_have_old_nodes && error.code() == ErrorCode::InvalidArgument {
-                error.message.push_str("; a node of release 0.1.0 cannot scan, so upgrade the group's nodes first");
-            }
-            error
-        })
+        self.execute(request, self.get_config().timeout).await.try_into()
     }
 
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.

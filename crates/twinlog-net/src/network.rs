@@ -66,18 +66,32 @@ impl Network {
 
     /// Connects to `address` (`HOST:PORT`). The caller sets the timeout: across a cut, this never completes.
     pub async fn connect(&self, address: &str, identity: ServerIdentity) -> io::Result<Connection> {
+        self.start_tls(self.connect_without_tls(address).await?, address, identity).await
+    }
+
+    /// The first step of [`Self::connect`], for a caller that has a timeout for each.
+    pub async fn connect_without_tls(&self, address: &str) -> io::Result<Connection> {
         self.faults.traverse_outbound(address).await;
         self.faults.traverse_inbound(address).await;
         let remote_addresses: Vec<_> = lookup_host(address).await?.collect();
         let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
         let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None, certificate_name: None };
-        let mut stream = self.faults.wrap_socket(socket, address);
+        Ok(Connection { stream: self.faults.wrap_socket(socket, address), info, _permit: None })
+    }
+
+    /// The second step of [`Self::connect`]. It does nothing if TLS is off.
+    pub async fn start_tls(
+        &self,
+        mut connection: Connection,
+        address: &str,
+        identity: ServerIdentity,
+    ) -> io::Result<Connection> {
         if let Some(tls) = &self.tls {
-            let handshake = tls.connector.connect(identity.get_server_name(address)?, stream);
-            stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
+            let handshake = tls.get_connector(address).connect(identity.get_server_name(address)?, connection.stream);
+            connection.stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         }
-        Ok(Connection { stream, info, _permit: None })
+        Ok(connection)
     }
 
     /// Returns a plain socket to the first of `remote_addresses` that accepts. The attempts start in order and

@@ -1,13 +1,15 @@
 //! Mutual TLS: options, credentials, and the role of a certificate.
 
 use std::{
+    collections::HashMap,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use rustls::{
     CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
@@ -63,7 +65,9 @@ impl ServerIdentity {
 
 /// The loaded credentials of a process.
 pub(crate) struct TlsContext {
-    pub connector: TlsConnector,
+    client_config: ClientConfig,
+    /// By the address of the server.
+    connectors: Mutex<HashMap<String, TlsConnector>>,
     /// `None` if the process has no certificate of its own.
     pub acceptor: Option<TlsAcceptor>,
     /// The role of the process's own certificate.
@@ -92,8 +96,8 @@ impl TlsContext {
             .map_err(create_tls_error)?
             .with_root_certificates(roots.clone());
         let Some((cert_path, key_path)) = identity_paths else {
-            let connector = create_connector(client_builder.with_no_client_auth());
-            return Ok(Some(Self { connector, acceptor: None, role: None }));
+            let client_config = client_builder.with_no_client_auth();
+            return Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor: None, role: None }));
         };
 
         let chain = load_certificates(cert_path)?;
@@ -115,10 +119,23 @@ impl TlsContext {
             .map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
-        Ok(Some(Self { connector: create_connector(client_config), acceptor, role }))
+        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role }))
+    }
+
+    /// Each address has its own session cache. All nodes have one server name, and none accepts another's tickets.
+    pub fn get_connector(&self, address: &str) -> TlsConnector {
+        let create_connector = || {
+            let mut config = self.client_config.clone();
+            config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+            config.resumption = Resumption::in_memory_sessions(SESSIONS_PER_ADDRESS);
+            TlsConnector::from(Arc::new(config))
+        };
+        let mut connectors = self.connectors.lock().unwrap_or_else(PoisonError::into_inner);
+        connectors.entry(address.to_owned()).or_insert_with(create_connector).clone()
     }
 }
 
+const SESSIONS_PER_ADDRESS: usize = 16;
 /// The ALPN identifier that gRPC libraries require.
 const HTTP2_PROTOCOL: &[u8] = b"h2";
 
@@ -128,11 +145,6 @@ fn create_crypto_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     provider
-}
-
-fn create_connector(mut config: ClientConfig) -> TlsConnector {
-    config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
-    TlsConnector::from(Arc::new(config))
 }
 
 /// Adds to `error` what is wrong with the server's certificate, where rustls names only an internal check.

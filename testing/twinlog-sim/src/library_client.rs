@@ -27,6 +27,7 @@ use crate::{
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection fails after this much silence, as with the real driver.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(2500);
+const PING_LATENCY: Duration = Duration::from_millis(10);
 const METADATA_LATENCY: Duration = Duration::from_millis(250);
 /// The dispatcher's clock has a resolution of 1 ms, and it rounds deadlines up.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(2);
@@ -40,6 +41,7 @@ pub(crate) enum LibraryEvent {
     RefreshMetadata { client: usize },
     Connect(StreamId),
     CheckKeepalive(StreamId),
+    DeliverPong(StreamId),
     DeliverBatch(StreamId),
     DeliverReply(StreamId),
     CheckCompletion(OperationId),
@@ -159,6 +161,7 @@ impl Simulation {
             }
             LibraryEvent::Connect(stream_id) => self.connect_stream(stream_id),
             LibraryEvent::CheckKeepalive(stream_id) => self.check_keepalive(stream_id),
+            LibraryEvent::DeliverPong(stream_id) => self.deliver_pong(stream_id),
             LibraryEvent::DeliverBatch(stream_id) => {
                 self.deliver_batch(stream_id);
                 Ok(())
@@ -236,6 +239,11 @@ impl Simulation {
                 batches: VecDeque::new(),
                 replies: VecDeque::new(),
             });
+        }
+        for node_id in effects.pinged_node_ids {
+            if let Some(&stream_id) = self.library.clients[client].stream_ids.get(&node_id) {
+                self.schedule(PING_LATENCY, Event::Library(LibraryEvent::DeliverPong(stream_id)));
+            }
         }
         for (callback, result) in effects.completions {
             callback(result);
@@ -317,6 +325,15 @@ impl Simulation {
             self.library.streams[stream_id].last_contact_time = self.now;
         }
         self.wait_for_contact(stream_id, LibraryEvent::CheckKeepalive(stream_id))
+    }
+
+    fn deliver_pong(&mut self, stream_id: StreamId) -> Result<(), Violation> {
+        let Stream { client, node_id, has_failed: false, .. } = self.library.streams[stream_id] else { return Ok(()) };
+        if self.is_answering_clients(node_id) {
+            return self.update_dispatcher(client, |dispatcher| dispatcher.handle_pong(node_id));
+        }
+        self.schedule(PING_LATENCY, Event::Library(LibraryEvent::DeliverPong(stream_id)));
+        Ok(())
     }
 
     /// Schedules `next_event`, unless the stream has been silent for too long.

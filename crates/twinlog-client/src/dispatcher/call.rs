@@ -52,6 +52,7 @@ pub struct PendingCall {
     message: Call,
     pub timeout_ms: u64,
     pub deadline_ms: u64,
+    pub has_deadline_timer: bool,
     pub attempt: Option<Attempt>,
     attempt_count: u8,
     /// The attempts of a write that were sent and not answered with "not applied". While this is
@@ -74,6 +75,7 @@ impl PendingCall {
             timeout_ms,
             // `now_ms` is rounded down, and a call must not expire early.
             deadline_ms: now_ms + timeout_ms + 1,
+            has_deadline_timer: false,
             attempt: None,
             attempt_count: 0,
             unresolved_attempt_count: 0,
@@ -82,6 +84,13 @@ impl PendingCall {
             reserved_bytes: 0,
             callback: None,
         })
+    }
+
+    pub fn get_routed_group(&self) -> Option<u32> {
+        match self.kind {
+            CallKind::Routed(group) => Some(group),
+            _ => None,
+        }
     }
 
     pub fn get_request_mut(&mut self) -> &mut Request {
@@ -95,9 +104,13 @@ impl PendingCall {
         }
     }
 
+    pub fn get_submission_time_ms(&self) -> u64 {
+        self.deadline_ms - self.timeout_ms - 1
+    }
+
     /// Returns the time since the submission, up to the timeout.
     pub fn get_age_ms(&self, now_ms: u64) -> u64 {
-        self.timeout_ms.saturating_sub(self.deadline_ms.saturating_sub(now_ms + 1))
+        (now_ms - self.get_submission_time_ms()).min(self.timeout_ms)
     }
 
     /// Returns how long the node may hold the call although it is healthy.

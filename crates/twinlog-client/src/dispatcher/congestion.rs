@@ -1,12 +1,12 @@
 //! Congestion control for one node, and load shedding. journal/client-overload.md has the measurements.
 //!
-//! The number of unanswered calls has no limit until the node answers `OVERLOADED`. The groups then
-//! take turns within a window, and calls that have waited too long fail without being sent. Only time in which the node
-//! worked on a backlog counts as such a wait, so that a failover sheds no call.
+//! The number of unanswered calls has no limit until the node answers `OVERLOADED` or stops reading. The groups then
+//! send in round-robin order, and calls that have waited too long fail without being sent.
 
 use std::collections::VecDeque;
 
 use super::Dispatcher;
+use super::call::CallId;
 use crate::{CallResult, Error, ErrorCode};
 
 const MIN_WINDOW: usize = 32;
@@ -31,7 +31,7 @@ pub struct Congestion {
     /// The groups that wait for their turn.
     blocked_groups: VecDeque<u32>,
     /// Since when groups have waited for their turn without interruption, moved forward by each stall of the node.
-    backlog_start_ms: u64,
+    backlog_start_ms: Option<u64>,
     /// When the node last decided a call.
     progress_time_ms: u64,
 }
@@ -58,7 +58,7 @@ impl Congestion {
     pub fn record_success(&mut self, now_ms: u64, stall_ms: u64) {
         let silence_ms = now_ms.saturating_sub(self.progress_time_ms);
         if silence_ms >= stall_ms {
-            self.backlog_start_ms = (self.backlog_start_ms + silence_ms).min(now_ms);
+            self.backlog_start_ms = self.backlog_start_ms.map(|start_ms| (start_ms + silence_ms).min(now_ms));
         }
         self.progress_time_ms = now_ms;
         self.scaled_window = self.scaled_window.map(|window| window.saturating_add(1));
@@ -74,10 +74,10 @@ impl Congestion {
     }
 
     fn get_backlog_duration_ms(&self) -> u64 {
-        self.progress_time_ms.saturating_sub(self.backlog_start_ms)
+        self.backlog_start_ms.map_or(0, |start_ms| self.progress_time_ms.saturating_sub(start_ms))
     }
 
-    fn has_capacity(&self) -> bool {
+    pub fn is_window_open(&self) -> bool {
         self.scaled_window.is_none_or(|window| self.outstanding_count < window / SUCCESSES_PER_GROWTH)
     }
 }
@@ -87,17 +87,16 @@ impl Dispatcher {
     pub(super) fn acquire_window(&mut self, group: u32, has_turn: bool) -> bool {
         let state = &mut self.groups[group as usize];
         let node_id = state.target_node_id;
-        let congestion = &mut self.links.entry(node_id).or_default().congestion;
-        if congestion.has_capacity() && (has_turn || congestion.blocked_groups.is_empty()) {
+        let link = self.links.entry(node_id).or_default();
+        let (has_capacity, congestion) = (link.has_capacity(), &mut link.congestion);
+        if has_capacity && (has_turn || congestion.blocked_groups.is_empty()) {
             return true;
         }
         if state.blocking_node_id.replace(node_id) != Some(node_id) {
-            if congestion.blocked_groups.is_empty() && !has_turn {
-                congestion.backlog_start_ms = self.now_ms;
-            }
+            congestion.backlog_start_ms.get_or_insert(self.now_ms);
             congestion.blocked_groups.push_back(group);
             if state.in_flight_count == 0 {
-                self.restart_hedge_timer(group);
+                self.reset_hedge_delay(group);
             }
         }
         false
@@ -105,40 +104,32 @@ impl Dispatcher {
 
     /// Gives turns to the groups that wait for `node_id`, while its window has room.
     pub(super) fn resume_blocked_groups(&mut self, node_id: u32) {
-        while let Some(link) = self.links.get_mut(&node_id).filter(|link| link.congestion.has_capacity())
+        while let Some(link) = self.links.get_mut(&node_id).filter(|link| link.has_capacity())
             && let Some(group) = link.congestion.blocked_groups.pop_front()
         {
             if self.groups[group as usize].blocking_node_id.take_if(|id| *id == node_id).is_some() {
-                self.shed_queued_calls(group, node_id);
                 self.send_calls_with_turn(group, TURN_CALL_COUNT);
             }
         }
+        if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.congestion.blocked_groups.is_empty()) {
+            link.congestion.backlog_start_ms = None;
+        }
     }
 
-    fn shed_queued_calls(&mut self, group: u32, node_id: u32) {
-        let backlog_duration_ms = self.links[&node_id].congestion.get_backlog_duration_ms();
-        while let Some(call_id) = self.groups[group as usize].waiting_calls.get_first() {
-            let call = &self.calls[&call_id];
-            let age_ms = call.get_age_ms(self.now_ms);
-            if age_ms.min(backlog_duration_ms) <= call.timeout_ms / QUEUE_TIMEOUT_DIVISOR || call.has_unknown_outcome()
-            {
-                return;
-            }
+    /// Fails `call_id`, the first of a backlog, if it has waited too long. Sending such calls would spend all capacity on
+    /// results that come too late. Only time in which the node decided calls counts as a wait, so a failover sheds none.
+    pub(super) fn shed_call(&mut self, group: u32, call_id: CallId) -> bool {
+        let (call, node_id) = (&self.calls[&call_id], self.groups[group as usize].target_node_id);
+        let age_ms = call.get_age_ms(self.now_ms);
+        let wait_ms = age_ms.min(self.links[&node_id].congestion.get_backlog_duration_ms());
+        if wait_ms > call.timeout_ms / QUEUE_TIMEOUT_DIVISOR && !call.has_unknown_outcome() {
             let message = format!("group {group}: the call has waited {age_ms} ms for the overloaded node {node_id}");
             self.complete_call(call_id, CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message)));
-        }
-    }
-
-    /// Fails the group's first waiting call if it is about to time out and others wait behind it. Sending such calls
-    /// would spend all capacity on results that come too late.
-    pub(super) fn shed_late_call(&mut self, group: u32) -> bool {
-        let waiting_calls = &self.groups[group as usize].waiting_calls;
-        let Some(call_id) = waiting_calls.get_first().filter(|_| waiting_calls.get_count() > 1) else { return false };
-        let call = &self.calls[&call_id];
-        let is_late = call.deadline_ms < self.now_ms + (call.timeout_ms / 10).min(MIN_REMAINING_MS);
-        if is_late {
+        } else if call.timeout_ms - age_ms < (call.timeout_ms / 10).min(MIN_REMAINING_MS) {
             self.fail_with_timeout(call_id);
+        } else {
+            return false;
         }
-        is_late
+        true
     }
 }

@@ -6,7 +6,7 @@ use super::call::{CallId, PendingCall};
 use super::hedging::HedgeState;
 use super::producer::Producer;
 use super::sorted_deque::SortedDeque;
-use super::{Dispatcher, Timer};
+use super::{Dispatcher, Timer, draw_backoff_ms};
 use crate::{ReplyHeader, Request};
 
 /// The backoff doubles from 1 ms up to 2 to the power of this, in milliseconds.
@@ -18,15 +18,15 @@ pub enum Window {
     Unlimited,
     /// The leader is not known. One call searches for it, and its success removes the limit.
     Searching(usize),
-    /// The leader has refused calls for lack of capacity. Each success raises the limit by 1.
+    /// The leader has refused a sequence, and so all that follow it. Each success raises the limit by 1.
     Congested(usize),
 }
 
 pub struct Group {
     /// The node that gets the calls.
     pub target_node_id: u32,
-    /// The target is not the leader, and forwards to a leader that this client cannot reach.
-    pub uses_forwarding: bool,
+    /// The leader to which the target forwards, because this client cannot reach it.
+    pub unreachable_leader_id: Option<u32>,
     /// The highest generation and term in any reply.
     pub generation: u64,
     pub term: u64,
@@ -53,7 +53,7 @@ impl Group {
     pub fn new(target_node_id: u32, producer_id: u128) -> Self {
         Self {
             target_node_id,
-            uses_forwarding: false,
+            unreachable_leader_id: None,
             generation: 1,
             term: 0,
             producer: Producer::new(producer_id),
@@ -113,12 +113,12 @@ impl Group {
         };
     }
 
-    fn can_send(&self, now_ms: u64) -> bool {
-        now_ms >= self.retry_time_ms
-            && match self.window {
-                Window::Unlimited => true,
-                Window::Searching(limit) | Window::Congested(limit) => self.in_flight_count < limit,
-            }
+    fn find_sendable_call(&self, now_ms: u64) -> Option<CallId> {
+        let is_window_open = match self.window {
+            Window::Unlimited => true,
+            Window::Searching(limit) | Window::Congested(limit) => self.in_flight_count < limit,
+        };
+        self.waiting_calls.get_first().filter(|_| is_window_open && now_ms >= self.retry_time_ms)
     }
 }
 
@@ -156,31 +156,41 @@ impl Dispatcher {
         if self.groups[group as usize].producer.is_expired {
             self.replace_expired_producer(group);
         }
-        loop {
-            let state = &self.groups[group as usize];
-            let Some(call_id) = state.waiting_calls.get_first().filter(|_| state.can_send(self.now_ms)) else { return };
-            if !self.check_reachable(state.target_node_id) {
-                if !self.switch_to_next_replica(group) {
-                    self.effects.needs_metadata = true;
-                    self.record_unreachable_group(group);
-                    return;
-                }
-            } else if !self.shed_late_call(group) {
-                let sequence = self.calls[&call_id].assigned_sequence;
-                if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id))
-                    || !self.acquire_window(group, turn_call_count > 0)
-                {
-                    return;
-                }
-                turn_call_count = turn_call_count.saturating_sub(1);
-                self.start_routed_attempt(group, call_id);
-            }
+        if self.groups[group as usize].find_sendable_call(self.now_ms).is_some() && !self.select_target(group) {
+            self.effects.needs_metadata = true;
+            return self.record_unreachable_group(group);
         }
+        while let Some(call_id) = self.groups[group as usize].find_sendable_call(self.now_ms) {
+            let has_backlog = turn_call_count > 0 || self.groups[group as usize].waiting_calls.get_count() > 1;
+            if has_backlog && self.shed_call(group, call_id) {
+                continue;
+            }
+            let sequence = self.calls[&call_id].assigned_sequence;
+            if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id))
+                || !self.acquire_window(group, turn_call_count > 0)
+            {
+                return;
+            }
+            turn_call_count = turn_call_count.saturating_sub(1);
+            self.start_routed_attempt(group, call_id);
+        }
+    }
+
+    /// Leaves an unreachable target, and a forwarding one that is not needed any more. Returns false if no node can get calls.
+    pub(super) fn select_target(&mut self, group: u32) -> bool {
+        let Group { target_node_id, unreachable_leader_id, .. } = self.groups[group as usize];
+        if let Some(leader_node_id) = unreachable_leader_id.filter(|&node_id| self.check_reachable(node_id)) {
+            self.switch_target(group, leader_node_id);
+            return true;
+        }
+        self.check_reachable(target_node_id)
+            || self.switch_to_next_replica(group)
+            || self.links[&target_node_id].health.is_silent()
     }
 
     fn record_unreachable_group(&mut self, group: u32) {
         let node_id = self.groups[group as usize].target_node_id;
-        let cause = self.links.get(&node_id).and_then(|link| link.last_failure.clone());
+        let cause = self.links.get(&node_id).and_then(|link| link.health.get_failure()).map(str::to_owned);
         self.record_failure(group, cause.unwrap_or_else(|| format!("node {node_id} is not in the metadata")));
         self.start_backoff(group);
     }
@@ -200,7 +210,7 @@ impl Dispatcher {
                     state.producer.find_predecessor(sequence, call_id).map_or(0, |(sequence, _)| sequence);
             }
         }
-        call.get_request_mut().set_no_forward(!state.uses_forwarding);
+        call.get_request_mut().set_no_forward(state.unreachable_leader_id.is_none());
         let (node_id, wait_ms) = (state.target_node_id, call.get_wait_ms());
         let attempt_id = call.start_attempt(call_id, node_id, state.round);
         state.waiting_calls.remove(call_id);
@@ -210,7 +220,7 @@ impl Dispatcher {
         } else {
             state.in_flight_count += 1;
             if state.in_flight_count == 1 {
-                self.restart_hedge_timer(group);
+                self.reset_hedge_delay(group);
             }
         }
         self.enqueue_attempt(node_id, attempt_id);
@@ -227,8 +237,8 @@ impl Dispatcher {
     /// Delays the group's calls by a time that grows with its failures, with jitter.
     pub(super) fn start_backoff(&mut self, group: u32) {
         let state = &mut self.groups[group as usize];
-        let limit_ms = 1u64 << state.failure_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        let retry_time_ms = self.now_ms + self.random.random_range(limit_ms.div_ceil(2)..=limit_ms);
+        let exponent = state.failure_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        let retry_time_ms = self.now_ms + draw_backoff_ms(&mut self.random, exponent);
         state.retry_time_ms = retry_time_ms;
         self.start_timer(retry_time_ms, Timer::Retry { group });
     }
@@ -251,7 +261,7 @@ impl Dispatcher {
     /// Makes `node_id` the target. Calls that can be sent again do not wait for the earlier target.
     pub(super) fn switch_target(&mut self, group: u32, node_id: u32) {
         let state = &mut self.groups[group as usize];
-        (state.target_node_id, state.uses_forwarding, state.blocking_node_id) = (node_id, false, None);
+        (state.target_node_id, state.unreachable_leader_id, state.blocking_node_id) = (node_id, None, None);
         state.round = state.round.wrapping_add(1);
         for call_id in state.attempted_calls.iterate_from(CallId(0)).collect::<Vec<_>>() {
             if let Some(call) = self.calls.get_mut(&call_id).filter(|call| call.can_resend()) {

@@ -3,6 +3,11 @@
 //! When a group's calls stay unanswered, the client sends a probe to the other replica: a read beyond
 //! the end of the log. A replica holds it during an election, and only a leader can answer that the
 //! offset is out of range. A probe has no payload and adds no attempt with an unknown outcome.
+//!
+//! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
+//! them if only this client is cut off.
+
+use std::collections::BTreeSet;
 
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::{Group, Window};
@@ -10,7 +15,7 @@ use super::{Dispatcher, Timer};
 use crate::{CallResult, ErrorCode, ReadRequest};
 
 /// The hedge delay for a node that has lost another group without telling this client.
-const SUSPECTED_HEDGE_DELAY_MS: u64 = 5;
+const ISOLATED_HEDGE_DELAY_MS: u64 = 5;
 /// A node that decides no call of any group is probed after the hedge delay divided by this.
 const SILENT_NODE_DIVISOR: u64 = 4;
 /// The interval between probes doubles from the first value to the second.
@@ -18,15 +23,13 @@ const MIN_PROBE_INTERVAL_MS: u64 = 50;
 const MAX_PROBE_INTERVAL_MS: u64 = 400;
 const PROBE_TIMEOUT_MS: u64 = 2000;
 /// Hedge timers expire at multiples of this, so that thousands of groups cause few wake-ups.
-const TIMER_RESOLUTION_MS: u64 = 10;
+pub const TIMER_RESOLUTION_MS: u64 = 10;
 
 #[derive(Default)]
 pub struct HedgeState {
-    /// A probe is due at this time, if calls are still in flight.
-    due_time_ms: u64,
-    /// Until this time, progress of the target in any group postpones the probe.
-    latest_due_time_ms: u64,
-    /// The expiry of the group's hedge timer. A reply only moves `due_time_ms`, which is cheaper.
+    /// When the group last had an answer, or began to wait for one.
+    start_time_ms: u64,
+    /// The expiry of the group's hedge timer, which runs only from the time at which one of its calls is slow.
     timer_ms: Option<u64>,
     /// The probes since the last progress.
     probe_count: u32,
@@ -41,18 +44,26 @@ impl Dispatcher {
     }
 
     /// Starts to measure the silence of the group's target.
-    pub(super) fn restart_hedge_timer(&mut self, group: u32) {
+    pub(super) fn reset_hedge_delay(&mut self, group: u32) {
         let state = &mut self.groups[group as usize];
-        let is_suspected = self.links.get(&state.target_node_id).is_some_and(|link| link.is_suspected);
-        let delay_ms = if is_suspected { SUSPECTED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
-        state.hedge.probe_count = 0;
-        state.hedge.latest_due_time_ms = self.now_ms + delay_ms;
-        self.schedule_hedge(group, self.now_ms + delay_ms.min(self.get_node_stall_ms()));
+        let has_probed = std::mem::take(&mut state.hedge.probe_count) > 0;
+        state.hedge.start_time_ms = self.now_ms;
+        if has_probed || self.links[&state.target_node_id].health.is_isolated() {
+            self.schedule_hedge(group, self.get_probe_time_ms(group));
+        }
+    }
+
+    /// Progress of the target in any group postpones the first probe, up to the hedge delay.
+    fn get_probe_time_ms(&self, group: u32) -> u64 {
+        let Group { hedge, target_node_id, .. } = &self.groups[group as usize];
+        let link = &self.links[target_node_id];
+        let max_delay_ms = if link.health.is_isolated() { ISOLATED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
+        let progress_time_ms = link.congestion.get_progress_time_ms().max(hedge.start_time_ms);
+        (progress_time_ms + self.get_node_stall_ms()).min(hedge.start_time_ms + max_delay_ms)
     }
 
     fn schedule_hedge(&mut self, group: u32, due_time_ms: u64) {
         let hedge = &mut self.groups[group as usize].hedge;
-        hedge.due_time_ms = due_time_ms;
         let timer_ms = due_time_ms.next_multiple_of(TIMER_RESOLUTION_MS);
         if hedge.timer_ms.is_none_or(|current_ms| timer_ms < current_ms) {
             hedge.timer_ms = Some(timer_ms);
@@ -60,44 +71,76 @@ impl Dispatcher {
         }
     }
 
+    /// Starts the hedge timer of a group with a slow call, unless it runs.
+    pub(super) fn start_hedging(&mut self, group: u32) {
+        if self.groups[group as usize].hedge.timer_ms.is_none() {
+            self.schedule_hedge(group, self.get_probe_time_ms(group));
+        }
+    }
+
     pub(super) fn handle_hedge_timer(&mut self, group: u32, timer_ms: u64) {
-        let stall_ms = self.get_node_stall_ms();
         let state = &mut self.groups[group as usize];
-        let is_idle = state.in_flight_count == 0 && state.blocking_node_id.is_none();
-        if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() || is_idle {
+        if state.hedge.timer_ms.take_if(|current_ms| *current_ms == timer_ms).is_none() {
             return;
         }
-        if self.now_ms < state.hedge.due_time_ms {
-            let due_time_ms = state.hedge.due_time_ms;
-            return self.schedule_hedge(group, due_time_ms);
+        if state.in_flight_count == 0 && state.blocking_node_id.is_none() {
+            if state.waiting_calls.get_count() > 0 {
+                self.schedule_hedge(group, self.now_ms + MIN_PROBE_INTERVAL_MS);
+            }
+            return;
         }
         // A healthy leader can hold a call for long (`min_copies` = 2), which must not block the others.
         if let Window::Searching(limit) | Window::Congested(limit) = &mut state.window {
             *limit = (*limit).max(state.in_flight_count + 1);
         }
-        let progress_time_ms =
-            self.links.get(&state.target_node_id).map_or(0, |link| link.congestion.get_progress_time_ms());
-        let postponed_time_ms = (progress_time_ms + stall_ms).min(state.hedge.latest_due_time_ms);
-        if self.now_ms < postponed_time_ms {
-            self.schedule_hedge(group, postponed_time_ms);
-            self.send_waiting_calls(group);
-            return;
-        }
         let interval_ms = (MIN_PROBE_INTERVAL_MS << state.hedge.probe_count.min(8)).min(MAX_PROBE_INTERVAL_MS);
-        self.schedule_hedge(group, self.now_ms + interval_ms);
-        self.send_probe(group);
+        let probe_time_ms = self.get_probe_time_ms(group);
+        if self.now_ms < probe_time_ms {
+            self.schedule_hedge(group, probe_time_ms);
+        } else {
+            self.schedule_hedge(group, self.now_ms + interval_ms);
+            self.send_probe(group);
+        }
         self.send_waiting_calls(group);
     }
 
     pub(super) fn handle_overdue_read(&mut self, call_id: CallId) {
-        if let Some(CallKind::Routed(group)) = self.calls.get(&call_id).map(|call| call.kind) {
+        if let Some(group) = self.calls.get(&call_id).and_then(|call| call.get_routed_group()) {
             self.send_probe(group);
+            self.send_waiting_calls(group);
             self.start_timer(self.now_ms + MAX_PROBE_INTERVAL_MS, Timer::ReadOverdue(call_id));
         }
     }
 
-    /// Asks another replica whether it leads the group, unless such a probe is in flight.
+    pub(super) fn send_ping(&mut self, node_id: u32) {
+        let link = self.links.get_mut(&node_id).filter(|link| !link.is_closed());
+        if let Some(deadline_ms) = link.and_then(|link| link.health.start_ping(self.now_ms)) {
+            self.effects.pinged_node_ids.push(node_id);
+            self.start_timer(deadline_ms, Timer::Ping { node_id });
+        }
+    }
+
+    pub fn handle_pong(&mut self, node_id: u32) {
+        self.links.entry(node_id).or_default().health.record_pong(self.now_ms);
+    }
+
+    pub(super) fn handle_ping_timer(&mut self, node_id: u32) {
+        if !self.links.entry(node_id).or_default().health.check_ping_deadline(self.now_ms) {
+            return;
+        }
+        let groups: BTreeSet<u32> = self.calls.values().filter_map(|call| call.get_routed_group()).collect();
+        for group in groups {
+            if self.groups[group as usize].target_node_id == node_id && self.switch_to_next_replica(group) {
+                self.send_waiting_calls(group);
+            }
+        }
+    }
+
+    /// Pings the target, and asks another replica whether it leads the group, unless such a probe is in flight.
+    /// The caller sends the group's waiting calls.
     pub(super) fn send_probe(&mut self, group: u32) {
+        self.select_target(group);
+        self.send_ping(self.groups[group as usize].target_node_id);
         let Group { hedge, target_node_id, .. } = &self.groups[group as usize];
         // A probed node that has become the target may be the silent one.
         if hedge.probed_node_id.is_some_and(|node_id| node_id != *target_node_id) {
@@ -125,7 +168,7 @@ impl Dispatcher {
         if is_stale || leader_node_id == silent_node_id || !self.check_reachable(leader_node_id) {
             return;
         }
-        self.links.entry(silent_node_id).or_default().is_suspected = true;
+        self.links.entry(silent_node_id).or_default().health.set_isolated(true);
         self.switch_target(group, leader_node_id);
         let state = &mut self.groups[group as usize];
         (state.window, state.retry_time_ms) = (Window::Unlimited, 0);

@@ -1,4 +1,4 @@
-//! The connection state and the send queue for one node.
+//! The state for one node: its connection, send queue, health and congestion window.
 
 use std::collections::VecDeque;
 use std::task::{Poll, Waker};
@@ -8,9 +8,10 @@ use bytes::Bytes;
 use prost::Message;
 use twinlog_proto::limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES};
 
-use super::Dispatcher;
 use super::call::AttemptId;
 use super::congestion::Congestion;
+use super::health::Health;
+use super::{Dispatcher, draw_backoff_ms};
 use crate::{Error, ErrorCode};
 
 /// A batch ends with the call that takes it to this size.
@@ -21,8 +22,10 @@ pub const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * TARGET_BATCH_BYTES;
 const CALLS_FIELD_KEY: u8 = 1 << 3 | 2;
 /// The delay between connection attempts doubles from 1 ms up to 2 to the power of this, in milliseconds.
 const MAX_RECONNECT_EXPONENT: u32 = 7;
+/// The same if the node has accepted the connection, because each attempt then costs it a handshake.
+const MAX_HANDSHAKE_RETRY_EXPONENT: u32 = 10;
 
-/// Asks the driver to open a stream, and to report its establishment and its failure.
+/// Asks the driver to open a stream, and to report its acceptance, its establishment and its failure.
 pub struct ConnectionRequest {
     pub node_id: u32,
     pub connection_id: u64,
@@ -35,6 +38,7 @@ enum ConnectionState {
     #[default]
     Closed,
     Connecting,
+    Handshaking,
     Established,
 }
 
@@ -47,13 +51,11 @@ pub struct Link {
     queue: VecDeque<AttemptId>,
     /// The task that polls for batches.
     waker: Option<Waker>,
-    /// The cause of the last failure, until a connection is established. Routed calls avoid the node meanwhile.
-    pub last_failure: Option<String>,
     /// The connection failures since the last reply.
     failure_count: u32,
-    reconnect_time_ms: u64,
-    /// The node has stayed silent about a group that it no longer leads, and has decided no call since.
-    pub is_suspected: bool,
+    /// The start of the current connection attempt, or the earliest start of the next.
+    connect_time_ms: u64,
+    pub health: Health,
     pub congestion: Congestion,
 }
 
@@ -61,6 +63,16 @@ impl Link {
     /// Records that the node has sent replies.
     pub fn record_replies(&mut self) {
         self.failure_count = 0;
+        self.health.record_contact();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state == ConnectionState::Closed
+    }
+
+    /// Returns false if the node has refused this many calls before, or does not read them.
+    pub fn has_capacity(&self) -> bool {
+        self.congestion.is_window_open() && self.queue.len() < MAX_BATCH_CALLS
     }
 
     fn wake_sender(&mut self) {
@@ -71,7 +83,7 @@ impl Link {
 }
 
 impl Dispatcher {
-    /// Returns false if `node_id` is unknown or its last connection has failed. Starts to connect if necessary.
+    /// Returns false if `node_id` is unknown or silent, or its last connection has failed. Starts to connect if necessary.
     pub(super) fn check_reachable(&mut self, node_id: u32) -> bool {
         let link = self.links.entry(node_id).or_default();
         if link.state == ConnectionState::Closed {
@@ -80,14 +92,15 @@ impl Dispatcher {
                 return false;
             };
             link.state = ConnectionState::Connecting;
+            link.connect_time_ms = link.connect_time_ms.max(self.now_ms);
             self.effects.connections.push(ConnectionRequest {
                 node_id,
                 connection_id: link.connection_id,
                 address: node.client_address.clone(),
-                delay: Duration::from_millis(link.reconnect_time_ms.saturating_sub(self.now_ms)),
+                delay: Duration::from_millis(link.connect_time_ms - self.now_ms),
             });
         }
-        link.last_failure.is_none()
+        link.health.is_reachable()
     }
 
     pub(super) fn enqueue_attempt(&mut self, node_id: u32, attempt_id: AttemptId) {
@@ -96,7 +109,7 @@ impl Dispatcher {
         link.congestion.record_attempt_start();
         match link.state {
             ConnectionState::Established => link.wake_sender(),
-            ConnectionState::Connecting => {}
+            ConnectionState::Connecting | ConnectionState::Handshaking => {}
             ConnectionState::Closed => drop(self.check_reachable(node_id)),
         }
     }
@@ -125,18 +138,25 @@ impl Dispatcher {
             message.encode_length_delimited(&mut batch).expect("a Vec grows as needed");
             call_count += 1;
         }
-        if !batch.is_empty() {
-            return Poll::Ready(Some(batch.into()));
+        link.health.record_sent_batch(self.now_ms, batch.len());
+        if batch.is_empty() {
+            link.waker = Some(waker.clone());
         }
-        link.waker = Some(waker.clone());
-        // No reply follows a skipped attempt, so the room that it leaves is used here.
         self.resume_blocked_groups(node_id);
-        Poll::Pending
+        if batch.is_empty() { Poll::Pending } else { Poll::Ready(Some(batch.into())) }
+    }
+
+    /// Handles the end of the TCP handshake, which the node's kernel answers however busy the node is.
+    pub fn handle_connection_accepted(&mut self, node_id: u32) {
+        let link = self.links.entry(node_id).or_default();
+        link.state = ConnectionState::Handshaking;
+        link.health.record_round_trip(self.now_ms.saturating_sub(link.connect_time_ms));
     }
 
     pub fn handle_connection_established(&mut self, node_id: u32) {
         let link = self.links.entry(node_id).or_default();
-        (link.state, link.last_failure) = (ConnectionState::Established, None);
+        link.state = ConnectionState::Established;
+        link.health.record_contact();
         link.wake_sender();
     }
 
@@ -149,10 +169,12 @@ impl Dispatcher {
             attempt_ids = attempts.filter(|attempt| attempt.node_id == node_id).map(|attempt| attempt.id).collect();
             attempt_ids.sort_unstable_by_key(|attempt_id| attempt_id.get_call_id());
         }
-        (link.state, link.last_failure) = (ConnectionState::Closed, Some(cause.to_owned()));
+        let was_accepted = std::mem::take(&mut link.state) != ConnectionState::Connecting;
+        link.health.record_failure(cause);
         link.connection_id += 1;
         link.congestion.reset_window();
-        link.reconnect_time_ms = self.now_ms + (1 << link.failure_count.min(MAX_RECONNECT_EXPONENT));
+        let max_exponent = if was_accepted { MAX_HANDSHAKE_RETRY_EXPONENT } else { MAX_RECONNECT_EXPONENT };
+        link.connect_time_ms = self.now_ms + draw_backoff_ms(&mut self.random, link.failure_count.min(max_exponent));
         link.failure_count = link.failure_count.saturating_add(1);
         link.wake_sender();
         for attempt_id in attempt_ids {

@@ -6,8 +6,8 @@
 
 mod call;
 mod congestion;
-mod format_gate;
 mod group;
+mod health;
 mod hedging;
 mod link;
 mod producer;
@@ -15,18 +15,21 @@ mod replies;
 mod sorted_deque;
 #[cfg(test)]
 mod tests;
+mod timers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use twinlog_proto::format::FormatVersion;
 
 use call::{CallId, CallKind, PendingCall};
 use group::Group;
 pub use link::ConnectionRequest;
 use link::Link;
+use timers::Timer;
 
 use crate::{CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, Request};
 
@@ -51,24 +54,11 @@ pub struct Effects {
     /// The sum of `reserved_bytes` of the completed calls.
     pub released_bytes: usize,
     pub connections: Vec<ConnectionRequest>,
+    /// The driver pings those of these nodes that are connected, and calls `handle_pong` for each answer.
+    pub pinged_node_ids: Vec<u32>,
     /// A timer expires before the time that `handle_timers` last returned.
     pub has_earlier_timer: bool,
     pub needs_metadata: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Timer {
-    Deadline(CallId),
-    /// The `wait_ms` of a read and the hedge delay have passed.
-    ReadOverdue(CallId),
-    /// The deadline of a call that waits for a refresh of the metadata.
-    HeldCall(CallId),
-    Retry {
-        group: u32,
-    },
-    Hedge {
-        group: u32,
-    },
 }
 
 /// The calls, groups and links of a client.
@@ -83,9 +73,10 @@ pub struct Dispatcher {
     random: SmallRng,
     /// The first producer ID of every group.
     initial_producer_id: u128,
-    next_call_id: u64,
+    last_call_id: u64,
     calls: HashMap<CallId, Box<PendingCall>>,
-    held_calls: VecDeque<format_gate::HeldCall>,
+    /// The first call that the next sweep visits. `None` if no sweep is scheduled.
+    first_unswept_id: Option<CallId>,
     /// Indexed by group ID.
     groups: Vec<Group>,
     /// By node ID.
@@ -109,9 +100,9 @@ impl Dispatcher {
             now_ms: 0,
             initial_producer_id: random.random(),
             random,
-            next_call_id: 1,
+            last_call_id: 1,
             calls: HashMap::default(),
-            held_calls: VecDeque::new(),
+            first_unswept_id: None,
             groups: Vec::new(),
             links: HashMap::default(),
             timers: BTreeSet::new(),
@@ -160,7 +151,7 @@ impl Dispatcher {
         let Submission { node_id, mut request, timeout, reserved_bytes, callback } = submission;
         let kind = match node_id {
             Some(node_id) => self.check_direct_call(node_id, &request).map(|()| CallKind::Direct),
-            None => request.validate_and_resolve_group(&self.metadata).map(CallKind::Routed),
+            None => self.check_routed_call(&request).map(CallKind::Routed),
         };
         let kind = match kind {
             Ok(kind) => kind,
@@ -176,6 +167,19 @@ impl Dispatcher {
             (CallKind::Routed(group), _) => self.submit_routed_call(group, call),
             (_, node_id) => self.submit_single_attempt(node_id.expect("a direct call has a node ID"), call),
         }
+    }
+
+    /// Returns the group of a valid request.
+    fn check_routed_call(&mut self, request: &Request) -> Result<u32, Error> {
+        // A node of release 0.1 would ignore the field, and so apply a repeated payment twice.
+        if self.metadata.format_version == FormatVersion::V1.get_number()
+            && let Request::Append(append) = request
+            && let Some(field) = append.find_version_2_field()
+        {
+            self.effects.needs_metadata = true;
+            return Err(Error::upgrade_not_finalized(field, FormatVersion::V2));
+        }
+        request.validate_and_resolve_group(&self.metadata)
     }
 
     /// A direct call is not validated, but must not exceed the size at which the node closes the stream.
@@ -201,19 +205,22 @@ impl Dispatcher {
     }
 
     fn allocate_call_id(&mut self) -> CallId {
-        self.next_call_id += 1;
-        CallId(self.next_call_id)
+        self.last_call_id += 1;
+        CallId(self.last_call_id)
     }
 
     fn insert_call(&mut self, call_id: CallId, call: Box<PendingCall>) {
-        self.start_timer(call.deadline_ms, Timer::Deadline(call_id));
+        let deadline_ms = call.deadline_ms;
         self.calls.insert(call_id, call);
+        self.watch_new_call(call_id, deadline_ms);
     }
 
     /// Removes a call and delivers its result. The caller sends the waiting calls of its group.
     fn complete_call(&mut self, call_id: CallId, mut result: CallResult) {
         let Some(call) = self.calls.remove(&call_id) else { return };
-        self.timers.remove(&(call.deadline_ms, Timer::Deadline(call_id)));
+        if call.has_deadline_timer {
+            self.timers.remove(&(call.deadline_ms, Timer::Deadline(call_id)));
+        }
         if let CallResult::Error(error) = &mut result {
             call.correct_outcome(error);
         }
@@ -228,64 +235,18 @@ impl Dispatcher {
 
     /// Completes every call with an error.
     pub fn fail_all_calls(&mut self) {
-        self.finish_refresh(self.begin_refresh());
         let call_ids: Vec<CallId> = self.calls.keys().copied().collect();
         for call_id in call_ids {
             let error = Error::not_applied(ErrorCode::Unavailable, "the client was dropped");
             self.complete_call(call_id, CallResult::Error(error));
         }
     }
+}
 
-    fn start_timer(&mut self, time_ms: u64, timer: Timer) {
-        self.timers.insert((time_ms, timer));
-        if time_ms < self.wake_time_ms {
-            self.wake_time_ms = time_ms;
-            self.effects.has_earlier_timer = true;
-        }
-    }
-
-    /// Handles the expired timers, and returns the time of the next one.
-    pub fn handle_timers(&mut self) -> Option<u64> {
-        while let Some(&(time_ms, timer)) = self.timers.first().filter(|(time_ms, _)| *time_ms <= self.now_ms) {
-            self.timers.pop_first();
-            match timer {
-                Timer::Deadline(call_id) => self.expire_call(call_id),
-                Timer::ReadOverdue(call_id) => self.handle_overdue_read(call_id),
-                Timer::HeldCall(call_id) => self.expire_held_call(call_id),
-                Timer::Retry { group } => self.send_waiting_calls(group),
-                Timer::Hedge { group } => self.handle_hedge_timer(group, time_ms),
-            }
-        }
-        let next_time_ms = self.timers.first().map(|&(time_ms, _)| time_ms);
-        self.wake_time_ms = next_time_ms.unwrap_or(u64::MAX);
-        next_time_ms
-    }
-
-    fn expire_call(&mut self, call_id: CallId) {
-        let Some((kind, attempt)) = self.calls.get(&call_id).map(|call| (call.kind, call.attempt)) else { return };
-        self.fail_with_timeout(call_id);
-        if let CallKind::Routed(group) = kind {
-            // A timeout below the hedge delay must not keep the group on a silent node.
-            if attempt.is_some() {
-                self.send_probe(group);
-            }
-            self.send_waiting_calls(group);
-        }
-    }
-
-    fn fail_with_timeout(&mut self, call_id: CallId) {
-        let call = &self.calls[&call_id];
-        let mut message = format!("no result after {} of {} ms", call.get_age_ms(self.now_ms), call.timeout_ms);
-        if let Some(attempt) = call.attempt {
-            message += &format!(" from node {}", attempt.node_id);
-        }
-        if let CallKind::Routed(group) = call.kind {
-            let last_failure = self.groups[group as usize].last_failure.as_deref();
-            message = format!("group {group}: {message}");
-            message.extend(last_failure.into_iter().flat_map(|failure| ["; last failure: ", failure]));
-        }
-        self.complete_call(call_id, CallResult::Error(Error::not_applied(ErrorCode::DeadlineExceeded, message)));
-    }
+/// Returns between half and all of 2 to the power of `exponent`.
+fn draw_backoff_ms(random: &mut SmallRng, exponent: u32) -> u64 {
+    let limit_ms = 1u64 << exponent;
+    random.random_range(limit_ms.div_ceil(2)..=limit_ms)
 }
 
 /// Converts to milliseconds, limited to 49 days so that sums of times cannot overflow.

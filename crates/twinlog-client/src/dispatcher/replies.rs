@@ -28,7 +28,7 @@ fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
     let recovery = match error.code() {
         // The group exists in the client's metadata, so a node that does not know it is out of date.
         ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::UnknownGroup => Recovery::FindLeader,
-        ErrorCode::DeadlineExceeded => Recovery::FindLeader,
+        ErrorCode::DeadlineExceeded | ErrorCode::ForwardingRefused => Recovery::FindLeader,
         ErrorCode::Overloaded => Recovery::ReduceLoad,
         ErrorCode::TooManyUnconfirmed if has_assigned_sequence => Recovery::ReduceLoad,
         ErrorCode::SequenceGap if has_assigned_sequence => Recovery::Resend,
@@ -88,15 +88,13 @@ impl Dispatcher {
         let is_newer = state.observe_header(header).is_gt();
         if node_id == state.target_node_id {
             state.record_progress();
-            self.links.entry(node_id).or_default().is_suspected = false;
-            self.restart_hedge_timer(group);
+            state.unreachable_leader_id.take_if(|_| header.leader_node_id == node_id);
+            self.links.entry(node_id).or_default().health.set_isolated(false);
+            self.reset_hedge_delay(group);
         }
         let state = &self.groups[group as usize];
         let leader_node_id = header.leader_node_id;
-        if (is_newer || state.uses_forwarding)
-            && leader_node_id != state.target_node_id
-            && self.check_reachable(leader_node_id)
-        {
+        if is_newer && leader_node_id != state.target_node_id && self.check_reachable(leader_node_id) {
             self.switch_target(group, leader_node_id);
         }
     }
@@ -128,7 +126,7 @@ impl Dispatcher {
             state.observe_header(header);
         }
         if attempt.round == state.round {
-            self.recover_group(group, recovery, error);
+            self.recover_group(group, recovery, assigned_sequence.is_some(), error);
         }
         if let Some(sequence) = assigned_sequence {
             self.mark_sequence_gap(group, sequence);
@@ -137,7 +135,7 @@ impl Dispatcher {
     }
 
     /// Reacts to the first failure of a round.
-    fn recover_group(&mut self, group: u32, recovery: Recovery, error: Error) {
+    fn recover_group(&mut self, group: u32, recovery: Recovery, has_sequence: bool, error: Error) {
         self.record_failure(group, describe_failure(&error));
         let state = &mut self.groups[group as usize];
         let (failure_count, target_node_id) = (state.failure_count, state.target_node_id);
@@ -153,7 +151,10 @@ impl Dispatcher {
                 }
             }
             Recovery::ReduceLoad | Recovery::Resend => {
-                state.window = Window::Congested((state.in_flight_count / 2).max(1));
+                // Otherwise the node's window limits the load.
+                if has_sequence || needs_backoff {
+                    state.window = Window::Congested((state.in_flight_count / 2).max(1));
+                }
                 needs_backoff |= recovery == Recovery::ReduceLoad;
                 // An isolated leader fills its queues and then refuses everything.
                 if failure_count >= PERSISTENT_FAILURE_COUNT {
@@ -167,16 +168,15 @@ impl Dispatcher {
         }
     }
 
-    /// Returns true if the group has a new target.
+    /// Returns true if the group has a new route.
     fn follow_leader_hint(&mut self, group: u32, leader_hint: Option<u32>) -> bool {
         let Some(leader_node_id) = leader_hint else { return self.switch_to_next_replica(group) };
-        let is_reachable = self.check_reachable(leader_node_id);
-        if is_reachable {
+        if self.check_reachable(leader_node_id) {
             self.switch_target(group, leader_node_id);
-        } else {
-            let state = &mut self.groups[group as usize];
-            state.uses_forwarding = self.allow_forwarding && state.failure_count >= PERSISTENT_FAILURE_COUNT;
+            return true;
         }
-        is_reachable
+        // A leader that is not in the metadata becomes reachable with the next refresh.
+        let can_forward = self.allow_forwarding && self.metadata.find_node(leader_node_id).is_some();
+        can_forward && self.groups[group as usize].unreachable_leader_id.replace(leader_node_id).is_none()
     }
 }

@@ -1,107 +1,124 @@
 //! The `Batch` stream to one node.
 
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
-use futures::stream;
-use prost::Message;
-use tonic::client::Grpc;
-use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::codegen::http::uri::PathAndQuery;
-use tonic::{Request, Status, Streaming};
-use twinlog_net::ServerIdentity;
-use twinlog_proto::limits::MAX_MESSAGE_BYTES;
-use twinlog_proto::v1::BatchReply;
+use bytes::Bytes;
+use h2::{Ping, PingPong, SendStream};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use twinlog_proto::v1::{BatchReply, CallReply};
 
 use super::Driver;
+use super::channel::{
+    Channel, HANDSHAKE_TIMEOUT, MessageReader, create_transport_error, frame_message, run_with_timeout,
+};
 use crate::Error;
 use crate::dispatcher::ConnectionRequest;
 
-/// Leaves room for the metadata of a large cluster.
-pub const MAX_RECEIVED_MESSAGE_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A connection is pinged after this much silence, and replaced if the ping times out.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A connection is replaced if nothing arrives for this long after a ping. Its calls have left it much earlier.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// What the tasks of an established connection share.
+pub struct Connection {
+    pub channel: Channel,
+    pub ping_requested: Notify,
+    node_id: u32,
+    connection_id: u64,
+    has_received_bytes: AtomicBool,
+}
 
 /// Connects, delivers replies until the stream fails, and reports the failure.
 pub async fn run_connection(driver: Arc<Driver>, request: ConnectionRequest) {
     if !request.delay.is_zero() {
         tokio::time::sleep(request.delay).await;
     }
-    let status = match tokio::time::timeout(CONNECT_TIMEOUT, open_stream(&driver, &request)).await {
-        Ok(Ok(replies)) => receive_replies(&driver, request.node_id, replies).await,
-        Ok(Err(status)) => status,
-        Err(_) => Status::unavailable(format!("no connection within {CONNECT_TIMEOUT:?}")),
-    };
-    let cause = format!("node {} at {}: {}", request.node_id, request.address, Error::from(status).message);
+    let Err(error) = serve_connection(&driver, &request).await;
+    let cause = format!("node {} at {}: {}", request.node_id, request.address, error.message);
     tracing::debug!(cause, "the connection has failed");
     driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_failure(request.node_id, &cause));
 }
 
-/// Returns when the node has sent its response headers. No call is sent before that, so the calls
-/// for a node that never answers remain not applied.
-async fn open_stream(driver: &Arc<Driver>, request: &ConnectionRequest) -> Result<Streaming<BatchReply>, Status> {
-    let network = &driver.config.network;
-    let channel = network
-        .create_channel_with_keepalive(&request.address, ServerIdentity::Node, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT)
-        .map_err(|error| Status::unavailable(error.to_string()))?;
-    let mut grpc = Grpc::new(channel).max_decoding_message_size(MAX_RECEIVED_MESSAGE_BYTES);
-    grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-    let (driver, node_id, connection_id) = (driver.clone(), request.node_id, request.connection_id);
-    // HTTP/2 polls this whenever it can send, and gets all calls that have accumulated meanwhile.
-    let batches = stream::poll_fn(move |context| {
-        driver.update_dispatcher(|dispatcher| dispatcher.poll_batch(node_id, connection_id, context.waker()))
-    });
-    let path = PathAndQuery::from_static("/twinlog.v1.Log/Batch");
-    Ok(grpc.streaming(Request::new(batches), path, BatchCodec).await?.into_inner())
+async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> Result<Infallible, Error> {
+    let &ConnectionRequest { node_id, connection_id, .. } = request;
+    let report_acceptance = || driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_accepted(node_id));
+    let (channel, mut transport) =
+        Channel::connect(&driver.config.network, &request.address, report_acceptance).await?;
+    let ping_pong = transport.ping_pong().expect("a new connection has its ping handle");
+    // An error of the transport also ends the stream, after the replies that have arrived.
+    let mut transport_task = JoinSet::new();
+    transport_task.spawn(transport);
+    // No call is sent before the response headers, so the calls for a node that never answers remain not applied.
+    let (requests, replies) =
+        run_with_timeout("response", HANDSHAKE_TIMEOUT, channel.start_call("Batch", None)).await?;
+    let (ping_requested, has_received_bytes) = Default::default();
+    let connection = Arc::new(Connection { channel, ping_requested, node_id, connection_id, has_received_bytes });
+    driver.lock_connections().insert(node_id, connection.clone());
+    driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_established(node_id));
+    let mut tasks = JoinSet::new();
+    tasks.spawn(connection.clone().send_batches(driver.clone(), requests));
+    tasks.spawn(connection.clone().receive_replies(driver.clone(), replies));
+    tasks.spawn(connection.send_pings(driver.clone(), ping_pong));
+    let error = loop {
+        match tasks.join_next().await.expect("the receiver ends only with an error") {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => break error,
+            Err(panic) => break create_transport_error(panic),
+        }
+    };
+    tasks.shutdown().await;
+    driver.lock_connections().remove(&node_id);
+    Err(error)
 }
 
-async fn receive_replies(driver: &Arc<Driver>, node_id: u32, mut replies: Streaming<BatchReply>) -> Status {
-    driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_established(node_id));
-    loop {
-        match replies.message().await {
-            Ok(Some(batch)) => driver.update_dispatcher(|dispatcher| dispatcher.handle_replies(node_id, batch.replies)),
-            Ok(None) => return Status::unavailable("the node has closed the stream"),
-            Err(status) => return status,
+impl Connection {
+    /// Ends when the stream does, and leaves it to the receiver to report the cause.
+    async fn send_batches(self: Arc<Self>, driver: Arc<Driver>, mut stream: SendStream<Bytes>) -> Result<(), Error> {
+        loop {
+            // A batch is built only when HTTP/2 can send, so it has all calls that have accumulated meanwhile.
+            stream.reserve_capacity(1);
+            while stream.capacity() == 0 {
+                let Some(Ok(_)) = poll_fn(|context| stream.poll_capacity(context)).await else { return Ok(()) };
+            }
+            let batch = poll_fn(|context| {
+                driver.update_dispatcher(|dispatcher| {
+                    dispatcher.poll_batch(self.node_id, self.connection_id, context.waker())
+                })
+            });
+            if batch.await.is_none_or(|batch| stream.send_data(frame_message(&batch), false).is_err()) {
+                return Ok(());
+            }
         }
     }
-}
 
-/// Sends `BatchRequest`s that are already encoded, so that a call kept for retries is never cloned.
-struct BatchCodec;
-
-impl Codec for BatchCodec {
-    type Encode = Bytes;
-    type Decode = BatchReply;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self
+    async fn receive_replies(self: Arc<Self>, driver: Arc<Driver>, mut reader: MessageReader) -> Result<(), Error> {
+        let deliver_replies = |replies: Vec<CallReply>| {
+            self.has_received_bytes.store(true, Ordering::Relaxed);
+            driver.update_dispatcher(|dispatcher| dispatcher.handle_replies(self.node_id, replies));
+        };
+        loop {
+            let batch: BatchReply = reader.receive_message(|| deliver_replies(Vec::new())).await?;
+            deliver_replies(batch.replies);
+        }
     }
 
-    fn decoder(&mut self) -> Self {
-        Self
-    }
-}
-
-impl Encoder for BatchCodec {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn encode(&mut self, batch: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        buffer.put_slice(&batch);
-        Ok(())
-    }
-}
-
-impl Decoder for BatchCodec {
-    type Item = BatchReply;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<BatchReply>, Status> {
-        BatchReply::decode(buffer).map(Some).map_err(|error| Status::internal(error.to_string()))
+    async fn send_pings(self: Arc<Self>, driver: Arc<Driver>, mut ping_pong: PingPong) -> Result<(), Error> {
+        loop {
+            self.ping_requested.notified().await;
+            self.has_received_bytes.store(false, Ordering::Relaxed);
+            let mut pong = pin!(ping_pong.ping(Ping::opaque()));
+            loop {
+                match tokio::time::timeout(SILENCE_TIMEOUT, &mut pong).await {
+                    Ok(Ok(_)) => break driver.update_dispatcher(|dispatcher| dispatcher.handle_pong(self.node_id)),
+                    Ok(Err(_closed)) => return Ok(()),
+                    Err(_) if self.has_received_bytes.swap(false, Ordering::Relaxed) => {}
+                    Err(_) => return Err(create_transport_error(format_args!("no answer within {SILENCE_TIMEOUT:?}"))),
+                }
+            }
+        }
     }
 }

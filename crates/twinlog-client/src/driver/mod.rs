@@ -1,15 +1,18 @@
-//! Runs the [`Dispatcher`] on Tokio: one task for timers, one for metadata, and one per connection.
+//! Runs the [`Dispatcher`] on Tokio: one task for timers, one for metadata, and a few per connection.
 
+mod channel;
 mod connection;
 mod metadata;
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
+use connection::Connection;
 pub use metadata::fetch_metadata;
 
 use crate::dispatcher::{Dispatcher, Submission};
@@ -22,6 +25,8 @@ pub struct Driver {
     pub capacity: Semaphore,
     /// Callers and connection tasks lock this directly, so a call needs no hand-off to a central task.
     dispatcher: Mutex<Dispatcher>,
+    /// The established connections, by node ID.
+    connections: Mutex<HashMap<u32, Arc<Connection>>>,
     /// The origin of the dispatcher's clock.
     start_time: Instant,
     runtime: Handle,
@@ -37,6 +42,7 @@ impl Driver {
             capacity: Semaphore::new(config.max_pending_bytes as usize),
             dispatcher: Mutex::new(Dispatcher::new(metadata, &config, rand::random())),
             config,
+            connections: Mutex::default(),
             start_time: Instant::now(),
             runtime: Handle::current(),
             timer_changed: Notify::new(),
@@ -51,7 +57,7 @@ impl Driver {
     /// Submits a call. The permits return to `capacity` when it completes.
     pub fn submit(self: &Arc<Self>, submission: Submission, permit: SemaphorePermit<'_>) {
         permit.forget();
-        self.update_dispatcher(|dispatcher| dispatcher.submit_after_format_check(submission));
+        self.update_dispatcher(|dispatcher| dispatcher.submit(submission));
     }
 
     /// Ends the tasks and fails the pending calls.
@@ -70,6 +76,11 @@ impl Driver {
         for request in effects.connections {
             self.spawn_task(connection::run_connection(self.clone(), request));
         }
+        for node_id in effects.pinged_node_ids {
+            if let Some(connection) = self.lock_connections().get(&node_id) {
+                connection.ping_requested.notify_one();
+            }
+        }
         if effects.has_earlier_timer {
             self.timer_changed.notify_one();
         }
@@ -81,6 +92,10 @@ impl Driver {
             callback(call_result);
         }
         result
+    }
+
+    fn lock_connections(&self) -> MutexGuard<'_, HashMap<u32, Arc<Connection>>> {
+        self.connections.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

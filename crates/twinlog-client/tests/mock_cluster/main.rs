@@ -140,3 +140,25 @@ async fn dropping_the_client_fails_its_pending_calls() {
     drop(client);
     assert!(AppendReply::try_from(receiver.try_recv().unwrap()).unwrap_err().is_not_applied());
 }
+
+#[tokio::test]
+async fn metadata_refresh_opens_no_connection() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.connect_client(ClientConfig { hedge_delay: LONG_TIMEOUT, ..create_config() }).await;
+    cluster.add_node().await;
+    cluster.lock_state().leader_node_id = 2;
+    append_numbers(&client, 0..1).await;
+    assert_eq!(client.get_metadata().nodes.len(), 3);
+    assert_eq!(cluster.lock_state().connection_count, 3, "one for `connect`, and one each for the nodes 0 and 2");
+}
+
+#[tokio::test]
+async fn messages_above_the_http2_windows_pass_in_both_directions() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    let record = NewRecord::put("", vec![7; limits::MAX_VALUE_BYTES]);
+    let append = AppendRequest { records: vec![record.clone()], ..create_append(0) };
+    try_join_all((0..6).map(|_| client.append(append.clone()))).await.unwrap();
+    let records = client.read(ReadRequest::default()).await.unwrap().records;
+    assert!(records.len() == 6 && records.iter().all(|found| found.value == record.value));
+}

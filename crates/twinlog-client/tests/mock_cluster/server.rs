@@ -25,6 +25,7 @@ pub struct MockState {
     pub discards_records: bool,
     pub records: Vec<Record>,
     pub batch_count: usize,
+    pub connection_count: usize,
     offsets: HashMap<(String, u64), u64>,
 }
 
@@ -145,7 +146,9 @@ impl MockCluster {
         let client_address = listener.local_addr().unwrap().to_string();
         let node_id = self.servers.len() as u32;
         let service = LogServer::new(MockNode { node_id, state: self.state.clone() });
+        let state = self.state.clone();
         let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+        let incoming = incoming.inspect(move |_| state.lock().unwrap().connection_count += 1);
         self.servers.spawn(Server::builder().serve_with_incoming(service, incoming));
         let metadata = &mut self.lock_state().metadata;
         metadata.nodes.push(NodeDescriptor { node_id, client_address, ..Default::default() });

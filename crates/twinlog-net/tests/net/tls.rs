@@ -1,7 +1,8 @@
 use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
 
 use crate::{connect_to_listener, create_listener};
@@ -117,4 +118,38 @@ fn authority_protects_its_files_and_role_names() {
     }
     assert!(authority.issue_certificate("app", Role::Client, &[], 0).is_err());
     assert_eq!(fs::read(&key_path).unwrap(), expected_key);
+}
+
+/// Returns the address of a server with its own session cache. It sends 1 to a resumed session, and 0 to a new one.
+async fn start_resumption_server(options: &TlsOptions) -> String {
+    let certificate = CertificateDer::from_pem_file(options.cert.as_ref().unwrap()).unwrap();
+    let key = PrivateKeyDer::from_pem_file(options.key.as_ref().unwrap()).unwrap();
+    #[allow(deprecated, reason = "the product uses ring as well")]
+    let builder = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(builder.with_single_cert(vec![certificate], key).unwrap()));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+            let is_resumed = stream.get_ref().1.handshake_kind() == Some(rustls::HandshakeKind::Resumed);
+            stream.write_u8(is_resumed.into()).await.unwrap();
+            stream.flush().await.unwrap();
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn sessions_are_resumed_with_each_of_many_servers_of_one_name() {
+    let authority = TestAuthority::new();
+    let (client, options) = (authority.create_network(Role::Client), authority.issue_options(Role::Node));
+    let addresses = futures::future::join_all((0..20).map(|_| start_resumption_server(&options))).await;
+    for expected_byte in [0, 1, 1] {
+        for address in &addresses {
+            let mut connection = client.connect(address, ServerIdentity::Node).await.unwrap();
+            assert_eq!(connection.read_u8().await.unwrap(), expected_byte);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Drives the dispatcher on virtual time, with the test in the role of the nodes.
 
-mod format_gate;
+mod health;
 mod overload;
 mod random_faults;
 mod retries;
@@ -77,6 +77,9 @@ struct TestClient {
     results: Arc<Mutex<Vec<Option<CallResult>>>>,
     /// The nodes that refuse connections.
     stopped_nodes: BTreeSet<u32>,
+    /// The nodes that answer no ping and no connection attempt.
+    silent_nodes: BTreeSet<u32>,
+    ping_count: usize,
     /// The connection ID of each connected node.
     connections: BTreeMap<u32, u64>,
     /// The connection ID and start time of each requested connection.
@@ -95,6 +98,8 @@ impl TestClient {
             now_ms: 0,
             results: Arc::default(),
             stopped_nodes: BTreeSet::new(),
+            silent_nodes: BTreeSet::new(),
+            ping_count: 0,
             connections: BTreeMap::new(),
             delayed_connections: BTreeMap::new(),
             needs_metadata: false,
@@ -106,11 +111,19 @@ impl TestClient {
             let effects = self.dispatcher.take_effects();
             self.needs_metadata |= effects.needs_metadata;
             effects.completions.into_iter().for_each(|(callback, result)| callback(result));
+            for node_id in effects.pinged_node_ids {
+                self.ping_count += 1;
+                if self.connections.contains_key(&node_id) && !self.silent_nodes.contains(&node_id) {
+                    self.dispatcher.handle_pong(node_id);
+                }
+            }
             for request in effects.connections {
                 let start_ms = self.now_ms + request.delay.as_millis() as u64;
                 assert!(self.delayed_connections.insert(request.node_id, (request.connection_id, start_ms)).is_none());
             }
-            let mut due = self.delayed_connections.extract_if(.., |_, (_, start_ms)| *start_ms <= self.now_ms);
+            let mut due = self.delayed_connections.extract_if(.., |node_id, (_, start_ms)| {
+                *start_ms <= self.now_ms && !self.silent_nodes.contains(node_id)
+            });
             let Some((node_id, (connection_id, _))) = due.next() else { return };
             if self.stopped_nodes.contains(&node_id) {
                 self.dispatcher.handle_connection_failure(node_id, "connection refused");
@@ -132,13 +145,7 @@ impl TestClient {
         results.lock().unwrap().push(None);
         let callback = Box::new(move |result| results.lock().unwrap()[index] = Some(result));
         let timeout = Duration::from_millis(timeout_ms);
-        self.dispatcher.submit_after_format_check(Submission {
-            node_id,
-            request,
-            timeout,
-            reserved_bytes: 1,
-            callback,
-        });
+        self.dispatcher.submit(Submission { node_id, request, timeout, reserved_bytes: 1, callback });
         self.perform_effects();
         index
     }

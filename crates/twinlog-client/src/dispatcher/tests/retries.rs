@@ -209,3 +209,14 @@ fn largest_appends_are_split_into_messages_within_the_limit() {
     }
     assert_eq!(client.receive_calls(NODE_A).len(), 3);
 }
+
+#[test]
+fn payment_is_not_sent_to_a_cluster_at_format_version_1() {
+    let mut client = TestClient::new();
+    client
+        .dispatcher
+        .update_metadata(Arc::new(ClusterMetadata { format_version: 1, ..(*create_metadata(2, 2)).clone() }));
+    let index = client.submit(create_append(0).with_idempotency_key("payment"));
+    client.assert_error(index, ErrorCode::UpgradeNotFinalized, Outcome::NotApplied);
+    assert!(client.needs_metadata && client.receive_calls(NODE_A).is_empty());
+}

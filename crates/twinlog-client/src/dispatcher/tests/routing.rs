@@ -170,9 +170,6 @@ fn other_replica_forwards_while_only_this_client_cannot_reach_the_leader() {
     client.stopped_nodes.clear();
     client.advance_time(200);
     client.submit_appends(1);
-    let call = client.receive_one_call(NODE_B);
-    client.send_reply(NODE_B, &call, create_success(NODE_A, 1));
-    client.submit_appends(1);
     assert!(get_append(&client.receive_one_call(NODE_A)).no_forward);
 }
 

@@ -1,0 +1,105 @@
+//! Whether a node can be reached.
+//!
+//! A node is pinged only while it leaves calls unanswered, so an idle connection carries no traffic.
+
+/// A node is silent if it answers no ping within this time plus two of its shortest round trips.
+const PING_TIMEOUT_MS: u64 = 75;
+/// The slowest link on which a ping behind a large batch does not time out.
+const MIN_BYTES_PER_MS: u64 = 1000;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Healthy,
+    /// The node has held the calls of a group that it no longer leads, and has decided no call since.
+    Isolated,
+    /// A ping has timed out. The node gets calls only if no other replica can.
+    Silent,
+    /// The last connection has failed with this cause.
+    Failed(String),
+}
+
+#[derive(Default)]
+pub struct Health {
+    state: State,
+    /// The start and the deadline of the ping, while nothing has arrived since its start.
+    ping_times_ms: Option<(u64, u64)>,
+    min_round_trip_ms: Option<u64>,
+    /// A sent batch may be in transit until this time.
+    transfer_end_ms: u64,
+}
+
+impl Health {
+    pub fn is_reachable(&self) -> bool {
+        matches!(self.state, State::Healthy | State::Isolated)
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.state == State::Isolated
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.state == State::Silent
+    }
+
+    pub fn get_failure(&self) -> Option<&str> {
+        match &self.state {
+            State::Failed(cause) => Some(cause),
+            _ => None,
+        }
+    }
+
+    pub fn set_isolated(&mut self, is_isolated: bool) {
+        if self.is_reachable() {
+            self.state = if is_isolated { State::Isolated } else { State::Healthy };
+        }
+    }
+
+    pub fn record_sent_batch(&mut self, now_ms: u64, byte_count: usize) {
+        self.transfer_end_ms = self.transfer_end_ms.max(now_ms + byte_count as u64 / MIN_BYTES_PER_MS);
+    }
+
+    /// Returns the deadline of a new ping, or `None` if the node needs none.
+    pub fn start_ping(&mut self, now_ms: u64) -> Option<u64> {
+        if self.ping_times_ms.is_some() || !self.is_reachable() {
+            return None;
+        }
+        let deadline_ms = now_ms.max(self.transfer_end_ms) + PING_TIMEOUT_MS + 2 * self.min_round_trip_ms.unwrap_or(0);
+        self.ping_times_ms = Some((now_ms, deadline_ms));
+        Some(deadline_ms)
+    }
+
+    /// Returns true if the node has become silent.
+    pub fn check_ping_deadline(&mut self, now_ms: u64) -> bool {
+        let is_overdue =
+            self.is_reachable() && self.ping_times_ms.is_some_and(|(_, deadline_ms)| deadline_ms <= now_ms);
+        if is_overdue {
+            self.state = State::Silent;
+        }
+        is_overdue
+    }
+
+    pub fn record_pong(&mut self, now_ms: u64) {
+        if let Some((start_ms, _)) = self.ping_times_ms {
+            self.record_round_trip(now_ms - start_ms);
+        }
+        self.record_contact();
+    }
+
+    /// `round_trip_ms` may be an upper bound.
+    pub fn record_round_trip(&mut self, round_trip_ms: u64) {
+        self.min_round_trip_ms = Some(round_trip_ms.min(self.min_round_trip_ms.unwrap_or(u64::MAX)));
+    }
+
+    /// Records that bytes from the node have arrived.
+    pub fn record_contact(&mut self) {
+        self.ping_times_ms = None;
+        if !self.is_reachable() {
+            self.state = State::Healthy;
+        }
+    }
+
+    pub fn record_failure(&mut self, cause: &str) {
+        (self.state, self.ping_times_ms) = (State::Failed(cause.to_owned()), None);
+    }
+}

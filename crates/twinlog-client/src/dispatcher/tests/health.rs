@@ -1,0 +1,115 @@
+//! Silent nodes, and connection attempts.
+
+use super::*;
+
+/// Lets `NODE_B` answer as the follower of `NODE_A` until the call `index` has a result, and returns how long that took.
+fn serve_as_follower(client: &mut TestClient, index: usize) -> u64 {
+    let start_ms = client.now_ms;
+    while client.get_result(index).is_none() {
+        for call in client.receive_calls(NODE_B) {
+            let is_forwarded = !call.request.as_ref().unwrap().get_no_forward();
+            let result = if is_forwarded { create_success(NODE_A, 1) } else { create_redirect(NODE_A) };
+            client.send_reply(NODE_B, &call, result);
+        }
+        client.advance_time(1);
+    }
+    assert_eq!(client.get_result(index), Some(create_success(NODE_A, 1)));
+    client.now_ms - start_ms
+}
+
+#[test]
+fn cut_between_client_and_leader_is_bypassed_until_the_leader_answers() {
+    let mut client = TestClient::new();
+    let index = client.submit(create_append(0));
+    client.receive_one_call(NODE_A);
+    client.silent_nodes.insert(NODE_A);
+    assert!(serve_as_follower(&mut client, index) <= 160);
+    let index = client.submit(create_append(1));
+    assert_eq!(serve_as_follower(&mut client, index), 2, "another group needs no timeout");
+
+    client.dispatcher.handle_pong(NODE_A);
+    client.submit_appends(1);
+    assert!(get_append(&client.receive_one_call(NODE_A)).no_forward);
+}
+
+#[test]
+fn cut_before_the_first_connection_is_bypassed() {
+    let mut client = TestClient::new();
+    client.silent_nodes.insert(NODE_A);
+    let index = client.submit(GetRequest::new(["key"]));
+    assert!(serve_as_follower(&mut client, index) <= 160);
+}
+
+#[test]
+fn waiting_read_bypasses_a_cut_after_its_wait() {
+    let mut client = TestClient::new();
+    let index = client.submit(ReadRequest { wait_ms: 1000, ..Default::default() });
+    client.receive_one_call(NODE_A);
+    client.silent_nodes.insert(NODE_A);
+    assert!(serve_as_follower(&mut client, index) <= 1400);
+}
+
+#[test]
+fn append_is_sent_once_to_each_replica_while_both_are_silent() {
+    let mut client = TestClient::new();
+    client.submit_with(Some(NODE_B), GetRequest::new(["key"]).into(), TIMEOUT_MS);
+    client.submit_appends(1);
+    client.silent_nodes.extend([NODE_A, NODE_B]);
+    let mut append_counts = [0; 2];
+    for _ in 0..2000 {
+        for node_id in [NODE_A, NODE_B] {
+            let calls = client.receive_calls(node_id);
+            append_counts[node_id as usize] +=
+                calls.iter().filter(|call| call.request.as_ref().unwrap().is_write()).count();
+        }
+        client.advance_time(1);
+    }
+    assert_eq!((append_counts, client.ping_count), ([1, 1], 2));
+}
+
+#[test]
+fn large_append_on_a_slow_link_is_not_sent_again() {
+    let mut client = TestClient::new();
+    client.submit(AppendRequest { records: vec![NewRecord::put("", vec![0; 1_000_000])], ..create_append(0) });
+    client.receive_one_call(NODE_A);
+    client.silent_nodes.insert(NODE_A);
+    client.advance_time(1000);
+    assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::Read(_))));
+    client.advance_time(100);
+    assert_eq!(get_append(&client.receive_one_call(NODE_B)).sequence, 1);
+}
+
+#[test]
+fn healthy_cluster_of_600_nodes_gets_one_connection_each_and_no_ping() {
+    let mut client = TestClient::new();
+    let place_group =
+        |node_id| GroupPlacement { primary_node_id: node_id, secondary_node_id: node_id ^ 1, ..Default::default() };
+    let mut metadata = (*create_metadata(2, 600)).clone();
+    metadata.groups.extend((0..600).map(place_group));
+    client.dispatcher.update_metadata(Arc::new(metadata));
+    for node_id in (0..600).chain(0..600) {
+        client.submit(create_append(2 + node_id));
+        let call = client.receive_one_call(node_id);
+        client.advance_time(20);
+        client.send_reply(node_id, &call, create_success(node_id, 1));
+    }
+    assert_eq!(client.connections, (0..600).map(|node_id| (node_id, 0)).collect());
+    assert_eq!((client.ping_count, client.needs_metadata), (0, false));
+}
+
+#[test]
+fn failed_handshakes_are_repeated_after_random_delays_of_up_to_a_second() {
+    let mut client = TestClient::new();
+    client.silent_nodes.insert(NODE_A);
+    let mut fail_handshake = |_| {
+        client.submit_with(Some(NODE_A), GetRequest::new(["key"]).into(), TIMEOUT_MS);
+        let delay_ms = client.delayed_connections.remove(&NODE_A).unwrap().1 - client.now_ms;
+        client.advance_time(delay_ms);
+        client.dispatcher.handle_connection_accepted(NODE_A);
+        client.dispatcher.handle_connection_failure(NODE_A, "connection reset");
+        delay_ms
+    };
+    let delays_ms: Vec<u64> = (0..21).map(&mut fail_handshake).collect();
+    let last_delays_ms: BTreeSet<_> = delays_ms[11..].iter().copied().collect();
+    assert!(last_delays_ms.len() > 5 && last_delays_ms.iter().all(|ms| (512..=1024).contains(ms)), "{delays_ms:?}");
+}
