@@ -59,12 +59,16 @@ impl Network {
         }))
     }
 
+    /// Returns the value of the `user-agent` header, by which a node recognizes forwarded calls.
+    pub fn get_user_agent(&self) -> String {
+        let product = self.product.as_deref().unwrap_or_default();
+        format!("{USER_AGENT_PRODUCT}{} {product}", env!("CARGO_PKG_VERSION")).trim_end().to_owned()
+    }
+
     fn create_endpoint(&self, address: &str) -> Result<Endpoint, NetError> {
         parse_address(address)?;
-        let product = self.product.as_deref().unwrap_or_default();
-        let user_agent = format!("{USER_AGENT_PRODUCT}{} {product}", env!("CARGO_PKG_VERSION"));
         Ok(Endpoint::from_shared(format!("http://{address}"))
-            .and_then(|endpoint| endpoint.user_agent(user_agent.trim_end()))
+            .and_then(|endpoint| endpoint.user_agent(self.get_user_agent()))
             .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
             .connect_timeout(CONNECT_TIMEOUT)
             .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
