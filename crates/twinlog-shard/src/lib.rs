@@ -22,7 +22,7 @@ mod peers;
 mod prefetch;
 mod reconcile;
 mod replication;
-mod retention_policy;
+mod retention;
 mod shard;
 mod shutdown;
 mod stages;

@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
 
@@ -66,9 +65,8 @@ impl Group {
         } else if before_offset <= state.get_start_offset() {
             self.queue_reply(context, caller, reply, ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         } else {
-            self.record_trim_event(context, "a call of Trim", before_offset);
-            let command = context.calls.encoder.encode_trim(before_offset);
-            self.log_command(context, caller, command, reply, 1);
+            let index = self.log_trim(context, before_offset, "a call of Trim");
+            self.reply_after_commit(context, caller, index, reply, 1);
         }
     }
 
@@ -76,7 +74,10 @@ impl Group {
     fn continue_append(&mut self, context: &mut ShardContext, mut append: WaitingAppend) {
         let (caller, min_copies) = (append.call.caller, append.call.request.min_copies);
         match self.decide_append(context, &append.call.request, &mut append.reads) {
-            Ok((command, reply)) => self.log_command(context, caller, command, reply, min_copies),
+            Ok((command, reply)) => {
+                let index = self.append_command(context, command);
+                self.reply_after_commit(context, caller, index, reply, min_copies);
+            }
             Err(EarlyExit::Answer(reply, index)) => {
                 self.queue_reply(context, caller, reply, ReplyBasis::ExistingEntries(index), min_copies);
             }
@@ -95,15 +96,15 @@ impl Group {
         }
     }
 
-    fn log_command(
+    fn reply_after_commit(
         &mut self,
         context: &mut ShardContext,
         caller: super::Caller,
-        command: Bytes,
+        index: Option<LogIndex>,
         reply: Reply,
         min_copies: u32,
     ) {
-        match self.append_command(context, command) {
+        match index {
             Some(index) => self.queue_reply(context, caller, reply, ReplyBasis::NewEntry(index), min_copies),
             None => {
                 context.refuse_call(caller, self.create_leader_error(context, ErrorCode::NotLeader, "no longer leads"))

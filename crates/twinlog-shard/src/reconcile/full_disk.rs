@@ -105,14 +105,4 @@ impl Group {
             self.full_peer_fence.retry_at = context.now.monotonic + context.config.leader_return_delay;
         }
     }
-
-    /// Logs a trim that this replica has acted on without having it in its log. A forced recovery has lost that entry.
-    pub fn log_lost_trim(&mut self, context: &mut ShardContext) {
-        let compacted_offset = context.get_log(self.id).get_compacted_offset();
-        if self.tail.as_ref().is_some_and(|tail| tail.state.get_start_offset() < compacted_offset) {
-            self.record_trim_event(context, "a trim before a forced recovery", compacted_offset);
-            let command = context.calls.encoder.encode_trim(compacted_offset);
-            self.append_command(context, command);
-        }
-    }
 }

@@ -1,7 +1,7 @@
 //! Measures the time since a group's last time mark, which only a running process can do.
 
-use twinlog_consensus::{Generation, LogIndex, Term};
-use twinlog_state_machine::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};
+use twinlog_consensus::Term;
+use twinlog_state_machine::TimeMark;
 
 /// A moment at which a mark already existed.
 #[derive(Clone, Copy)]
@@ -16,10 +16,6 @@ struct Observation {
 #[derive(Default)]
 pub(crate) struct GroupClock {
     observation: Option<Observation>,
-    /// Format version 1 cannot log marks, so each replica keeps its own, on the scale of its uptime.
-    local_marks: TimeMarks,
-    local_generation: Generation,
-    local_mark_uptime_ms: u64,
 }
 
 impl GroupClock {
@@ -47,27 +43,5 @@ impl GroupClock {
             }
             observation => *observation = Some(Observation { mark, uptime_ms, own_term: None }),
         }
-    }
-
-    /// Records, in format version 1, that the entries up to `applied_index` exist now.
-    pub fn add_local_mark(&mut self, generation: Generation, applied_index: LogIndex, uptime_ms: u64) {
-        if generation != self.local_generation {
-            *self = Self { local_generation: generation, ..Self::default() };
-        }
-        if self.local_marks.get_last().is_none_or(|last| last.index < applied_index) {
-            let elapsed_ms = uptime_ms - self.local_mark_uptime_ms;
-            let command = TimeMarkCommand { timestamp_ms: 0, elapsed_ms, confirmed_unix_ms: None };
-            self.local_marks.apply_command(applied_index, command);
-            self.local_mark_uptime_ms = uptime_ms;
-        }
-    }
-
-    /// Returns the entries of `generation` that this process has known for `age_ms`.
-    pub fn get_local_age_limit(&self, generation: Generation, age_ms: u64, uptime_ms: u64) -> AgeLimit {
-        if generation != self.local_generation {
-            return AgeLimit::default();
-        }
-        let index = self.local_marks.get_age_limit(age_ms, uptime_ms - self.local_mark_uptime_ms, None).index;
-        AgeLimit { index, timestamp_ms: 0 }
     }
 }

@@ -8,7 +8,6 @@ mod node_clock;
 
 use std::time::Duration;
 
-use twinlog_proto::format::FormatVersion;
 use twinlog_state_machine::{AgeLimit, AppliedState, TimeMark, TimeMarkCommand};
 use twinlog_storage::{RecoveredReplica, Storage};
 
@@ -34,9 +33,6 @@ impl Group {
     /// Returns the Unix time in ms with which the leader stamps its next entry. It may first log an entry that has no
     /// records.
     pub(crate) fn prepare_timestamp_ms(&mut self, context: &mut ShardContext) -> u64 {
-        if context.get_format_version() < FormatVersion::V2 {
-            return context.now.unix_ms;
-        }
         if context.clock.get_confirmed_unix_ms(context.now).is_none()
             && self.get_last_time_mark(context).is_none_or(|mark| mark.is_confirmed())
         {
@@ -48,10 +44,6 @@ impl Group {
     /// Returns which entries are certainly older than `age`. Whatever deletes by age must use it instead of a clock.
     pub(crate) fn get_age_limit(&self, context: &ShardContext, age: Duration) -> AgeLimit {
         let age_ms = u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
-        if context.get_format_version() < FormatVersion::V2 {
-            let uptime_ms = context.clock.get_uptime_ms(context.now);
-            return self.clock.get_local_age_limit(self.replica.get_generation(), age_ms.saturating_add(1), uptime_ms);
-        }
         self.get_newest_state(context).get_time_marks().get_age_limit(
             age_ms.saturating_add(context.clock.get_age_error_ms()),
             self.get_time_since_mark_ms(context),
@@ -62,18 +54,13 @@ impl Group {
     /// Notes what this replica has committed by now. Each maintenance of each replica calls it.
     pub(crate) fn observe_time(&mut self, context: &ShardContext) {
         let (log, uptime_ms) = (context.get_log(self.id), context.clock.get_uptime_ms(context.now));
-        if context.get_format_version() < FormatVersion::V2 {
-            self.clock.add_local_mark(self.replica.get_generation(), log.get_applied_index(), uptime_ms);
-        } else if let Some(mark) = log.get_state().get_time_marks().get_last() {
+        if let Some(mark) = log.get_state().get_time_marks().get_last() {
             self.clock.observe_committed_mark(mark, self.replica.get_epoch().term, uptime_ms);
         }
     }
 
     /// Makes a leader log a mark if the last one is old, or if the time is confirmed again.
     pub(crate) fn log_due_time_mark(&mut self, context: &mut ShardContext) {
-        if context.get_format_version() < FormatVersion::V2 {
-            return;
-        }
         let (last_mark, confirmed_unix_ms) =
             (self.get_last_time_mark(context), context.clock.get_confirmed_unix_ms(context.now));
         let interval_ms = match (last_mark, confirmed_unix_ms) {
