@@ -81,7 +81,8 @@ pub struct FollowerProgress {
     pub is_commit_index_due: bool,
 }
 
-/// Why a replica cannot lead or serve, and what ends that.
+/// Why a replica cannot lead or serve. One replica cannot tell a lost peer from a cut link, so no ordinary wait advises
+/// a forced recovery. The cluster status does that, from the reports of all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum BlockedReason {
     #[error("{0}")]
@@ -94,14 +95,11 @@ pub enum BlockedReason {
     RecoveryInProgress,
     #[error("the replica is unverified and waits for the witness to return its register")]
     RegisterNotRead,
-    #[error("the replica's log is incomplete, so it waits for a leader; if none can return, run a forced recovery")]
+    #[error("the replica's log is incomplete, so it waits for a leader to send the rest")]
     RolledBack,
-    #[error("the replica is unverified after a reboot and waits for its peer; if that is lost, run a forced recovery")]
+    #[error("the replica is new or has rebooted, so it can be elected only with its peer's vote")]
     Unverified,
-    #[error(
-        "the peer may have committed alone in epoch {last_epoch}, so the replica waits for it; if it is lost, run a \
-         forced recovery"
-    )]
+    #[error("the peer may have committed alone in epoch {last_epoch}, so the replica waits for it")]
     Fenced { last_epoch: Epoch },
     #[error("the replica waits for its peer or for the witness")]
     NoQuorum,
@@ -110,13 +108,13 @@ pub enum BlockedReason {
 /// A register that a replica must not act on (R13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum RegisterError {
-    #[error("the store has no register for the group; rebuild the store")]
+    #[error("the store has no register for the group; if its data is lost, rebuild the store")]
     Missing,
-    #[error("the register has store ID {actual}, expected {expected}; rebuild the store")]
+    #[error("the register has store ID {actual}, expected {expected}, until the rebuild of the store completes")]
     StoreMismatch { expected: StoreId, actual: StoreId },
     #[error(
         "the register (generation {}, term {}, epoch {}) is older than one already seen (generation {}, term {}, \
-         epoch {}); rebuild the store",
+         epoch {}); if it was restored from a backup, rebuild the store",
         actual.generation, actual.term, actual.last_epoch, newest.generation, newest.term, newest.last_epoch
     )]
     RolledBack { newest: RegisterRank, actual: RegisterRank },

@@ -84,3 +84,18 @@ async fn requested_trim_is_logged_with_its_offsets() {
     let is_logged = async || (0..2).any(|node_id| !find_lines(&cluster, node_id, &fields).is_empty());
     wait_until("the trim to be logged", CONDITION_TIMEOUT, is_logged).await.unwrap();
 }
+
+#[tokio::test]
+async fn ordinary_events_log_no_advice_to_recover_and_no_reboot() {
+    let cluster = TestCluster::start(4, 8).await;
+    let cut = cluster.inject("cut --from rack-a --to rack-b").await;
+    let find_all_lines = |text| (0..4).flat_map(|node_id| find_lines(&cluster, node_id, &[text])).collect::<Vec<_>>();
+    let is_fenced = async || !find_all_lines("the peer has fenced this replica").is_empty();
+    wait_until("a replica to be fenced", CONDITION_TIMEOUT, is_fenced).await.unwrap();
+    cluster.undo_fault(cut).await.unwrap();
+    cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    assert!(cluster.run_command(&["cluster", "drain-node", "2"]).status.success());
+    for text in ["forced recovery", "after a reboot", "rebuild"] {
+        assert_eq!(find_all_lines(text), Vec::<String>::new());
+    }
+}

@@ -47,14 +47,14 @@ impl Default for ObservedStatus {
 }
 
 impl ObservedStatus {
-    fn new(status: &Status) -> Self {
+    fn new(status: &Status, has_entries: bool) -> Self {
         Self {
             role: status.role,
             commit_mode: status.commit_mode,
             is_paired: status.group_state == GroupState::Paired,
             is_transferring_leadership: status.is_transferring_leadership,
             has_invalid_register: status.register_error.is_some(),
-            blocked_cause: status.blocked_reason.and_then(describe_blocked_reason),
+            blocked_cause: describe_blocked_reason(status, has_entries),
         }
     }
 
@@ -107,7 +107,7 @@ impl StatusObserver {
             events.push((EventKind::Paired, "the peer is verified, and the register names both replicas"));
         }
         if current.has_invalid_register && !previous.has_invalid_register {
-            events.push((EventKind::RegisterInvalid, "the store is lost or was rolled back"));
+            events.push((EventKind::RegisterInvalid, "the register is missing, outdated or of another store"));
         }
         if let Some(cause) = current.blocked_cause
             && current.blocked_cause != previous.blocked_cause
@@ -118,9 +118,11 @@ impl StatusObserver {
     }
 }
 
-/// Returns the cause, without its values. The ordinary waits of a start or an election have none.
-fn describe_blocked_reason(reason: BlockedReason) -> Option<&'static str> {
-    match reason {
+/// Returns the cause, without its values. The ordinary waits of a start, an election, a new group or a new copy have none.
+fn describe_blocked_reason(status: &Status, has_entries: bool) -> Option<&'static str> {
+    match status.blocked_reason? {
+        BlockedReason::Unverified if !has_entries => None,
+        BlockedReason::RolledBack if status.role == Role::Learner => None,
         BlockedReason::Stopped(StopReason::Retired) => Some("an operator retired the replica"),
         BlockedReason::Stopped(StopReason::Superseded { .. }) => Some("a forced recovery excluded the replica"),
         BlockedReason::Stopped(StopReason::CommittedEntryConflict { .. }) => {
@@ -139,7 +141,7 @@ impl Group {
     /// Records the events since the last call.
     pub fn record_status_events(&mut self, context: &mut ShardContext) {
         let status = self.replica.get_status();
-        let current = ObservedStatus::new(&status);
+        let current = ObservedStatus::new(&status, self.replica.get_log().get_last_index().0 > 0);
         if self.status_observer.previous == current {
             return;
         }

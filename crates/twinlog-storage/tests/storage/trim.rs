@@ -138,3 +138,18 @@ fn retention_never_drops_more_than_its_limits_allow() {
     let by_size = view.get_retention_offset(RetentionLimits { min_timestamp_ms: None, max_bytes: Some(300 * 130) });
     assert!((620..=730).contains(&by_size.unwrap()), "{by_size:?}");
 }
+
+#[test]
+fn time_mark_caps_a_future_timestamp_of_format_version_1_in_its_segment() {
+    let mut node = TestNode::open(&SimulatedFileSystem::default());
+    let mut log = node.create_group(GROUP);
+    let mut encoder = twinlog_state_machine::CommandEncoder::default();
+    let future_header = crate::model::create_header(1 << 50, None);
+    let append = log.push_command(encoder.encode_append(future_header, 0, [Default::default()].into_iter()));
+    let mark = twinlog_state_machine::TimeMarkCommand { timestamp_ms: 1, elapsed_ms: 0, confirmed_unix_ms: Some(1) };
+    let mark = log.push_command(encoder.encode_time_mark(mark));
+    node.storage.append_entries(GROUP, &[append, mark]).unwrap();
+    node.put_keys(GROUP, &mut log, 0..1000);
+    let limits = RetentionLimits { min_timestamp_ms: Some(500), max_bytes: None };
+    assert!(node.storage.get_log(GROUP).unwrap().get_retention_offset(limits) > Some(400));
+}
