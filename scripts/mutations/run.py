@@ -66,6 +66,8 @@ class Mutation:
             return ["processes"]
         if self.file.startswith("twinlog-storage/"):
             return ["storage", "simulation"]
+        if self.file.startswith("twinlog-consensus/src/node_record/"):
+            return ["exhaustive", "simulation"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]
 
 

@@ -9,7 +9,7 @@ use twinlog_consensus::{
     CounterCallId, CounterWriter, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordContext,
     RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
 };
-use twinlog_storage::{DiskStatus, FormatVersion, WriteSequence};
+use twinlog_storage::{DiskStatus, WriteSequence};
 use twinlog_witness::{BatchResult, ProbeId, RecordSchedule};
 
 use crate::context::ShardContext;
@@ -149,6 +149,12 @@ impl Shard {
                 RecordOutput::Call { call_id, request } => {
                     self.context.outputs.push(Output::RecordCall { call_id, request })
                 }
+                RecordOutput::ReportOutdatedReading { stored_counter, expected_counter } => tracing::warn!(
+                    stored_counter,
+                    expected_counter,
+                    "ignoring an outdated reply of the witness store; unless the store is now reported as lost, a proxy \
+                     or cache has answered in its place"
+                ),
                 RecordOutput::InvalidateDisk(verdict) => self.invalidate_disk(verdict),
             }
         }
@@ -198,7 +204,6 @@ fn create_config(context: &ShardContext, schedule: RecordSchedule) -> RecordConf
     RecordConfig {
         process_id: context.process_id,
         store_id: StoreId(context.metadata.store_id),
-        may_write: context.get_format_version() >= FormatVersion::V2,
         period: schedule.get_period(node_count),
         single_copy_period: schedule.get_single_copy_period(node_count),
     }

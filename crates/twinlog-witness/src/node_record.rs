@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use twinlog_consensus::{RecordKey, RecordReading, RecordRequest, RegisterVersion, StoreId, VersionedRecord};
+use twinlog_consensus::{
+    NodeRecord, RecordKey, RecordReading, RecordRequest, RegisterVersion, StoreId, VersionedRecord,
+};
 
 use crate::{
     Key, Operation, Outcome, StoreError, ValueVersion, Witness, WitnessError,
@@ -93,13 +95,13 @@ pub(crate) fn convert_record_outcomes(
     // The writer caches the version, and a slice would keep the buffer of the whole reply alive.
     let copy_version = |version: ValueVersion| RegisterVersion(version.0.to_vec().into());
     let stored = match (record_outcome, request) {
-        (Outcome::Found(stored), _) => match decode_value(&get_record_key(key), &stored.value) {
-            Ok(record) => Some(VersionedRecord { record, version: copy_version(stored.version) }),
-            Err(error) => {
-                tracing::error!(%error, "the node's record is treated as missing");
-                None
-            }
-        },
+        (Outcome::Found(stored), _) => {
+            let record = decode_value(&get_record_key(key), &stored.value).unwrap_or_else(|error| {
+                tracing::error!(%error, "the node's record is treated as never written");
+                NodeRecord::default()
+            });
+            Some(VersionedRecord { record, version: copy_version(stored.version) })
+        }
         (Outcome::Absent, _) => None,
         (Outcome::Written(version), RecordRequest::Write { record, .. }) => {
             Some(VersionedRecord { record, version: copy_version(version) })

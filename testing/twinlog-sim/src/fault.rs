@@ -125,6 +125,13 @@ pub enum Fault {
     KillRelay {
         index: u32,
     },
+    /// The store answers reads and probes. It applies the requests with a write when the fault ends.
+    WitnessStall,
+    /// A proxy answers this share of the register and record calls as if no register and no record existed. Their
+    /// writes still reach the store.
+    FaultyProxy {
+        probability: f64,
+    },
     /// The store loses all its data.
     EmptyStore,
     /// The store returns to the state of [`Simulation::back_up_store`].
@@ -162,6 +169,8 @@ impl Fault {
             Self::WitnessDelay { .. } => "fault_witness_delay",
             Self::WitnessLimit { .. } => "fault_witness_limit",
             Self::KillRelay { .. } => "fault_kill_relay",
+            Self::WitnessStall => "fault_witness_stall",
+            Self::FaultyProxy { .. } => "fault_faulty_proxy",
             Self::EmptyStore => "fault_empty_store",
             Self::RestoreStore => "fault_restore_store",
         }
@@ -239,6 +248,7 @@ impl Simulation {
                     self.cut_power(node_id);
                 }
             }
+            Fault::WitnessStall => self.resume_stalled_requests(),
             Fault::Copy { node_id } => self.end_copy(fault_id, node_id),
             Fault::CrashDuringIo { node_id, .. } => self.nodes[node_id as usize].file_system.limit_operations(None),
             Fault::FullDisk { node_id, .. } => self.enlarge_undersized_disk(node_id),

@@ -35,7 +35,7 @@ impl RecordTable {
                 if expected_version.as_ref() != self.records.get(&key).map(|stored| &stored.version) {
                     return false;
                 }
-                let version = RegisterVersion(format!("{:?}", record.stamp).into());
+                let version = RegisterVersion(format!("{:?} {}", record.stamp, record.previous_counter).into());
                 self.records.insert(key, VersionedRecord { record, version });
             }
         }

@@ -46,6 +46,8 @@ enum Action {
     WrongClock,
     WitnessDelay,
     WitnessLimit,
+    WitnessStall,
+    FaultyProxy,
     Move,
     Wipe,
     Rollback,
@@ -142,6 +144,9 @@ fn draw_actions(seed: u64, random: &mut SmallRng) -> Vec<Action> {
     // This takes no random number, so that the other seeds keep their schedules.
     if seed % 7 == 5 {
         actions.push(Action::Copy);
+    }
+    if seed % 11 == 8 {
+        actions.extend([Action::WitnessStall, Action::FaultyProxy]);
     }
     // Damaged data can be repaired only while the peer's copy survives.
     if actions.contains(&Action::FlipBit) {
@@ -292,6 +297,8 @@ impl Schedule {
                 Fault::WitnessDelay { delay, reply_loss: choose(&mut self.random, &[0.0, 0.3, 1.0]) }
             }
             Action::WitnessLimit => Fault::WitnessLimit { operations_per_second: choose(&mut self.random, &[3, 20]) },
+            Action::WitnessStall => Fault::WitnessStall,
+            Action::FaultyProxy => Fault::FaultyProxy { probability: choose(&mut self.random, &[0.1, 0.5, 1.0]) },
             Action::Wipe => Fault::Wipe { node_id },
             Action::Rollback => {
                 let (keeps_backup, reboots) = (self.random.random_ratio(1, 3), self.random.random());

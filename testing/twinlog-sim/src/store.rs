@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 use twinlog_consensus::{
     CounterCallId, Generation, NodeId, RecordRequest, Register, RegisterReply, RegisterRequest, RegisterVersion,
     ReplicationSet, VersionedRegister,
@@ -47,6 +47,7 @@ pub(crate) struct Store {
     pub loss_count: u32,
     /// The end of the work that a rate limit has queued.
     busy_until: Duration,
+    stalled_requests: Vec<StoreRequest>,
 }
 
 pub(crate) struct StoreRequest {
@@ -72,6 +73,14 @@ impl StoreCall {
             },
             Self::Record(call_id, _) => Input::RecordCallCompleted { call_id, reading: None },
             Self::Probe(probe_id) => Input::ProbeFailed { probe_id },
+        }
+    }
+
+    fn has_write(&self) -> bool {
+        match self {
+            Self::Batch(batch, _) => batch.calls.iter().any(|(_, request)| *request != RegisterRequest::Read),
+            Self::Record(_, request) => *request != RecordRequest::Read,
+            Self::Probe(_) => false,
         }
     }
 
@@ -146,6 +155,10 @@ impl Simulation {
     }
 
     pub(crate) fn queue_store_request(&mut self, request: StoreRequest) {
+        if request.call.has_write() && self.faults.values().any(|fault| *fault == Fault::WitnessStall) {
+            self.statistics.add_count("stalled_record_writes", matches!(request.call, StoreCall::Record(..)).into());
+            return self.store.stalled_requests.push(request);
+        }
         let rate_limit = self.faults.values().find_map(|fault| match fault {
             Fault::WitnessLimit { operations_per_second } => Some(*operations_per_second),
             _ => None,
@@ -160,6 +173,39 @@ impl Simulation {
         }
     }
 
+    /// Half of the stalls keep the order of arrival, in which the oldest write of each key wins.
+    pub(crate) fn resume_stalled_requests(&mut self) {
+        let mut requests = std::mem::take(&mut self.store.stalled_requests);
+        if self.random.random() {
+            requests.shuffle(&mut self.random);
+        }
+        requests.into_iter().for_each(|request| self.queue_store_request(request));
+    }
+
+    /// Applies a [`Fault::FaultyProxy`] to the reply `input`.
+    fn apply_proxy_fault(&mut self, input: &mut Input) {
+        let probability = self.faults.values().find_map(|fault| match fault {
+            Fault::FaultyProxy { probability } => Some(*probability),
+            _ => None,
+        });
+        if !probability.is_some_and(|probability| self.random.random_bool(probability)) {
+            return;
+        }
+        if let Input::RegisterBatchCompleted { result, .. } = input {
+            result.replies.fill(RegisterReply::Missing);
+            // On S3 the record is a request of its own, which may pass.
+            if self.random.random() {
+                return;
+            }
+        }
+        if let Input::RegisterBatchCompleted { reading: Some(reading), .. }
+        | Input::RecordCallCompleted { reading: Some(reading), .. } = input
+        {
+            self.statistics.add_count("records_hidden_by_a_proxy", 1);
+            reading.stored = None;
+        }
+    }
+
     pub(crate) fn execute_store_request(&mut self, request: StoreRequest) {
         let StoreRequest { process, request_time, loss_count, call } = request;
         if loss_count != self.store.loss_count {
@@ -170,7 +216,8 @@ impl Simulation {
             Fault::WitnessDelay { delay, reply_loss } if call.count_operations() > 0 => Some((*delay, *reply_loss)),
             _ => None,
         });
-        let input = self.execute_store_call(call);
+        let mut input = self.execute_store_call(call);
+        self.apply_proxy_fault(&mut input);
         if let Some((delay, reply_loss)) = reply_fault {
             if self.random.random_bool(reply_loss) {
                 return;

@@ -13,8 +13,9 @@ const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The delay after a failed call. It doubles with each failure too.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 2;
-/// Bounds the saved state while the store answers reads and refuses writes.
-const MAX_PROPOSED_STAMPS: usize = 64;
+/// No unconfirmed stamp may be dropped, because its write can land at any later time. Instead, the interval between two
+/// proposals grows by a period for this many of them, so their number grows with the square root of an outage.
+const PROPOSALS_PER_BACK_OFF_PERIOD: u32 = 64;
 const MAX_DISPLACED_STAMPS: usize = 4;
 
 impl CounterWriter {
@@ -23,10 +24,16 @@ impl CounterWriter {
         if self.call.is_some() {
             return;
         }
+        if let Some(request) = self.rollback_test.take_if(|_| context.now >= self.next_rollback_test_at) {
+            self.next_rollback_test_at = context.now + self.config.period;
+            return self.send_request(context, request);
+        }
         let may_write = self.may_write_at(context.now);
+        let back_off = self.config.period * (self.unconfirmed_proposal_count / PROPOSALS_PER_BACK_OFF_PERIOD);
+        let next_proposal_at = self.next_write_at.max(self.last_proposal_at + back_off);
         match self.proposal {
             Some(Proposal { stamp, is_durable: true }) if may_write => self.write_record(context, stamp),
-            None if may_write && context.now >= self.next_write_at => self.propose_stamp(context),
+            None if may_write && context.now >= next_proposal_at => self.propose_stamp(context),
             _ if context.now < self.next_read_at => {}
             _ if self.is_revocation_due() => self.send_request(context, RecordRequest::RevokeStore),
             _ => self.send_request(context, RecordRequest::Read),
@@ -71,15 +78,13 @@ impl CounterWriter {
             Standing::Watching { until: time } | Standing::Superseded { takeover_at: time, .. } => now >= time,
             Standing::Unchecked | Standing::Duplicate => false,
         };
-        is_entitled && self.config.may_write && self.is_observation_current && self.store_loss.is_none()
+        is_entitled && self.is_observation_current && self.store_loss.is_none()
     }
 
     /// Each attempt gets a stamp of its own, so that a late write cannot repeat a value that a rollback has undone.
     fn propose_stamp(&mut self, context: &mut RecordContext) {
         let stamp = RecordStamp { counter: self.get_highest_counter().saturating_add(1), nonce: context.nonce };
-        if self.state.proposed_stamps.len() >= MAX_PROPOSED_STAMPS {
-            self.state.proposed_stamps.remove(0);
-        }
+        self.unconfirmed_proposal_count += 1;
         self.state.proposed_stamps.push(stamp);
         self.proposal = Some(Proposal { stamp, is_durable: false });
         self.last_proposal_at = context.now;
@@ -134,7 +139,7 @@ impl CounterWriter {
     }
 
     /// Returns `period`, or a short retry delay if something waits for the record.
-    fn get_interval(&self, period: Duration) -> Duration {
+    pub(super) fn get_interval(&self, period: Duration) -> Duration {
         let is_awaited = !self.is_claim_settled() && self.standing != Standing::Duplicate;
         if is_awaited || self.resumed_at.is_some() { MIN_RETRY_DELAY * (1 << self.failure_count) } else { period }
     }

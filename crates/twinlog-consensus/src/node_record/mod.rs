@@ -21,10 +21,11 @@ pub struct RecordStamp {
 }
 
 /// The value in the store. It never holds a log index.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct NodeRecord {
     pub stamp: RecordStamp,
-    /// The counter of the value that this one replaced, or 0.
+    /// The counter of the value that this one replaced, or 0. In a *rollback mark* it is the counter that the store has
+    /// lost, and so above that of `stamp`.
     pub previous_counter: u64,
     pub boot_id: BootId,
     /// The writer's wall clock. It only shortens the wait after a reboot.
@@ -146,8 +147,6 @@ pub enum InactiveReason {
 pub struct RecordConfig {
     pub process_id: ProcessId,
     pub store_id: StoreId,
-    /// False at cluster format version 1, in which a node only reads its record.
-    pub may_write: bool,
     /// The time between two writes.
     pub period: Duration,
     /// The time between two writes while the node acknowledges writes on one copy.
@@ -171,6 +170,11 @@ pub enum RecordOutput {
     Call {
         call_id: CounterCallId,
         request: RecordRequest,
+    },
+    /// Log that a reading had `stored_counter` instead of `expected_counter`. Its register replies do not count.
+    ReportOutdatedReading {
+        stored_counter: u64,
+        expected_counter: u64,
     },
     /// Pass the verdict to [`crate::Replica::invalidate_disk`] of every replica. Their writes precede later saves.
     InvalidateDisk(DiskCheckResult),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    CounterCallId, CounterWriter, DiskCheckResult, NodeRecord, RecordContext, RecordOutput, RecordReading, RecordStamp,
-    RegisterTrust, StoreLoss, VersionedRecord, writer::Standing,
+    CounterCallId, CounterWriter, DiskCheckResult, NodeRecord, RecordContext, RecordOutput, RecordReading,
+    RecordRequest, RecordStamp, RegisterTrust, StoreLoss, VersionedRecord, writer::Standing,
 };
 use crate::MonotonicTime;
 
@@ -28,12 +28,19 @@ impl CounterWriter {
         if call_id.key != self.get_key() {
             return RegisterTrust::Unknown;
         }
-        self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
         let (stamp, previous_counter) = match &reading.stored {
             Some(stored) => (stored.record.stamp, stored.record.previous_counter),
             None => (RecordStamp::default(), 0),
         };
+        let lost_counter = self.find_lost_counter(stamp, previous_counter);
+        let is_outdated = stamp.counter < call_id.newest_stamp.counter;
+        if is_outdated && lost_counter.is_none() && reading.has_identity && !self.is_revocation_due() {
+            self.prepare_rollback_test(context, call_id.newest_stamp.counter, reading.stored);
+            return RegisterTrust::Unknown;
+        }
+        self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
         if !reading.has_identity {
+            self.rollback_test = None;
             self.store_loss = Some(StoreLoss::IdentityMissing { store_id: call_id.key.store_id });
             self.next_read_at = context.now + self.config.period;
             return RegisterTrust::StoreLost;
@@ -42,7 +49,8 @@ impl CounterWriter {
         if self.is_revocation_due() {
             return RegisterTrust::StoreLost;
         }
-        if let Some(expected_counter) = self.find_lost_counter(call_id, stamp, previous_counter) {
+        if let Some(expected_counter) = lost_counter {
+            self.rollback_test = None;
             self.store_loss = Some(StoreLoss::RolledBack { stored_counter: stamp.counter, expected_counter });
             self.next_read_at = context.now;
             return RegisterTrust::StoreLost;
@@ -65,10 +73,38 @@ impl CounterWriter {
         stamp == self.state.confirmed_stamp || self.state.proposed_stamps.contains(&stamp)
     }
 
-    /// Returns a counter that the store has shown, and that is not in the history of its value with `stamp`.
-    fn find_lost_counter(&self, call_id: CounterCallId, stamp: RecordStamp, previous_counter: u64) -> Option<u64> {
-        if stamp.counter < call_id.newest_stamp.counter {
-            return Some(call_id.newest_stamp.counter);
+    /// A proxy's 404 or a cached reply looks like a store that went back in time. Only such a store accepts a write on
+    /// the condition that it holds the `outdated` value, so the verdict waits for the mark that this write leaves.
+    fn prepare_rollback_test(
+        &mut self,
+        context: &mut RecordContext,
+        expected_counter: u64,
+        outdated: Option<VersionedRecord>,
+    ) {
+        let stamp = outdated.as_ref().map_or_else(RecordStamp::default, |stored| stored.record.stamp);
+        let record = NodeRecord {
+            stamp,
+            previous_counter: expected_counter,
+            boot_id: self.config.process_id.boot_id,
+            unix_ms: context.unix_ms,
+            is_stopped: false,
+            displaced_stamps: Vec::new(),
+        };
+        let request = RecordRequest::Write { expected_version: outdated.map(|stored| stored.version), record };
+        if self.rollback_test.replace(request).is_none() {
+            context
+                .outputs
+                .push(RecordOutput::ReportOutdatedReading { stored_counter: stamp.counter, expected_counter });
+        }
+        self.is_observation_current = false;
+        self.next_read_at = context.now + self.get_interval(self.config.period);
+    }
+
+    /// Returns a counter that the store has held, if a value with `stamp` and `previous_counter` proves its loss. No
+    /// store that has only moved forward has ever held such a value.
+    fn find_lost_counter(&self, stamp: RecordStamp, previous_counter: u64) -> Option<u64> {
+        if previous_counter > stamp.counter {
+            return Some(previous_counter);
         }
         // A late write can land on the restored value. It has then skipped the lost counter, or has used it again.
         let newest = self.get_newest_stamp();
@@ -80,6 +116,7 @@ impl CounterWriter {
         let get_stamp = |stored: &Option<VersionedRecord>| stored.as_ref().map(|stored| stored.record.stamp);
         let has_changed = get_stamp(&stored) != get_stamp(&self.newest);
         self.store_loss = None;
+        self.rollback_test = None;
         self.is_observation_current = true;
         self.call.take_if(|call| call.is_read);
         self.next_read_at = context.now + self.config.period;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordStamp, RecordState, StoreLoss,
-    VersionedRecord,
+    CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordRequest, RecordStamp, RecordState,
+    StoreLoss, VersionedRecord,
 };
 use crate::MonotonicTime;
 
@@ -30,6 +30,11 @@ pub struct CounterWriter {
     pub(super) store_loss: Option<StoreLoss>,
     /// The stamp of the next write.
     pub(super) proposal: Option<Proposal>,
+    /// The stamps that this process has proposed since the last confirmation.
+    pub(super) unconfirmed_proposal_count: u32,
+    /// The write that succeeds only if the store really holds the outdated value of the latest reading.
+    pub(super) rollback_test: Option<RecordRequest>,
+    pub(super) next_rollback_test_at: MonotonicTime,
     pub(super) call: Option<PendingCall>,
     pub(super) failure_count: u8,
     pub(super) next_read_at: MonotonicTime,
@@ -87,6 +92,9 @@ impl CounterWriter {
             is_observation_current: false,
             store_loss: None,
             proposal: None,
+            unconfirmed_proposal_count: 0,
+            rollback_test: None,
+            next_rollback_test_at: MonotonicTime(0),
             call: None,
             failure_count: 0,
             next_read_at: MonotonicTime(0),
@@ -117,6 +125,7 @@ impl CounterWriter {
             Standing::Duplicate => Standing::Duplicate,
         };
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
+        (self.rollback_test, self.unconfirmed_proposal_count) = (None, 0);
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
@@ -193,7 +202,7 @@ impl CounterWriter {
 
     /// Reports that the process did not run for `pause`, in which a copy of the node may have taken over.
     pub fn handle_pause(&mut self, now: MonotonicTime, pause: Duration) {
-        if self.config.may_write && pause >= self.config.period {
+        if pause >= self.config.period {
             self.resumed_at = Some(now);
             self.is_observation_current = false;
             self.call = None;
@@ -204,6 +213,7 @@ impl CounterWriter {
     /// Requests the last write of a graceful stop, after which every earlier copy of the disk is detected.
     pub fn begin_stop(&mut self) {
         self.is_stopping = true;
+        self.unconfirmed_proposal_count = 0;
         self.proposal = None;
         self.next_write_at = MonotonicTime(0);
     }
@@ -211,9 +221,7 @@ impl CounterWriter {
     pub(super) fn is_claim_settled(&self) -> bool {
         match self.standing {
             Standing::Claimed { .. } => true,
-            Standing::Claiming { failed_write_count } => {
-                !self.config.may_write || failed_write_count == MAX_FAILED_CLAIMS
-            }
+            Standing::Claiming { failed_write_count } => failed_write_count == MAX_FAILED_CLAIMS,
             _ => false,
         }
     }

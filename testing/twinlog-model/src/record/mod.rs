@@ -23,8 +23,8 @@ pub struct RecordScenario {
     pub name: &'static str,
     /// No process proposes a higher counter.
     pub max_counter: u64,
-    /// Whether the cluster starts at format version 1. Otherwise the first process has written its record once.
-    starts_before_upgrade: bool,
+    /// Whether the store starts without the record. Otherwise the first process has written its record once.
+    starts_without_record: bool,
     budgets: &'static [(RecordBudget, u8)],
 }
 
@@ -35,7 +35,7 @@ impl RecordScenario {
     }
 
     fn build_world(&self) -> RecordWorld {
-        RecordWorld::new(self.starts_before_upgrade)
+        RecordWorld::new(self.starts_without_record)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What R17 promises. The histories here are the model's own, and the writer never sees them.
 
-use twinlog_consensus::{BootId, DiskCheckResult, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
+use twinlog_consensus::{DiskCheckResult, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
 
 use super::world::{Call, RecordWorld, Store};
 
@@ -18,16 +18,15 @@ pub(super) struct DiskHistory {
     is_invalidated: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LandedWrite {
-    stamp: RecordStamp,
-    boot_id: BootId,
+    pub record: NodeRecord,
     is_from_invalidated_disk: bool,
 }
 
 impl LandedWrite {
     pub fn new(record: &NodeRecord, history: &DiskHistory) -> Self {
-        Self { stamp: record.stamp, boot_id: record.boot_id, is_from_invalidated_disk: history.is_invalidated }
+        Self { record: record.clone(), is_from_invalidated_disk: history.is_invalidated }
     }
 }
 
@@ -39,11 +38,11 @@ impl DiskHistory {
     }
 
     pub fn record_reading(&mut self, store: &Store) {
-        let Some(write) = store.writes.last().filter(|write| self.covered_stamps.contains(&write.stamp)) else {
+        let Some(write) = store.writes.last().filter(|write| self.covered_stamps.contains(&write.record.stamp)) else {
             return;
         };
         if !self.is_invalidated && !self.detects_rollback(store) {
-            self.seen_stamp = Some(write.stamp);
+            self.seen_stamp = Some(write.record.stamp);
         }
     }
 
@@ -57,11 +56,11 @@ impl DiskHistory {
 
     /// Returns whether `store` lacks a write that this disk has seen in it.
     pub fn detects_rollback(&self, store: &Store) -> bool {
-        self.seen_stamp.is_some_and(|seen| store.writes.iter().all(|write| write.stamp != seen))
+        self.seen_stamp.is_some_and(|seen| store.writes.iter().all(|write| write.record.stamp != seen))
     }
 
     fn find_missing_write<'a>(&self, store: &'a Store) -> Option<&'a LandedWrite> {
-        store.writes.iter().find(|write| !self.covered_stamps.contains(&write.stamp))
+        store.writes.iter().find(|write| !self.covered_stamps.contains(&write.record.stamp))
     }
 }
 
@@ -105,11 +104,11 @@ impl RecordWorld {
         if let Some(write) = disk.history.find_missing_write(store).filter(|_| !disk.history.is_invalidated) {
             return Err(format!("old disk: replicas act although the disk lacks {write:?}"));
         }
-        let must_own_record = disk.is_upgraded && machine.timeout_count < MIN_TIMEOUTS_WITHOUT_RECORD;
-        if must_own_record && store.writes.last().is_none_or(|write| write.boot_id != machine.boot_id) {
+        let must_own_record = machine.timeout_count < MIN_TIMEOUTS_WITHOUT_RECORD;
+        if must_own_record && store.writes.last().is_none_or(|write| write.record.boot_id != machine.boot_id) {
             return Err("exclusion: replicas act although the record is not of their process".into());
         }
-        let stamps: Vec<_> = store.writes.iter().map(|write| write.stamp).collect();
+        let stamps: Vec<_> = store.writes.iter().map(|write| write.record.stamp).collect();
         machine.write_disk(|disk| {
             disk.history.record_proposals(&stamps);
             disk.history.is_invalidated = false;

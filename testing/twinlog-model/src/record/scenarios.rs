@@ -7,11 +7,11 @@ use super::{
 
 impl RecordScenario {
     fn new(name: &'static str, max_counter: u64, budgets: &'static [(RecordBudget, u8)]) -> Self {
-        Self { name, max_counter, starts_before_upgrade: false, budgets }
+        Self { name, max_counter, starts_without_record: false, budgets }
     }
 
-    fn before_upgrade(self) -> Self {
-        Self { starts_before_upgrade: true, ..self }
+    fn without_record(self) -> Self {
+        Self { starts_without_record: true, ..self }
     }
 }
 
@@ -28,8 +28,9 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
             3,
             &[(StoreBackup, 1), (StoreRestore, 1), (Restart, 1), (CallTimeout, 1), (Batch, 1)],
         ),
+        RecordScenario::new("proxy", 3, &[(CachedReply, 1), (RepeatedWrite, 1), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("new-store", 2, &[(NewStore, 1), (Restart, 1), (Stop, 1), (Batch, 1)]),
-        RecordScenario::new("upgrade", 2, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]).before_upgrade(),
+        RecordScenario::new("first-record", 2, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]).without_record(),
     ]
 }
 
@@ -37,6 +38,12 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![
         RecordScenario::new("failed-writes", 5, &[(CallTimeout, 3), (Restart, 1), (Batch, 1)]),
+        RecordScenario::new("stale-cache", 3, &[(CachedReply, 3), (CallTimeout, 1), (Batch, 1)]),
+        RecordScenario::new(
+            "proxy-and-old-store",
+            3,
+            &[(CachedReply, 1), (StoreBackup, 1), (StoreRestore, 1), (Batch, 1)],
+        ),
         RecordScenario::new("many-restarts", 4, &[(Restart, 3), (CallTimeout, 1), (Batch, 1)]),
         RecordScenario::new("copy-restarts", 3, &[(Snapshot, 1), (Copy, 1), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("copy-takeovers", 4, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]),

@@ -7,8 +7,8 @@ use std::{
 
 use twinlog_consensus::{
     BootId, CounterCallId, CounterWriter, MonotonicTime, NodeId, NodeRecord, ProcessId, RecordConfig, RecordContext,
-    RecordOutput, RecordReading, RecordRequest, RecordStamp, RecordState, RegisterTrust, RegisterVersion, ReplicaId,
-    StorageId, StoreId, VersionedRecord,
+    RecordOutput, RecordReading, RecordRequest, RecordState, RegisterTrust, RegisterVersion, ReplicaId, StorageId,
+    StoreId, VersionedRecord,
 };
 
 use super::properties::{DiskHistory, LandedWrite};
@@ -26,11 +26,19 @@ pub enum RecordAction {
     /// Executes the call at this index, also if its caller has given up or ended.
     ExecuteCall(usize),
     DeliverReply(usize),
-    /// Gives the machine the newest store identity and format version.
+    /// Gives the machine the newest store identity.
     UpdateMetadata(MachineIndex),
 
     /// Sends a batch of register calls, which reads the record too.
     SendBatch(MachineIndex),
+    /// A proxy answers the call at this index with the value that the record had after `write_count` writes. A write
+    /// stays in flight.
+    AnswerFromCache {
+        call: usize,
+        write_count: usize,
+    },
+    /// A proxy sends the write at this index a second time.
+    RepeatWrite(usize),
     /// The call stays in flight, so it can still land and be answered.
     TimeOutCall(MachineIndex),
     /// Restarts the process. Of its pending writes, the first `kept_write_count` reach the disk.
@@ -61,6 +69,8 @@ pub enum RecordAction {
 pub enum RecordBudget {
     Batch,
     CallTimeout,
+    CachedReply,
+    RepeatedWrite,
     Restart,
     Snapshot,
     OldDisk,
@@ -84,6 +94,8 @@ impl RecordAction {
             | Self::CheckLiveness => return None,
             Self::SendBatch(_) => RecordBudget::Batch,
             Self::TimeOutCall(_) => RecordBudget::CallTimeout,
+            Self::AnswerFromCache { .. } => RecordBudget::CachedReply,
+            Self::RepeatWrite(_) => RecordBudget::RepeatedWrite,
             Self::Restart { .. } => RecordBudget::Restart,
             Self::TakeSnapshot => RecordBudget::Snapshot,
             Self::BootSnapshot { machine: 0, .. } => RecordBudget::OldDisk,
@@ -103,7 +115,6 @@ pub(super) struct Disk {
     state: RecordState,
     /// The cached metadata.
     store_id: StoreId,
-    pub is_upgraded: bool,
     pub history: DiskHistory,
 }
 
@@ -155,6 +166,12 @@ pub(super) struct Call {
     outcome: Option<Store>,
 }
 
+impl Call {
+    fn is_write(&self) -> bool {
+        self.request.as_ref().is_some_and(|request| *request != RecordRequest::Read)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecordWorld {
     pub(super) machines: [Option<Machine>; 2],
@@ -169,7 +186,7 @@ pub struct RecordWorld {
 }
 
 impl RecordWorld {
-    pub(super) fn new(starts_before_upgrade: bool) -> Self {
+    pub(super) fn new(starts_without_record: bool) -> Self {
         let mut world = Self {
             machines: [None, None],
             snapshot: None,
@@ -180,9 +197,10 @@ impl RecordWorld {
             calls: Vec::new(),
             run_count: 0,
         };
-        world.boot_machine(0, Disk { is_upgraded: !starts_before_upgrade, ..Disk::default() }, true);
+        world.boot_machine(0, Disk::default(), true);
         // One round reads, one proposes and one writes.
-        for _ in 0..3 {
+        let round_count = if starts_without_record { 1 } else { 3 };
+        for _ in 0..round_count {
             world.run_round(0).expect("a new node breaks no property");
         }
         world
@@ -192,6 +210,11 @@ impl RecordWorld {
         use RecordAction::*;
         for (index, call) in self.calls.iter().enumerate() {
             actions.push(if call.outcome.is_some() { DeliverReply(index) } else { ExecuteCall(index) });
+            if call.outcome.is_none() && self.find_caller(index).is_some() {
+                let write_counts = 0..self.stores[call.call_id.key.store_id.0 as usize].writes.len();
+                actions.extend(write_counts.map(|write_count| AnswerFromCache { call: index, write_count }));
+                actions.extend(call.is_write().then_some(RepeatWrite(index)));
+            }
         }
         for (index, machine) in self.machines.iter().enumerate() {
             if self.snapshot.is_some() {
@@ -256,6 +279,8 @@ impl RecordWorld {
             }
             RecordAction::ExecuteCall(index) => self.execute_call(index),
             RecordAction::DeliverReply(index) => return self.deliver_reply(index).map(drop),
+            RecordAction::AnswerFromCache { call, write_count } => self.answer_from_cache(call, write_count),
+            RecordAction::RepeatWrite(index) => self.repeat_write(index),
             RecordAction::UpdateMetadata(index) => self.update_metadata(index),
             RecordAction::SendBatch(index) => {
                 let call_id = self.get_machine(index).writer.create_call_id(NOW);
@@ -312,10 +337,7 @@ impl RecordWorld {
     /// Ends the machine's process. Of its calls, only the writes that have not landed remain.
     pub(super) fn replace_machine(&mut self, index: MachineIndex, machine: Option<Machine>) {
         let Some(ended) = std::mem::replace(&mut self.machines[index], machine) else { return };
-        self.calls.retain(|call| {
-            let is_write = call.request.as_ref().is_some_and(|request| *request != RecordRequest::Read);
-            call.run_id != ended.run_id || (is_write && call.outcome.is_none())
-        });
+        self.calls.retain(|call| call.run_id != ended.run_id || (call.is_write() && call.outcome.is_none()));
     }
 
     fn update_metadata(&mut self, index: MachineIndex) {
@@ -325,7 +347,7 @@ impl RecordWorld {
             if disk.store_id != store_id {
                 disk.history.forget_store();
             }
-            (disk.store_id, disk.is_upgraded) = (store_id, true);
+            disk.store_id = store_id;
         }
         machine.writer.set_config(create_config(&machine.disk, machine.boot_id));
     }
@@ -348,6 +370,7 @@ impl RecordWorld {
                     disk.state = state;
                 }),
                 RecordOutput::Call { call_id, request } => self.send_call(index, call_id, Some(request)),
+                RecordOutput::ReportOutdatedReading { .. } => {}
                 RecordOutput::InvalidateDisk(_) => {
                     self.get_machine(index).write_disk(|disk| disk.history.invalidate_disk())
                 }
@@ -366,9 +389,12 @@ impl RecordWorld {
         let store = &mut self.stores[call.call_id.key.store_id.0 as usize];
         match &call.request {
             Some(RecordRequest::Write { expected_version, record })
-                if *expected_version == store.record.as_ref().map(|stored| compute_version(stored.stamp)) =>
+                if *expected_version == store.record.as_ref().map(compute_version) =>
             {
-                store.writes.push(LandedWrite::new(record, &call.history));
+                // A rollback mark stands for no data.
+                if record.previous_counter < record.stamp.counter {
+                    store.writes.push(LandedWrite::new(record, &call.history));
+                }
                 store.record = Some(record.clone());
             }
             Some(RecordRequest::RevokeStore) => store.is_revoked = true,
@@ -378,6 +404,21 @@ impl RecordWorld {
         if self.find_caller(index).is_none() {
             self.calls.remove(index);
         }
+    }
+
+    /// Adds a copy of the call, whose reply reaches no process.
+    fn repeat_write(&mut self, index: usize) {
+        self.calls.push(Call { run_id: 0, ..self.calls[index].clone() });
+    }
+
+    fn answer_from_cache(&mut self, index: usize, write_count: usize) {
+        if self.calls[index].is_write() {
+            self.repeat_write(index);
+        }
+        let call = &mut self.calls[index];
+        let writes = self.stores[call.call_id.key.store_id.0 as usize].writes[..write_count].to_vec();
+        let record = writes.last().map(|write| write.record.clone());
+        call.outcome = Some(Store { record, is_revoked: false, writes });
     }
 
     fn find_caller(&self, call_index: usize) -> Option<MachineIndex> {
@@ -390,8 +431,7 @@ impl RecordWorld {
         let index = self.find_caller(call_index).ok_or("the caller has ended")?;
         let call = self.calls.remove(call_index);
         let store = call.outcome.as_ref().ok_or("the call has not been executed")?;
-        let stored =
-            store.record.clone().map(|record| VersionedRecord { version: compute_version(record.stamp), record });
+        let stored = store.record.clone().map(|record| VersionedRecord { version: compute_version(&record), record });
         let reading = RecordReading { stored, has_identity: !store.is_revoked };
         let (trust, outputs) = self.call_writer(index, |writer, context| match call.request {
             None => Some(writer.handle_reading(context, call.call_id, reading)),
@@ -417,13 +457,12 @@ fn create_config(disk: &Disk, boot_id: BootId) -> RecordConfig {
     RecordConfig {
         process_id: ProcessId { replica_id: ReplicaId { node_id: NodeId(0), storage_id: StorageId(1) }, boot_id },
         store_id: disk.store_id,
-        may_write: disk.is_upgraded,
         period: Duration::from_secs(1),
         single_copy_period: Duration::from_secs(1),
     }
 }
 
 /// Derives the version from the value, so that a restored value has its old version again.
-fn compute_version(stamp: RecordStamp) -> RegisterVersion {
-    RegisterVersion(vec![stamp.counter as u8, stamp.nonce as u8].into())
+fn compute_version(record: &NodeRecord) -> RegisterVersion {
+    RegisterVersion(vec![record.stamp.counter as u8, record.stamp.nonce as u8, record.previous_counter as u8].into())
 }

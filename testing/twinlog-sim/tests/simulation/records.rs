@@ -138,3 +138,42 @@ fn survivor_with_a_full_disk_returns_after_a_copy_has_taken_over() {
         simulation.run_until("A is active again", SETTLE_TIMEOUT, |simulation| Ok(is_active(simulation)))
     });
 }
+
+/// The simulation itself requires that no node reports a lost store or another copy of its disk without that fault.
+#[test]
+fn writes_that_land_after_a_stall_of_hours_cause_no_verdict() -> TestResult {
+    for (seed, stall_duration) in [(0, SECOND * 3 * 3600), (1, SECOND * 400), (2, SECOND * 400), (3, SECOND * 400)] {
+        let mut simulation = start_cluster(SimulationConfig::new(seed, 2, 1))?;
+        simulation.set_request_rate(0.0);
+        let stall = simulation.start_fault(Fault::WitnessStall);
+        for fault in [Fault::Kill { node_id: NODE_A }, RACK_CUT, Fault::PowerLoss { node_id: NODE_B }] {
+            simulation.inject_fault(fault, SECOND * 5);
+            simulation.run_for(stall_duration / 3)?;
+        }
+        simulation.end_fault(stall);
+        wait_until_paired(&mut simulation)?;
+        simulation.start_fault(Fault::Kill { node_id: NODE_A });
+        wait_until_solo(&mut simulation, NODE_B)?;
+        simulation.finish()?;
+        let statistics = simulation.take_statistics();
+        let write_count = statistics.get_count("stalled_record_writes");
+        assert!((200..3000).contains(&write_count), "seed {seed} has {write_count} stalled writes");
+        assert_eq!(statistics.get_count("forced_recoveries"), 0, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn proxy_that_hides_records_and_registers_revokes_nothing() {
+    for probability in [0.2, 1.0] {
+        run_script(|simulation| {
+            simulation.inject_fault(Fault::FaultyProxy { probability }, SECOND * 15);
+            simulation.inject_fault(Fault::PowerLoss { node_id: NODE_B }, SECOND * 3);
+            simulation.run_for(SECOND * 15)?;
+            assert!(simulation.take_statistics().get_count("records_hidden_by_a_proxy") > 0);
+            wait_until_paired(simulation)?;
+            simulation.start_fault(Fault::Kill { node_id: NODE_A });
+            wait_until_solo(simulation, NODE_B)
+        });
+    }
+}
