@@ -1,0 +1,75 @@
+from collections.abc import Iterator, Sequence
+from typing import Self, Unpack
+
+from ._native import AppendReply, Connection, GetReply, NewRecord, ReadReply, Request, ScanReply, TrimReply
+from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
+
+
+class BaseClient:
+    """The part of a client that makes no call."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection: Connection | None = connection
+
+    def get_group_count(self) -> int:
+        """Returns the number of groups. Their IDs start at 0."""
+        return self._get_connection().get_group_count()
+
+    def find_group(self, key: str | bytes) -> int:
+        """Returns the group of a call that names `key` and no group."""
+        return self._get_connection().find_group(key)
+
+    def close(self) -> None:
+        """Closes the connections once the calls and subscriptions in progress have ended."""
+        self._connection = None
+
+    def _get_connection(self) -> Connection:
+        if self._connection is None:
+            raise RuntimeError("the client is closed")
+        return self._connection
+
+
+class Client(BaseClient):
+    """A blocking client. Any number of threads can share it. A failed call raises `TwinlogError`."""
+
+    @classmethod
+    def connect(cls, endpoints: Sequence[str], **options: Unpack[ConnectOptions]) -> Self:
+        """Fetches the cluster metadata from the first of `endpoints` (HOST:PORT) that answers."""
+        return cls(Connection(endpoints, **options))
+
+    def append(self, records: Sequence[NewRecord], **options: Unpack[AppendOptions]) -> AppendReply:
+        """Atomically appends `records` to one group, and waits until they are durable."""
+        return self._get_connection().execute_request(Request.create_append(records, **options))
+
+    def get(self, keys: Sequence[str | bytes], **options: Unpack[GetOptions]) -> GetReply:
+        """Returns the latest record of each of `keys`, which are in one group, at one point in time."""
+        return self._get_connection().execute_request(Request.create_get(keys, **options))
+
+    def read(self, group: int, from_offset: int, **options: Unpack[ReadOptions]) -> ReadReply:
+        """Returns records of `group` from `from_offset`."""
+        return self._get_connection().execute_request(Request.create_read(group, from_offset, **options))
+
+    def trim(self, group: int, before_offset: int, **options: Unpack[TrimOptions]) -> TrimReply:
+        """Drops the history of `group` before `before_offset`. With TLS, this needs the role `operator`."""
+        return self._get_connection().execute_request(Request.create_trim(group, before_offset, **options))
+
+    def scan(self, group: int, **options: Unpack[ScanOptions]) -> Iterator[ScanReply]:
+        """Yields pages whose records, applied in order, give the latest record of every key of `group`."""
+        cursor = None
+        while True:
+            page = self._get_connection().execute_request(Request.create_scan(group, cursor, **options))
+            yield page
+            cursor = page.next_cursor
+            if cursor is None:
+                return
+
+    def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
+        """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
+        subscription = self._get_connection().create_subscription(group, from_offset, generation)
+        return iter(subscription.receive_reply, None)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()

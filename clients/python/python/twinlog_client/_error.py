@@ -1,0 +1,20 @@
+class TwinlogError(Exception):
+    """The failure of a call, over all its attempts.
+
+    Attributes:
+        code: The error code of the API, such as "OVERDRAFT".
+        not_applied: True if the call changed nothing and never will. Otherwise its outcome is unknown, and a repeat
+            with the same idempotency key returns it.
+        logged: True if this refusal is the permanent result of the idempotency key.
+        failed_index: The index of the condition or record that caused a refusal.
+    """
+
+    def __init__(self, message: str, code: str, not_applied: bool, logged: bool, failed_index: int) -> None:
+        super().__init__(message, code, not_applied, logged, failed_index)
+        self.code = code
+        self.not_applied = not_applied
+        self.logged = logged
+        self.failed_index = failed_index
+
+    def __str__(self) -> str:
+        return str(self.args[0])

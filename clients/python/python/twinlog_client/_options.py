@@ -1,0 +1,47 @@
+"""The keyword arguments that the blocking and the asyncio client share. Durations are in seconds."""
+
+from collections.abc import Sequence
+from os import PathLike
+from typing import TypedDict
+
+from ._native import Condition
+
+
+class CallOptions(TypedDict, total=False):
+    timeout: float | None
+
+
+class ConnectOptions(CallOptions, total=False):
+    tls_ca: str | PathLike[str] | None
+    tls_cert: str | PathLike[str] | None
+    tls_key: str | PathLike[str] | None
+
+
+class GetOptions(CallOptions, total=False):
+    group: int | None
+
+
+class AppendOptions(GetOptions, total=False):
+    idempotency_key: str | bytes | None
+    conditions: Sequence[Condition]
+    min_copies: int
+    generation: int
+
+
+class PageOptions(CallOptions, total=False):
+    max_records: int
+    max_bytes: int
+
+
+class ReadOptions(PageOptions, total=False):
+    generation: int
+    wait: float
+
+
+class ScanOptions(PageOptions, total=False):
+    prefix: str | bytes
+    allow_lost_keys: bool
+
+
+class TrimOptions(CallOptions, total=False):
+    generation: int

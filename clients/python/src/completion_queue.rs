@@ -1,0 +1,71 @@
+//! Passes results to an asyncio event loop, with one wake-up for all that arrive together.
+
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use twinlog_client::CallResult;
+
+use crate::replies::convert_result;
+
+/// The results that wait for their futures. Its file descriptor is readable while there are any.
+#[pyclass(frozen, weakref)]
+pub struct CompletionQueue(Arc<SharedQueue>);
+
+struct SharedQueue {
+    completions: Mutex<Vec<(Py<PyAny>, Option<CallResult>)>>,
+    reader: UnixStream,
+    writer: UnixStream,
+}
+
+impl CompletionQueue {
+    /// Returns the function that queues the result of `future`, on any thread.
+    pub fn create_callback(&self, future: Py<PyAny>) -> impl FnOnce(Option<CallResult>) + Send + use<> {
+        let queue = self.0.clone();
+        move |result| {
+            let mut completions = queue.completions.lock().unwrap_or_else(PoisonError::into_inner);
+            completions.push((future, result));
+            let is_first = completions.len() == 1;
+            drop(completions);
+            if is_first {
+                // A full socket is readable already.
+                let _would_block = (&queue.writer).write(&[0]);
+            }
+        }
+    }
+}
+
+#[pymethods]
+impl CompletionQueue {
+    #[new]
+    fn new() -> PyResult<Self> {
+        let (reader, writer) = UnixStream::pair()?;
+        reader.set_nonblocking(true)?;
+        writer.set_nonblocking(true)?;
+        Ok(Self(Arc::new(SharedQueue { completions: Mutex::default(), reader, writer })))
+    }
+
+    fn fileno(&self) -> i32 {
+        self.0.reader.as_raw_fd()
+    }
+
+    fn complete_futures(&self, python: Python<'_>) -> PyResult<()> {
+        // This comes first, so that a later result finds the list empty and writes another byte.
+        let _would_block = (&self.0.reader).read(&mut [0; 64]);
+        let completions = std::mem::take(&mut *self.0.completions.lock().unwrap_or_else(PoisonError::into_inner));
+        for (future, result) in completions {
+            let future = future.into_bound(python);
+            if future.call_method0(intern!(python, "cancelled"))?.is_truthy()? {
+                continue;
+            }
+            match result.map(|result| convert_result(python, result)).transpose() {
+                Ok(reply) => future.call_method1(intern!(python, "set_result"), (reply,))?,
+                Err(error) => future.call_method1(intern!(python, "set_exception"), (error,))?,
+            };
+        }
+        Ok(())
+    }
+}

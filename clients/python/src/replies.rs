@@ -1,0 +1,190 @@
+//! Converts replies to Python objects, and errors to exceptions.
+
+use std::borrow::Cow;
+
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+use twinlog_client::{self as api, CallResult};
+
+#[pyclass(frozen, eq, module = "twinlog_client")]
+#[derive(PartialEq)]
+pub struct Record(api::Record);
+
+#[pymethods]
+impl Record {
+    #[getter]
+    fn get_offset(&self) -> u64 {
+        self.0.offset
+    }
+
+    #[getter]
+    fn get_key(&self) -> &[u8] {
+        &self.0.key
+    }
+
+    #[getter]
+    fn get_value(&self) -> &[u8] {
+        &self.0.value
+    }
+
+    #[getter]
+    fn get_balance(&self) -> Option<i64> {
+        self.0.parse_balance()
+    }
+
+    #[getter]
+    fn get_delta(&self) -> Option<i64> {
+        self.0.delta
+    }
+
+    #[getter]
+    fn get_previous_offset(&self) -> Option<u64> {
+        self.0.previous_offset
+    }
+
+    #[getter]
+    fn get_timestamp(&self) -> u64 {
+        self.0.timestamp
+    }
+
+    #[getter]
+    fn get_headers(&self) -> Vec<(&str, Cow<'_, [u8]>)> {
+        self.0.headers.iter().map(|header| (header.key.as_str(), Cow::from(&header.value[..]))).collect()
+    }
+
+    #[getter]
+    fn get_writer(&self) -> &str {
+        &self.0.writer
+    }
+
+    #[getter]
+    fn get_tombstone(&self) -> bool {
+        self.0.tombstone
+    }
+
+    #[getter]
+    fn get_expires(&self) -> bool {
+        self.0.expires
+    }
+
+    #[getter]
+    fn get_last_in_append(&self) -> bool {
+        self.0.last_in_append
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+}
+
+#[pyclass(frozen, get_all, module = "twinlog_client")]
+#[derive(Debug)]
+pub struct AppendReply {
+    group: u32,
+    generation: u64,
+    first_offset: u64,
+    copies: u32,
+    balances: Vec<i64>,
+    deduplicated: bool,
+}
+
+#[pymethods]
+impl AppendReply {
+    fn __repr__(&self) -> String {
+        format!("{self:?}")
+    }
+}
+
+#[pyclass(frozen, get_all, module = "twinlog_client")]
+pub struct GetReply {
+    group: u32,
+    generation: u64,
+    records: Py<PyList>,
+    end_offset: u64,
+}
+
+#[pyclass(frozen, get_all, module = "twinlog_client")]
+pub struct ReadReply {
+    group: u32,
+    generation: u64,
+    records: Py<PyList>,
+    start_offset: u64,
+    end_offset: u64,
+    two_copy_offset: u64,
+    incomplete: bool,
+    starts_inside_append: bool,
+}
+
+#[pyclass(frozen)]
+pub struct ScanCursor(pub api::ScanCursor);
+
+#[pyclass(frozen, get_all, module = "twinlog_client")]
+pub struct ScanReply {
+    group: u32,
+    generation: u64,
+    records: Py<PyList>,
+    next_cursor: Option<Py<ScanCursor>>,
+    start_offset: u64,
+    end_offset: u64,
+    two_copy_offset: u64,
+}
+
+#[pyclass(frozen, get_all, module = "twinlog_client")]
+pub struct TrimReply {
+    group: u32,
+    generation: u64,
+    start_offset: u64,
+}
+
+/// Returns the reply of `result`, or its error as a `TwinlogError`.
+pub fn convert_result(python: Python<'_>, result: CallResult) -> PyResult<Py<PyAny>> {
+    let api::ReplyHeader { group, generation, .. } = result.get_header().unwrap_or_default();
+    let convert_records = |records: Vec<api::Record>| PyList::new(python, records.into_iter().map(Record));
+    match result {
+        CallResult::Error(error) => Err(convert_error(python, error)),
+        CallResult::Append(api::AppendReply { first_offset, copies, balances, deduplicated, .. }) => {
+            AppendReply { group, generation, first_offset, copies, balances, deduplicated }.into_py_any(python)
+        }
+        CallResult::Get(api::GetReply { results, end_offset, .. }) => {
+            let records = PyList::new(python, results.into_iter().map(|result| result.record.map(Record)))?.unbind();
+            GetReply { group, generation, records, end_offset }.into_py_any(python)
+        }
+        CallResult::Read(reply) => {
+            let api::ReadReply { start_offset, end_offset, two_copy_offset, incomplete, starts_inside_append, .. } =
+                reply;
+            let records = convert_records(reply.records)?.unbind();
+            let reply = ReadReply {
+                group,
+                generation,
+                records,
+                start_offset,
+                end_offset,
+                two_copy_offset,
+                incomplete,
+                starts_inside_append,
+            };
+            reply.into_py_any(python)
+        }
+        CallResult::Scan(reply) => {
+            let api::ScanReply { start_offset, end_offset, two_copy_offset, .. } = *reply;
+            let next_cursor = reply.next_cursor.map(|cursor| Py::new(python, ScanCursor(cursor))).transpose()?;
+            let records = convert_records(reply.records)?.unbind();
+            let reply =
+                ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
+            reply.into_py_any(python)
+        }
+        CallResult::Trim(reply) => {
+            TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
+        }
+    }
+}
+
+/// Returns the `TwinlogError` for `error`.
+pub fn convert_error(python: Python<'_>, error: api::Error) -> PyErr {
+    let code = error.code().get_short_name();
+    let arguments = (error.to_string(), code, error.is_not_applied(), error.logged, error.failed_index);
+    let module = python.import("twinlog_client._error");
+    let exception = module.and_then(|module| module.getattr("TwinlogError")?.call1(arguments));
+    exception.map_or_else(|import_error| import_error, PyErr::from_value)
+}

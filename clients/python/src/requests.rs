@@ -1,0 +1,203 @@
+//! Builds requests from Python values. The Rust client validates them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyString};
+use twinlog_client as api;
+
+use crate::replies::ScanCursor;
+
+/// The API states a duration as 32 bits of milliseconds.
+const MAX_SECONDS: f64 = (u32::MAX / 1000) as f64;
+
+/// `bytes`, or the UTF-8 encoding of a `str`.
+#[derive(Default)]
+pub struct ByteString(pub Bytes);
+
+impl FromPyObject<'_, '_> for ByteString {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        if let Ok(text) = object.cast::<PyString>() {
+            return Ok(Self(Bytes::copy_from_slice(text.to_str()?.as_bytes())));
+        }
+        match object.cast::<PyBytes>() {
+            Ok(bytes) => Ok(Self(Bytes::copy_from_slice(bytes.as_bytes()))),
+            Err(_) => Err(PyTypeError::new_err(format!("expected str or bytes, got {}", object.get_type().name()?))),
+        }
+    }
+}
+
+/// Converts the value of the parameter `name`.
+pub fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
+    if !(0.0..=MAX_SECONDS).contains(&seconds) {
+        return Err(PyValueError::new_err(format!("{name} is {seconds}, expected 0 to {MAX_SECONDS} seconds")));
+    }
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+type Headers = Vec<(String, ByteString)>;
+
+#[pyclass(frozen, from_py_object, module = "twinlog_client")]
+#[derive(Clone)]
+pub struct NewRecord(api::NewRecord);
+
+impl NewRecord {
+    fn with_headers(record: api::NewRecord, headers: Headers) -> Self {
+        Self(headers.into_iter().fold(record, |record, (key, value)| record.with_header(key, value.0)))
+    }
+}
+
+#[pymethods]
+impl NewRecord {
+    #[staticmethod]
+    #[pyo3(signature = (key, value, *, expires=false, headers=Headers::new()))]
+    fn put(key: ByteString, value: ByteString, expires: bool, headers: Headers) -> Self {
+        Self::with_headers(api::NewRecord { expires, ..api::NewRecord::put(key.0, value.0) }, headers)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, *, headers=Headers::new()))]
+    fn delete(key: ByteString, headers: Headers) -> Self {
+        Self::with_headers(api::NewRecord::delete(key.0), headers)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, delta, *, minimum=None, headers=Headers::new()))]
+    fn add_to_balance(key: ByteString, delta: i64, minimum: Option<i64>, headers: Headers) -> Self {
+        Self::with_headers(api::NewRecord::add_to_balance(key.0, delta, minimum), headers)
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+}
+
+#[pyclass(frozen, from_py_object, module = "twinlog_client")]
+#[derive(Clone)]
+pub struct Condition(api::Condition);
+
+#[pymethods]
+impl Condition {
+    #[staticmethod]
+    fn require_version(key: ByteString, version: u64) -> Self {
+        Self(api::Condition::require_version(key.0, version))
+    }
+
+    #[staticmethod]
+    fn require_absent(key: ByteString) -> Self {
+        Self(api::Condition::require_absent(key.0))
+    }
+
+    #[staticmethod]
+    fn require_next_offset(next_offset: u64) -> Self {
+        Self(api::Condition::require_next_offset(next_offset))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Request {
+    pub message: api::Request,
+    /// `None` selects the client's.
+    pub timeout: Option<Duration>,
+}
+
+impl Request {
+    fn new(message: impl Into<api::Request>, timeout: Option<f64>) -> PyResult<Self> {
+        let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()?;
+        Ok(Self { message: message.into(), timeout })
+    }
+}
+
+#[pymethods]
+impl Request {
+    #[staticmethod]
+    #[pyo3(signature = (
+        records, *, idempotency_key=None, conditions=Vec::new(), group=None, min_copies=1, generation=0, timeout=None
+    ))]
+    fn create_append(
+        records: Vec<NewRecord>,
+        idempotency_key: Option<ByteString>,
+        conditions: Vec<Condition>,
+        group: Option<u32>,
+        min_copies: u32,
+        generation: u64,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        // In the message, an empty key means none, so a repeat would apply again.
+        if idempotency_key.as_ref().is_some_and(|key| key.0.is_empty()) {
+            return Err(PyValueError::new_err("idempotency_key is empty; pass None for an append without a key"));
+        }
+        let message = api::AppendRequest {
+            idempotency_key: idempotency_key.unwrap_or_default().0,
+            conditions: conditions.into_iter().map(|condition| condition.0).collect(),
+            group,
+            min_copies,
+            generation,
+            ..api::AppendRequest::new(records.into_iter().map(|record| record.0))
+        };
+        Self::new(message, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (keys, *, group=None, timeout=None))]
+    fn create_get(keys: Vec<ByteString>, group: Option<u32>, timeout: Option<f64>) -> PyResult<Self> {
+        Self::new(api::GetRequest { group, ..api::GetRequest::new(keys.into_iter().map(|key| key.0)) }, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (group, from_offset, *, max_records=0, max_bytes=0, generation=0, wait=0.0, timeout=None))]
+    fn create_read(
+        group: u32,
+        from_offset: u64,
+        max_records: u32,
+        max_bytes: u32,
+        generation: u64,
+        wait: f64,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        let wait_ms = convert_seconds("wait", wait)?.as_millis() as u32;
+        let message =
+            api::ReadRequest { group, from_offset, max_records, max_bytes, generation, wait_ms, ..Default::default() };
+        Self::new(message, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (
+        group, cursor, *, prefix=ByteString::default(), max_records=0, max_bytes=0, allow_lost_keys=false, timeout=None
+    ))]
+    fn create_scan(
+        group: u32,
+        cursor: Option<&ScanCursor>,
+        prefix: ByteString,
+        max_records: u32,
+        max_bytes: u32,
+        allow_lost_keys: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        let cursor = cursor.map(|cursor| cursor.0);
+        let message = api::ScanRequest {
+            group,
+            prefix: prefix.0,
+            cursor,
+            max_records,
+            max_bytes,
+            allow_lost_keys,
+            ..Default::default()
+        };
+        Self::new(message, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (group, before_offset, *, generation=0, timeout=None))]
+    fn create_trim(group: u32, before_offset: u64, generation: u64, timeout: Option<f64>) -> PyResult<Self> {
+        Self::new(api::TrimRequest { group, before_offset, generation, ..Default::default() }, timeout)
+    }
+}

@@ -1,0 +1,155 @@
+"""Tests of the installed package on a local cluster with TLS. $TWINLOG names the server binary."""
+
+import asyncio
+import json
+import os
+import pickle
+import signal
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from twinlog_client import AsyncClient, Client, Condition, NewRecord, TwinlogError
+from twinlog_client._options import ConnectOptions
+
+DIRECTORY = tempfile.TemporaryDirectory()
+ENDPOINTS: list[str] = []
+OPTIONS: ConnectOptions = {"timeout": 60}
+
+
+def run_local_command(*arguments: str) -> None:
+    command = [os.environ["TWINLOG"], "local", arguments[0], "--dir", DIRECTORY.name, *arguments[1:]]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def setUpModule() -> None:
+    run_local_command("up", "--nodes", "2", "--groups", "8", "--tls", "--detach")
+    cluster = json.loads(Path(DIRECTORY.name, "cluster.json").read_text())
+    ENDPOINTS.extend(cluster["endpoints"])
+    OPTIONS.update(
+        {"tls_ca": cluster["tls"]["ca"], "tls_cert": cluster["tls"]["cert"], "tls_key": cluster["tls"]["key"]}
+    )
+
+
+def tearDownModule() -> None:
+    run_local_command("down")
+    DIRECTORY.cleanup()
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = self.enterContext(Client.connect(ENDPOINTS, **OPTIONS))
+
+    def test_payment_that_many_threads_repeat_applies_once(self) -> None:
+        records = [NewRecord.add_to_balance("alice", 100, headers=[("note", "café")])]
+        with ThreadPoolExecutor(8) as pool:
+            replies = list(pool.map(lambda _: self.client.append(records, group=0, idempotency_key="p1"), range(8)))
+        self.assertEqual([reply.balances for reply in replies], [[100]] * 8)
+        record, absent_record = self.client.get(["alice", b"nobody"], group=0).records
+        assert record is not None
+        self.assertEqual((record.balance, record.delta, record.headers), (100, 100, [("note", "café".encode())]))
+        self.assertIsNone(absent_record)
+
+    def test_refusal_names_its_cause_and_outcome(self) -> None:
+        records = [NewRecord.put("receipt", ""), NewRecord.add_to_balance("bob", -1, minimum=0)]
+        with self.assertRaises(TwinlogError) as raised:
+            self.client.append(records, group=0, idempotency_key="p2")
+        error = pickle.loads(pickle.dumps(raised.exception))
+        self.assertEqual(
+            (error.code, error.not_applied, error.logged, error.failed_index), ("OVERDRAFT", True, True, 1)
+        )
+        with self.assertRaisesRegex(TwinlogError, "CONDITION_FAILED"):
+            self.client.append([NewRecord.delete("bob")], group=0, conditions=[Condition.require_version("bob", 7)])
+
+    def test_invalid_arguments_are_named(self) -> None:
+        records = [NewRecord.put("key", "value")]
+        with self.assertRaisesRegex(ValueError, "idempotency_key is empty"):
+            self.client.append(records, idempotency_key="")
+        with self.assertRaisesRegex(ValueError, "timeout is NaN"):
+            self.client.append(records, timeout=float("nan"))
+        with self.assertRaisesRegex(TypeError, "expected str or bytes, got int"):
+            NewRecord.put("key", 5)  # type: ignore[arg-type]
+        with self.assertRaises(TypeError):
+            NewRecord.add_to_balance("key", 1.5)  # type: ignore[arg-type]
+        with self.assertRaises(TypeError):
+            self.client.get("key")
+        with self.assertRaisesRegex(ValueError, "missing.pem"):
+            Client.connect(ENDPOINTS, tls_ca="missing.pem", tls_cert="missing.pem", tls_key="missing.pem")
+
+    def test_scan_finds_the_keys_whose_records_a_trim_has_dropped(self) -> None:
+        expected_keys = [f"key-{index}".encode() for index in range(5)]
+        for key in expected_keys:
+            self.client.append([NewRecord.put(key, "value")], group=1)
+        self.assertEqual(self.client.trim(1, 4).start_offset, 4)
+        self.assertEqual([record.key for record in self.client.read(1, 4).records], expected_keys[4:])
+        pages = list(self.client.scan(1, max_records=2))
+        self.assertGreater(len(pages), 2)
+        self.assertEqual([record.key for page in pages for record in page.records], expected_keys)
+
+    def test_signal_interrupts_a_subscription_without_a_gap(self) -> None:
+        subscription = self.client.subscribe(2, 0)
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, signal.default_int_handler))
+        signal.setitimer(signal.ITIMER_REAL, 0.2)
+        with self.assertRaises(KeyboardInterrupt):
+            list(subscription)
+        self.client.append([NewRecord.put("", "first")], group=2)
+        self.assertEqual(next(record.value for reply in subscription for record in reply.records), b"first")
+
+    def test_forked_process_needs_and_gets_its_own_client(self) -> None:
+        process_id = os.fork()
+        if process_id == 0:
+            exit_code = 1
+            try:
+                with self.assertRaisesRegex(RuntimeError, "before a fork"):
+                    self.client.get(["key"])
+                self.client.close()
+                Client.connect(ENDPOINTS, **OPTIONS).append([NewRecord.put("child", "1")], group=3)
+                exit_code = 0
+            finally:
+                os._exit(exit_code)
+        self.assertEqual(os.waitpid(process_id, 0)[1], 0)
+        self.assertEqual(self.client.read(3, 0).records[0].key, b"child")
+
+
+class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.client = await self.enterAsyncContext(await AsyncClient.connect(ENDPOINTS, **OPTIONS))
+
+    async def test_cancelled_calls_lose_no_other_result_and_no_record(self) -> None:
+        subscription = self.client.subscribe(4, 0)
+        with self.assertRaises(TimeoutError):
+            async with asyncio.timeout(0.2):
+                async for reply in subscription:
+                    self.assertEqual(reply.records, [])
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(self.client.read(4, 0, wait=20), 0.1)
+        await self.client.append([NewRecord.put("key", "first")], group=4)
+        self.assertEqual([record.key async for page in self.client.scan(4) for record in page.records], [b"key"])
+        self.assertEqual(
+            await anext(record.value async for reply in subscription for record in reply.records), b"first"
+        )
+
+    async def test_payments_and_a_subscription_continue_through_a_rack_cut(self) -> None:
+        self.addCleanup(run_local_command, "heal")
+        subscription = self.client.subscribe(5, 0)
+        records = [NewRecord.add_to_balance("carol", 1)]
+        balances = (await self.client.append(records, group=5)).balances
+        delivered_balances = [record.balance for record in (await anext(subscription)).records]
+        cut = asyncio.create_task(asyncio.to_thread(run_local_command, "fault", "cut", "--from=rack-a", "--to=rack-b"))
+        copies = 2
+        async with asyncio.timeout(120):
+            while copies == 2:
+                keys = [f"payment-{len(balances) + index}" for index in range(50)]
+                replies = await asyncio.gather(
+                    *(self.client.append(records, group=5, idempotency_key=key) for key in keys)
+                )
+                balances += [reply.balances[0] for reply in replies]
+                copies = replies[-1].copies
+            await cut
+            while len(delivered_balances) < len(balances):
+                delivered_balances += [record.balance for record in (await anext(subscription)).records]
+        expected_balances = list(range(1, len(balances) + 1))
+        self.assertEqual(sorted(balances), expected_balances)
+        self.assertEqual(delivered_balances, expected_balances)
