@@ -7,12 +7,13 @@ use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
 use super::data_file::{DataWriter, Extent};
-use super::key_run::{KeyHash, KeyRun, RowBatch, RowRef, RunWriter};
+use super::key_run::{KeyHash, KeyRun, RowBatch, RunWriter};
 use super::losses::{Losses, LostOffsets};
 use super::pacer::Pace;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
+use crate::memory::key_cache::CacheId;
 use crate::{DecodeError, FormatVersion, OpenMode};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
@@ -232,13 +233,13 @@ impl<'a> LayoutWriter<'a> {
     }
 
     /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.
-    /// `visit_row` gets the latest row of each key.
+    /// Updates the cached keys of `cache_id`, if it is set.
     pub fn write_extension<E: std::borrow::Borrow<Entry>>(
         &mut self,
         entries: impl Iterator<Item = E>,
         expected_bytes: u64,
         last_index: LogIndex,
-        visit_row: impl FnMut(&RowRef<'_>),
+        cache_id: Option<CacheId>,
     ) -> io::Result<LayoutExtension> {
         let key_hasher = self.segments.disk.key_hasher;
         let mut rows = RowBatch::default();
@@ -248,7 +249,11 @@ impl<'a> LayoutWriter<'a> {
             rows.add_entry(&key_hasher, entry.borrow());
         }
         let segments = builder.finish()?;
-        let run = self.runs.write_run(rows.sort_latest_rows().inspect(visit_row))?;
+        let rows = rows.sort_latest_rows();
+        if let Some(cache_id) = cache_id {
+            self.segments.disk.key_cache.update_rows(cache_id, rows.clone());
+        }
+        let run = self.runs.write_run(rows)?;
         Ok(LayoutExtension { segments, run, last_index })
     }
 

@@ -7,19 +7,23 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
-use bytes::{BufMut, Bytes};
-use hashbrown::HashTable;
+use bytes::Bytes;
+use twinlog_consensus::prefetch_value;
 use twinlog_state_machine::RowTarget;
 
-use crate::codec::{Decoder, put_varint};
 use crate::disk::key_run::{HASH_BYTES, KeyHash, RowRef, Version};
 
 /// Entries start at multiples of this, so that a `u16` can address a ring.
 const ALIGNMENT_BYTES: usize = 4;
 const MAX_RING_BYTES: usize = ALIGNMENT_BYTES << u16::BITS;
-/// The key and the length of the body.
-const HEADER_BYTES: usize = HASH_BYTES + size_of::<u16>();
-const MAX_VERSION_BYTES: usize = 10;
+/// The key, the length of the command, and the version plus 1 or else 0.
+const HEADER_BYTES: usize = HASH_BYTES + size_of::<u16>() + VERSION_BYTES;
+/// Enough for 35 trillion records in a group. Later ones are not cached.
+const VERSION_BYTES: usize = 6;
+/// Gives a slot to every 40 bytes of a ring, which is a little less than a balance takes.
+const RING_BYTES_PER_BUCKET: usize = 10 * size_of::<Bucket>();
+/// The rows whose cache misses an update overlaps.
+const UPDATE_BATCH_SIZE: usize = 32;
 
 /// What the segments hold for a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,10 +54,11 @@ pub(crate) struct KeyCache {
     partitions: Box<[Mutex<Partition>]>,
     /// The size that the ring of a partition gets with its first entry.
     ring_bytes: AtomicUsize,
+    buckets_per_partition: usize,
     allocated_partition_count: AtomicU64,
 }
 
-/// Returns the part of the cache's memory that is not for its hash tables.
+/// Returns the part of the cache's memory that is not for its buckets.
 fn get_total_ring_bytes(cache_bytes: u64) -> usize {
     (cache_bytes / 6 * 5) as usize
 }
@@ -65,6 +70,7 @@ impl KeyCache {
         let cache = Self {
             partitions: (0..partition_count).map(|_| Mutex::default()).collect(),
             ring_bytes: AtomicUsize::new(0),
+            buckets_per_partition: get_total_ring_bytes(max_bytes).div_ceil(partition_count * RING_BYTES_PER_BUCKET),
             allocated_partition_count: AtomicU64::new(0),
         };
         cache.resize(cache_bytes);
@@ -89,9 +95,20 @@ impl KeyCache {
         self.allocated_partition_count.load(Relaxed) * self.ring_bytes.load(Relaxed) as u64 / 5 * 6
     }
 
-    /// Starts to load the memory that [`Self::get_key`] reads first.
+    /// Starts to load the bucket of a key.
     pub fn prefetch_key(&self, cache_id: CacheId, hash: KeyHash) {
-        twinlog_consensus::prefetch_value(self.get_partition(cache_id.derive_key(hash)));
+        let key = cache_id.derive_key(hash);
+        if let Ok(partition) = self.get_partition(key).try_lock() {
+            partition.get_bucket(key).inspect(|bucket| prefetch_value(*bucket));
+        }
+    }
+
+    /// Starts to load the entry of a key, after [`Self::prefetch_key`].
+    pub fn prefetch_entry(&self, cache_id: CacheId, hash: KeyHash) {
+        let key = cache_id.derive_key(hash);
+        if let Ok(partition) = self.get_partition(key).try_lock() {
+            partition.list_candidates(key).for_each(|position| partition.prefetch_position(position));
+        }
     }
 
     fn get_partition(&self, key: KeyHash) -> &Mutex<Partition> {
@@ -103,9 +120,8 @@ impl KeyCache {
         let key = cache_id.derive_key(hash);
         let mut partition = self.get_partition(key).try_lock().ok()?;
         let position = partition.find_entry(key)?;
-        let mut decoder = Decoder::new(get_body(&partition.ring, position));
-        let version = decoder.read_varint().ok()?.checked_sub(1).map(Version::from_bits);
-        let command = Bytes::copy_from_slice(decoder.remaining);
+        let version = get_version(&partition.ring[position..]);
+        let command = Bytes::copy_from_slice(get_command(&partition.ring[position..])?);
         if partition.is_eviction_near(position) {
             self.insert_entry(&mut partition, key, version, &command);
         }
@@ -121,12 +137,20 @@ impl KeyCache {
         }
     }
 
-    /// Replaces what is cached for the key of a row that is about to leave the memtable. It may block.
-    pub fn update_row(&self, cache_id: CacheId, row: RowRef<'_>) {
-        if matches!(row.version.get_target(), RowTarget::Result { .. }) {
-            // Idempotency keys are never cached.
-            return;
+    /// Replaces what is cached for the keys of rows that are about to leave the memtable. It may block.
+    pub fn update_rows<'a>(&self, cache_id: CacheId, rows: impl Iterator<Item = RowRef<'a>>) {
+        // Idempotency keys are never cached.
+        let mut rows = rows.filter(|row| !matches!(row.version.get_target(), RowTarget::Result { .. })).peekable();
+        let mut batch = Vec::with_capacity(UPDATE_BATCH_SIZE);
+        while rows.peek().is_some() {
+            batch.extend(rows.by_ref().take(UPDATE_BATCH_SIZE));
+            batch.iter().for_each(|row| self.prefetch_key(cache_id, row.hash));
+            batch.iter().filter(|row| !row.command.is_empty()).for_each(|row| self.prefetch_entry(cache_id, row.hash));
+            batch.drain(..).for_each(|row| self.update_row(cache_id, row));
         }
+    }
+
+    fn update_row(&self, cache_id: CacheId, row: RowRef<'_>) {
         let key = cache_id.derive_key(row.hash);
         // After a panic the partition stays poisoned, so it answers no lookup.
         let Ok(mut partition) = self.get_partition(key).lock() else { return };
@@ -146,131 +170,153 @@ impl KeyCache {
     ) {
         if partition.ring.is_empty() {
             partition.ring = vec![0; self.ring_bytes.load(Relaxed)];
+            partition.buckets = vec![Bucket::default(); self.buckets_per_partition].into();
             self.allocated_partition_count.fetch_add(1, Relaxed);
         }
         // A large record would evict many keys, so only its row is cached.
-        let is_small = HEADER_BYTES + MAX_VERSION_BYTES + command.len() <= partition.ring.len() / 4;
+        let is_small = HEADER_BYTES + command.len() <= partition.ring.len() / 4;
         partition.insert_entry(key, version, if is_small { command } else { &[] });
     }
 }
 
-/// A ring of entries `key [16], body length u16, version + 1 or else 0 varint, command`, which evicts the oldest.
+/// One cache line of slots, from the newest to the oldest. A slot is 0, or `tag << 16 | position / ALIGNMENT_BYTES`.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([u32; 16]);
+
+/// A ring of entries, each a header and a command, in which the newest overwrite the oldest.
+///
+/// An eviction leaves the slot, which then names a position that no longer has the key. No command can imitate a key,
+/// because the hashes are secret.
 #[derive(Default)]
 struct Partition {
     ring: Vec<u8>,
-    /// The positions of the live entries, divided by [`ALIGNMENT_BYTES`].
-    table: HashTable<u16>,
+    buckets: Box<[Bucket]>,
     write_position: usize,
-    /// The entries of the previous round that are not evicted yet. They do not start before `write_position`.
-    older_entries: std::ops::Range<usize>,
-    encoded_entry: Vec<u8>,
 }
 
-fn get_entry_key(ring: &[u8], position: usize) -> KeyHash {
-    KeyHash::from_bytes(*ring[position..].first_chunk().expect("an entry starts with its key"))
+fn get_tag(key: KeyHash) -> u32 {
+    u32::from(key.1 as u16).max(1)
 }
 
-fn get_body(ring: &[u8], position: usize) -> &[u8] {
-    let length = u16::from_le_bytes([ring[position + HASH_BYTES], ring[position + HASH_BYTES + 1]]);
-    &ring[position + HEADER_BYTES..][..length.into()]
+fn get_position(slot: u32) -> usize {
+    usize::from(slot as u16) * ALIGNMENT_BYTES
 }
 
-fn get_entry_bytes(ring: &[u8], position: usize) -> usize {
-    (HEADER_BYTES + get_body(ring, position).len()).next_multiple_of(ALIGNMENT_BYTES)
+fn create_slot(key: KeyHash, position: usize) -> u32 {
+    get_tag(key) << u16::BITS | (position / ALIGNMENT_BYTES) as u32
 }
 
-fn get_position(slot: &u16) -> usize {
-    usize::from(*slot) * ALIGNMENT_BYTES
+/// Returns the part of the header after the key: the length of the command, and above it the version.
+fn get_header_word(entry: &[u8]) -> Option<u64> {
+    entry.get(HASH_BYTES..)?.first_chunk().copied().map(u64::from_le_bytes)
+}
+
+fn get_version(entry: &[u8]) -> Option<Version> {
+    (get_header_word(entry)? >> u16::BITS).checked_sub(1).map(Version::from_bits)
+}
+
+/// Returns `None` if `entry` ends before its command does.
+fn get_command(entry: &[u8]) -> Option<&[u8]> {
+    entry.get(HEADER_BYTES..HEADER_BYTES + usize::from(get_header_word(entry)? as u16))
+}
+
+fn count_entry_bytes(command: &[u8]) -> usize {
+    (HEADER_BYTES + command.len()).next_multiple_of(ALIGNMENT_BYTES)
 }
 
 impl Partition {
+    fn get_bucket_index(&self, key: KeyHash) -> usize {
+        (((key.1 >> u32::BITS) * self.buckets.len() as u64) >> u32::BITS) as usize
+    }
+
+    fn get_bucket(&self, key: KeyHash) -> Option<&Bucket> {
+        self.buckets.get(self.get_bucket_index(key))
+    }
+
+    /// Iterates over the positions in the slots that have the tag of `key`.
+    fn list_candidates(&self, key: KeyHash) -> impl Iterator<Item = usize> {
+        let slots = self.get_bucket(key).map_or(&[0; 16], |bucket| &bucket.0);
+        // Unlike a search, this has no branch, and compiles to vector instructions.
+        let matches = slots.iter().map(|slot| u32::from(slot >> u16::BITS == get_tag(key)));
+        let mut mask = matches.enumerate().fold(0, |mask, (index, is_match)| mask | is_match << index);
+        std::iter::from_fn(move || {
+            let slot = slots.get(mask.trailing_zeros() as usize)?;
+            mask &= mask - 1;
+            Some(get_position(*slot))
+        })
+    }
+
+    fn prefetch_position(&self, position: usize) {
+        self.ring[position..].first_chunk::<56>().inspect(|entry| prefetch_value(*entry));
+    }
+
     fn find_entry(&self, key: KeyHash) -> Option<usize> {
-        self.table.find(key.1, |slot| get_entry_key(&self.ring, get_position(slot)) == key).map(get_position)
+        self.list_candidates(key).find(|position| self.ring[*position..].first_chunk() == Some(&key.to_bytes()))
     }
 
     fn remove_entry(&mut self, key: KeyHash) {
-        if let Ok(entry) = self.table.find_entry(key.1, |slot| get_entry_key(&self.ring, get_position(slot)) == key) {
-            entry.remove();
+        if let Some(position) = self.find_entry(key) {
+            self.clear_slots(key, position);
         }
+    }
+
+    /// An evicted key can have left an equal slot, which would revive the entry.
+    fn clear_slots(&mut self, key: KeyHash, position: usize) {
+        let removed_slot = create_slot(key, position);
+        let slots = &mut self.buckets[self.get_bucket_index(key)].0;
+        *slots = slots.map(|slot| if slot == removed_slot { 0 } else { slot });
     }
 
     fn resize_ring(&mut self, ring_bytes: usize) {
-        let is_write_position_cut = self.write_position > ring_bytes;
-        let entries = if is_write_position_cut { 0..self.write_position } else { self.older_entries.clone() };
-        let mut kept_end = entries.start;
-        while kept_end < entries.end && kept_end + get_entry_bytes(&self.ring, kept_end) <= ring_bytes {
-            kept_end += get_entry_bytes(&self.ring, kept_end);
-        }
-        if is_write_position_cut {
-            (self.write_position, self.older_entries) = (kept_end, 0..0);
-        } else {
-            self.older_entries.end = kept_end;
-        }
-        let end_position = kept_end.max(self.write_position);
-        self.table.retain(|slot| get_position(slot) < end_position);
         let mut ring = vec![0; ring_bytes];
         let copied_bytes = ring_bytes.min(self.ring.len());
         ring[..copied_bytes].copy_from_slice(&self.ring[..copied_bytes]);
+        for slot in self.buckets.iter_mut().flat_map(|bucket| &mut bucket.0) {
+            if ring.get(get_position(*slot)..).and_then(get_command).is_none() {
+                *slot = 0;
+            }
+        }
         self.ring = ring;
-        self.table.shrink_to_fit(|slot| get_entry_key(&self.ring, get_position(slot)).1);
+        if self.write_position > ring_bytes {
+            self.write_position = 0;
+        }
     }
 
     fn is_eviction_near(&self, position: usize) -> bool {
-        let distance = (position + self.ring.len() - self.write_position) % self.ring.len();
-        distance < self.ring.len() / 4
+        let wrapped_bytes = if position < self.write_position { self.ring.len() } else { 0 };
+        position + wrapped_bytes - self.write_position < self.ring.len() / 4
     }
 
     fn insert_entry(&mut self, key: KeyHash, version: Option<Version>, command: &[u8]) {
-        let mut entry = std::mem::take(&mut self.encoded_entry);
-        entry.clear();
-        entry.put_slice(&key.to_bytes());
-        entry.put_u16_le(0);
-        put_varint(&mut entry, version.map_or(0, |version| version.to_bits() + 1));
-        entry.put_slice(command);
-        let body_bytes = (entry.len() - HEADER_BYTES) as u16;
-        entry[HASH_BYTES..HEADER_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
-        let entry_bytes = entry.len().next_multiple_of(ALIGNMENT_BYTES);
-
-        match self.find_entry(key) {
-            Some(position)
-                if get_entry_bytes(&self.ring, position) == entry_bytes && !self.is_eviction_near(position) =>
-            {
-                self.ring[position..][..entry.len()].copy_from_slice(&entry);
-            }
-            _ => {
-                self.remove_entry(key);
-                let position = self.allocate_entry(entry_bytes);
-                self.ring[position..][..entry.len()].copy_from_slice(&entry);
-                let rehash = |slot: &u16| get_entry_key(&self.ring, get_position(slot)).1;
-                self.table.insert_unique(key.1, (position / ALIGNMENT_BYTES) as u16, rehash);
-            }
+        let version_bits = version.map_or(0, |version| version.to_bits() + 1);
+        if version_bits >> (8 * VERSION_BYTES) != 0 {
+            return self.remove_entry(key);
         }
-        // A large buffer in every partition would be memory outside the limit.
-        entry.shrink_to(256);
-        self.encoded_entry = entry;
+        let position = self.allocate_entry(key, count_entry_bytes(command));
+        let header_word = version_bits << u16::BITS | command.len() as u64;
+        let entry = &mut self.ring[position..][..HEADER_BYTES + command.len()];
+        entry[..HASH_BYTES].copy_from_slice(&key.to_bytes());
+        entry[HASH_BYTES..HEADER_BYTES].copy_from_slice(&header_word.to_le_bytes());
+        entry[HEADER_BYTES..].copy_from_slice(command);
     }
 
-    /// Evicts the oldest entries until `entry_bytes` are free, and returns their position.
-    fn allocate_entry(&mut self, entry_bytes: usize) -> usize {
-        if self.write_position + entry_bytes > self.ring.len() {
-            self.evict_entries_before(self.ring.len());
-            self.older_entries = 0..std::mem::take(&mut self.write_position);
+    /// Returns the position for a new entry of `key`, which is that of its previous one if possible.
+    fn allocate_entry(&mut self, key: KeyHash, entry_bytes: usize) -> usize {
+        if let Some(position) = self.find_entry(key) {
+            let has_same_size = get_command(&self.ring[position..]).map(count_entry_bytes) == Some(entry_bytes);
+            if has_same_size && !self.is_eviction_near(position) {
+                return position;
+            }
+            self.clear_slots(key, position);
         }
-        let position = self.write_position;
-        self.write_position += entry_bytes;
-        self.evict_entries_before(self.write_position);
+        let position = if self.write_position + entry_bytes > self.ring.len() { 0 } else { self.write_position };
+        self.write_position = position + entry_bytes;
+        let slots = &mut self.buckets[self.get_bucket_index(key)].0;
+        let replaced_index = slots.iter().position(|slot| *slot == 0).unwrap_or(slots.len() - 1);
+        slots.copy_within(..replaced_index, 1);
+        slots[0] = create_slot(key, position);
         position
-    }
-
-    fn evict_entries_before(&mut self, end_position: usize) {
-        while self.older_entries.start < end_position.min(self.older_entries.end) {
-            let position = self.older_entries.start;
-            let key = get_entry_key(&self.ring, position);
-            if let Ok(entry) = self.table.find_entry(key.1, |slot| get_position(slot) == position) {
-                entry.remove();
-            }
-            self.older_entries.start += get_entry_bytes(&self.ring, position);
-        }
     }
 }
 
@@ -317,10 +363,13 @@ mod tests {
             cache.update_row(cache_id, RowRef { hash: hash_number(number), version, command: &[1; 26] });
             assert!(cache.get_key(cache_id, hash_number(0)).is_some(), "key 0 was evicted by key {number}");
         }
-        let count_entries = |partition: &Mutex<Partition>| partition.lock().unwrap().table.len() as u64;
-        let entry_count: u64 = cache.partitions.iter().map(count_entries).sum();
+        let entry_count = (0..100_000)
+            .filter_map(|number| {
+                cache.get_partition(hash_number(number)).lock().unwrap().find_entry(hash_number(number))
+            })
+            .count() as u64;
         assert!(entry_count > MAX_BYTES / 64, "entry_count is {entry_count}");
-        let count_table_bytes = |partition: &Mutex<Partition>| partition.lock().unwrap().table.allocation_size() as u64;
+        let count_table_bytes = |partition: &Mutex<Partition>| size_of_val(&*partition.lock().unwrap().buckets) as u64;
         let table_bytes: u64 = cache.partitions.iter().map(count_table_bytes).sum();
         assert!(table_bytes <= MAX_BYTES / 6, "table_bytes is {table_bytes}");
     }

@@ -13,7 +13,7 @@ use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::{Disk, key_run::RowRef, manifest::WalStart, pacer::Pace};
+use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
@@ -266,8 +266,12 @@ fn write_captures(
             written_bytes.fetch_add(get_payload_bytes(entry) as u64, Relaxed);
         });
         // Until the capture is released, lookups find these keys in the memtable and do not use the cache for them.
-        let update_cache = |row: &RowRef<'_>| disk.key_cache.update_row(capture.cache_id, *row);
-        writer.write_extension(entries, capture.byte_count, capture.checkpoint.summary.get_last_index(), update_cache)
+        writer.write_extension(
+            entries,
+            capture.byte_count,
+            capture.checkpoint.summary.get_last_index(),
+            Some(capture.cache_id),
+        )
     };
     let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;
     finish_data_files(writer, metadata_bytes).map(|()| extensions)

@@ -554,7 +554,7 @@ fn stage_chunks<'a>(
                 return Ok(None);
             }
             let (last, byte_count) = (&part[part.len() - 1], part.iter().map(|chunk| chunk.entries.len() as u64).sum());
-            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, |_| {})?;
+            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, None)?;
             parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
         }
         Ok(Some(parts))
