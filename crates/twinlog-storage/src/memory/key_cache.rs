@@ -11,13 +11,15 @@ use bytes::Bytes;
 use twinlog_consensus::prefetch_value;
 use twinlog_state_machine::RowTarget;
 
-use crate::disk::key_run::{HASH_BYTES, KeyHash, RowRef, Version};
+use crate::disk::key_run::{KeyHash, RowRef, Version};
 
 /// Entries start at multiples of this, so that a `u16` can address a ring.
 const ALIGNMENT_BYTES: usize = 4;
 const MAX_RING_BYTES: usize = ALIGNMENT_BYTES << u16::BITS;
+/// The last two bytes of a key select its bucket, and are not stored.
+const KEY_BYTES: usize = 14;
 /// The key, the length of the command, and the version plus 1 or else 0.
-const HEADER_BYTES: usize = HASH_BYTES + size_of::<u16>() + VERSION_BYTES;
+const HEADER_BYTES: usize = KEY_BYTES + size_of::<u16>() + VERSION_BYTES;
 /// Enough for 35 trillion records in a group. Later ones are not cached.
 const VERSION_BYTES: usize = 6;
 /// Gives a slot to every 40 bytes of a ring, which is a little less than a balance takes.
@@ -209,7 +211,7 @@ fn create_slot(key: KeyHash, position: usize) -> u32 {
 
 /// Returns the part of the header after the key: the length of the command, and above it the version.
 fn get_header_word(entry: &[u8]) -> Option<u64> {
-    entry.get(HASH_BYTES..)?.first_chunk().copied().map(u64::from_le_bytes)
+    entry.get(KEY_BYTES..)?.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 fn get_version(entry: &[u8]) -> Option<Version> {
@@ -252,7 +254,7 @@ impl Partition {
     }
 
     fn find_entry(&self, key: KeyHash) -> Option<usize> {
-        self.list_candidates(key).find(|position| self.ring[*position..].first_chunk() == Some(&key.to_bytes()))
+        self.list_candidates(key).find(|position| self.ring[*position..].starts_with(&key.to_bytes()[..KEY_BYTES]))
     }
 
     fn remove_entry(&mut self, key: KeyHash) {
@@ -296,8 +298,8 @@ impl Partition {
         let position = self.allocate_entry(key, count_entry_bytes(command));
         let header_word = version_bits << u16::BITS | command.len() as u64;
         let entry = &mut self.ring[position..][..HEADER_BYTES + command.len()];
-        entry[..HASH_BYTES].copy_from_slice(&key.to_bytes());
-        entry[HASH_BYTES..HEADER_BYTES].copy_from_slice(&header_word.to_le_bytes());
+        entry[..KEY_BYTES].copy_from_slice(&key.to_bytes()[..KEY_BYTES]);
+        entry[KEY_BYTES..HEADER_BYTES].copy_from_slice(&header_word.to_le_bytes());
         entry[HEADER_BYTES..].copy_from_slice(command);
     }
 

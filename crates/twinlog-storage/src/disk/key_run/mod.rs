@@ -15,9 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 
 pub(crate) use self::format::Geometry;
-pub(crate) use self::row::{
-    HASH_BYTES, KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row,
-};
+pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
 pub(crate) use self::search::{find_rows, find_versions};
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 pub(crate) use self::writer::{RunWriter, Tombstones};
