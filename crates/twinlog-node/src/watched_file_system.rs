@@ -83,10 +83,6 @@ impl FileSystem for WatchedFileSystem {
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
         self.inner.write_restart_marker(marker)
     }
-
-    fn sleep_until(&self, deadline: Instant) {
-        self.inner.sleep_until(deadline);
-    }
 }
 
 struct WatchedFile {

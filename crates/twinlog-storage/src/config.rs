@@ -32,9 +32,10 @@ pub struct StorageConfig {
     pub min_free_disk_bytes: u64,
     /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
     pub compaction_bytes_per_second: u64,
-    /// Limits the bulk catch-up that a node sends, and separately that which it receives.
-    /// The rate starts at an eighth of this, and rises while WAL flushes stay fast.
+    /// Limits bulk catch-up and repairs. They get a sixteenth of this, and more while WAL flushes stay fast.
     pub transfer_bytes_per_second: u64,
+    /// The I/O of one step of a background job. A WAL flush waits for at most one step per job.
+    pub step_bytes: u64,
     /// The size of one message of bulk catch-up.
     pub transfer_chunk_bytes: u64,
     /// Limits the scrub, which verifies all stored data in a loop. 0 turns it off.
@@ -61,6 +62,7 @@ impl Default for StorageConfig {
             min_free_disk_bytes: 256 << 20,
             compaction_bytes_per_second: 32 << 20,
             transfer_bytes_per_second: 512 << 20,
+            step_bytes: 256 << 10,
             transfer_chunk_bytes: 1 << 20,
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
@@ -85,6 +87,7 @@ impl StorageConfig {
             segment_merge_count: 3,
             move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
+            step_bytes: 8 << 10,
             transfer_chunk_bytes: 1 << 10,
             scrub_interval: Duration::from_secs(2),
             ..Self::default()
@@ -123,6 +126,7 @@ impl StorageConfig {
             ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
             ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),
+            ("step_bytes", self.step_bytes, 256, 16 << 20),
             ("transfer_chunk_bytes", self.transfer_chunk_bytes, 64, 4 << 20),
         ];
         match ranges.into_iter().find(|(_, value, minimum, maximum)| value < minimum || value > maximum) {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::Storage;
 
-/// The number of threads with which no background job waits for a long one.
+/// The number of threads with which a background step rarely waits for another.
 pub const BACKGROUND_THREAD_COUNT: usize = 8;
 
 /// The most jobs of [`JobClass::Lookup`] at a time.
@@ -19,7 +19,7 @@ pub enum JobClass {
     Lookup,
     /// Other reads that a client or a peer waits for. Jobs may run in parallel and in any order.
     Read,
-    /// Jobs may run in parallel and in any order. Some take seconds, so use [`BACKGROUND_THREAD_COUNT`] threads.
+    /// Bounded steps of background work, which may run in parallel and in any order. Use [`BACKGROUND_THREAD_COUNT`] threads.
     Background,
 }
 

@@ -99,7 +99,6 @@ pub(crate) fn recover_directory(
         open_files: Default::default(),
         next_file_id,
         written_bytes: 0.into(),
-        demand_bytes_per_second: 0.into(),
     });
     Ok(RecoveredDirectory {
         disk,

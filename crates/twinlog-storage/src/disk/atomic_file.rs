@@ -5,6 +5,7 @@ use std::io;
 
 use bytes::BufMut;
 
+use super::pacing::StepMeter;
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::file_system::AlignedBuffer;
 use crate::{File, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
@@ -24,13 +25,13 @@ pub(super) enum FileCondition {
     Readable,
 }
 
-/// Replaces the file `name` atomically and durably, and returns its size. `before_write` gets the size of each write.
-pub(super) fn write_atomic_file(
+/// Replaces the file `name` atomically and durably, and returns its size.
+pub(super) async fn write_atomic_file(
     file_system: &dyn FileSystem,
     name: &str,
     version: FormatVersion,
     payload: &[u8],
-    mut before_write: impl FnMut(u64),
+    meter: &StepMeter,
 ) -> io::Result<u64> {
     let mut copy = MAGIC.to_vec();
     copy.put_u32_le(version.get_number());
@@ -43,7 +44,6 @@ pub(super) fn write_atomic_file(
     let file = file_system.open_file(&temporary_name, OpenMode::Create)?;
     let mut buffer = AlignedBuffer::default();
     for part in copy.chunks(super::data_file::WRITE_BYTES).chain(copy.chunks(super::data_file::WRITE_BYTES)) {
-        before_write(part.len() as u64);
         buffer.append_bytes(part);
         if let Err(error) = buffer.write_whole_pages(&*file) {
             // The part that was written may be all the space that a full disk had left. If the removal fails too, the
@@ -51,6 +51,7 @@ pub(super) fn write_atomic_file(
             drop(file_system.remove_file(&temporary_name));
             return Err(error);
         }
+        meter.pace_bytes(part.len() as u64).await;
     }
     file.sync_data()?;
     file_system.rename_file(&temporary_name, name)?;

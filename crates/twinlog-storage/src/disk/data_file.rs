@@ -4,7 +4,7 @@ use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 
-use super::pacer::{Pace, Pacer};
+use super::pacing::PacedDisk;
 use super::{Disk, ReadError, is_device_error};
 use crate::file_system::AlignedBuffer;
 use crate::{DecodeError, File, OpenMode};
@@ -89,10 +89,9 @@ impl ExtentReader {
     }
 }
 
-/// Writes extents to new files. Dropping it before [`Self::finish`] deletes them.
+/// Writes extents to new files, and charges them to its job. Dropping it before [`Self::finish`] deletes them.
 pub(crate) struct DataWriter<'a> {
-    pub disk: &'a Disk,
-    pacer: Pacer,
+    pub disk: &'a PacedDisk,
     mode: OpenMode,
     file: Option<(u64, Box<dyn File>)>,
     buffer: AlignedBuffer,
@@ -101,9 +100,9 @@ pub(crate) struct DataWriter<'a> {
 }
 
 impl<'a> DataWriter<'a> {
-    pub fn new(disk: &'a Disk, pace: Pace, mode: OpenMode) -> Self {
-        let (pacer, buffer) = (Pacer::new(pace), AlignedBuffer::default());
-        Self { disk, pacer, mode, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
+    pub fn new(disk: &'a PacedDisk, mode: OpenMode) -> Self {
+        let buffer = AlignedBuffer::default();
+        Self { disk, mode, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
     }
 
     /// Starts an extent. What was appended to an unfinished one becomes unused space.
@@ -134,7 +133,7 @@ impl<'a> DataWriter<'a> {
             let (part, rest) = remaining.split_at(remaining.len().min(WRITE_BYTES - self.buffer.get_length()));
             self.buffer.append_bytes(part);
             if self.buffer.get_length() == WRITE_BYTES {
-                self.pacer.reserve_bytes(self.disk, WRITE_BYTES as u64);
+                self.disk.charge_bytes(WRITE_BYTES as u64);
                 self.buffer.write_whole_pages(&**file)?;
             }
             remaining = rest;
@@ -154,7 +153,7 @@ impl<'a> DataWriter<'a> {
         if let Some((_, file)) = self.file.take() {
             let mut buffer = std::mem::take(&mut self.buffer);
             self.extent_start = 0;
-            self.pacer.reserve_bytes(self.disk, buffer.get_length() as u64);
+            self.disk.charge_bytes(buffer.get_length() as u64);
             buffer.write_padded(&*file)?;
             file.sync_data()?;
             self.disk.written_bytes.fetch_add(buffer.get_end_position(), Relaxed);
@@ -175,6 +174,10 @@ impl<'a> DataWriter<'a> {
 
 impl Drop for DataWriter<'_> {
     fn drop(&mut self) {
+        if self.disk.is_suspended() {
+            // Storage is being dropped, and its successor may reuse the IDs.
+            return;
+        }
         for file_id in &self.created_file_ids {
             // If this fails, the next manifest deletes the file, since nothing refers to it.
             let _ = self.disk.file_system.remove_file(&format_file_name(*file_id));

@@ -9,7 +9,7 @@ use twinlog_state_machine::{RowTarget, get_entry_offsets};
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyHash, KeyRun, RowBatch, RunWriter};
 use super::losses::{Losses, LostOffsets};
-use super::pacer::Pace;
+use super::pacing::PacedDisk;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
@@ -225,35 +225,36 @@ pub(crate) struct LayoutWriter<'a> {
 
 impl<'a> LayoutWriter<'a> {
     /// `segment_mode` decides whether the segments stay in the page cache. Key runs always do.
-    pub fn new(disk: &'a Disk, pace: Pace, segment_mode: OpenMode, format_version: FormatVersion) -> Self {
+    pub fn new(disk: &'a PacedDisk, segment_mode: OpenMode, format_version: FormatVersion) -> Self {
         Self {
-            segments: DataWriter::new(disk, pace, segment_mode),
-            runs: RunWriter::new(DataWriter::new(disk, pace, OpenMode::CreateCached), format_version),
+            segments: DataWriter::new(disk, segment_mode),
+            runs: RunWriter::new(DataWriter::new(disk, OpenMode::CreateCached), format_version),
         }
     }
 
     /// Writes `entries`, which are all that exist after the layout's last index up to `last_index`.
     /// Updates the cached keys of `cache_id`, if it is set.
-    pub fn write_extension<E: std::borrow::Borrow<Entry>>(
+    pub async fn write_extension<E: std::borrow::Borrow<Entry>>(
         &mut self,
         entries: impl Iterator<Item = E>,
         expected_bytes: u64,
         last_index: LogIndex,
         cache_id: Option<CacheId>,
     ) -> io::Result<LayoutExtension> {
-        let key_hasher = self.segments.disk.key_hasher;
+        let disk = self.segments.disk;
         let mut rows = RowBatch::default();
         let mut builder = SegmentBuilder::new(&mut self.segments, expected_bytes);
         for entry in entries {
             builder.push_entry(entry.borrow())?;
-            rows.add_entry(&key_hasher, entry.borrow());
+            rows.add_entry(&disk.key_hasher, entry.borrow());
+            disk.yield_if_due().await;
         }
         let segments = builder.finish()?;
         let rows = rows.sort_latest_rows();
         if let Some(cache_id) = cache_id {
-            self.segments.disk.key_cache.update_rows(cache_id, rows.clone());
+            disk.key_cache.update_rows(cache_id, rows.clone());
         }
-        let run = self.runs.write_run(rows)?;
+        let run = self.runs.write_run(rows).await?;
         Ok(LayoutExtension { segments, run, last_index })
     }
 

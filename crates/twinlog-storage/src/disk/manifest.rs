@@ -18,8 +18,8 @@ use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 use super::atomic_file::{read_atomic_file, write_atomic_file};
 use super::data_file::{self, Extent};
 use super::layout::Layout;
-use super::pacer::{Pace, Pacer};
-use super::{Disk, parse_file_number};
+use super::pacing::PacedDisk;
+use super::parse_file_number;
 use crate::codec::decode_value;
 use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
@@ -122,18 +122,18 @@ impl Manifest {
     }
 
     /// Returns the size of the file.
-    pub fn write(&self, disk: &Disk) -> io::Result<u64> {
+    pub async fn write(&self, disk: &PacedDisk) -> io::Result<u64> {
         let version = disk.node_file.persist_format_version()?;
-        let mut pacer = Pacer::new(Pace::Compaction);
         // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
         let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
         let mut payload = Vec::from(v2::encode_manifest(self));
         payload.extend(disk.node_file.encode_backup());
-        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, |byte_count| {
-            pacer.reserve_bytes(disk, byte_count)
-        })?;
+        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, disk.get_meter()).await?;
         disk.written_bytes.fetch_add(size, Relaxed);
-        previous.map_or(Ok(()), |file| pacer.empty_file(disk, &*file)).map(|()| size)
+        if let Some(file) = previous {
+            disk.empty_file(file).await?;
+        }
+        Ok(size)
     }
 
     pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
@@ -145,8 +145,8 @@ impl Manifest {
     /// deleted earlier, a crash would leave the previous manifest without its files.
     ///
     /// Files from `first_protected_file_id` on may belong to running jobs, and are left alone.
-    pub fn publish(&self, disk: &Disk, first_protected_file_id: u64) -> io::Result<FileUsage> {
-        let mut usage = FileUsage { manifest_bytes: self.write(disk)?, ..FileUsage::default() };
+    pub async fn publish(&self, disk: &PacedDisk, first_protected_file_id: u64) -> io::Result<FileUsage> {
+        let mut usage = FileUsage { manifest_bytes: self.write(disk).await?, ..FileUsage::default() };
         let mut live_bytes = BTreeMap::<u64, u64>::new();
         for extent in self.get_extents() {
             *live_bytes.entry(extent.file_id).or_default() += extent.length;

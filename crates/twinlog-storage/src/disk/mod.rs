@@ -9,7 +9,7 @@ pub(crate) mod manifest;
 pub(crate) mod node_file;
 pub(crate) mod open_files;
 pub(crate) mod orphans;
-pub(crate) mod pacer;
+pub(crate) mod pacing;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
 pub(crate) mod splice;
@@ -39,8 +39,6 @@ pub(crate) struct Disk {
     pub next_file_id: AtomicU64,
     /// The bytes that background jobs have written.
     pub written_bytes: AtomicU64,
-    /// The rate at which background jobs must move data to keep up with the appends. Running jobs follow its changes.
-    pub demand_bytes_per_second: AtomicU64,
 }
 
 impl Disk {

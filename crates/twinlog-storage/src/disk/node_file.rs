@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
 use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, write_atomic_file};
+use super::pacing::{StepMeter, run_unpaced};
 use super::{manifest, orphans};
 use crate::codec::{decode_value, encode_value};
 use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
@@ -224,7 +225,7 @@ impl NodeFile {
     fn write_file(&self, cluster: Option<(u64, Bytes)>) -> io::Result<()> {
         let version = self.get_format_version();
         let payload = encode_value(&Contents { identity: self.0.identity, cluster });
-        write_atomic_file(&*self.0.file_system, FILE_NAME, version, &payload, drop)?;
+        run_unpaced(write_atomic_file(&*self.0.file_system, FILE_NAME, version, &payload, &StepMeter::default()))?;
         self.0.durable_version.store(version.get_number(), SeqCst);
         Ok(())
     }

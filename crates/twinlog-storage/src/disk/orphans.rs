@@ -9,8 +9,8 @@ use twinlog_consensus::BootId;
 
 use super::atomic_file::{self, FileCondition, TEMPORARY_SUFFIX};
 use super::node_file::{self, NodeFile};
-use super::pacer::{Pace, Pacer};
-use super::{Disk, RESERVE_FILE_NAME, data_file, manifest, parse_file_number};
+use super::pacing::PacedDisk;
+use super::{RESERVE_FILE_NAME, data_file, manifest, parse_file_number};
 use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
 const SUFFIX: &str = ".orphan";
@@ -82,10 +82,9 @@ fn find_lost_file(
     Ok(is_manifest_lost.then_some(manifest::FILE_NAME))
 }
 
-pub(crate) fn delete_orphans(disk: &Disk) -> io::Result<()> {
-    let mut pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
+pub(crate) async fn delete_orphans(disk: PacedDisk) -> io::Result<()> {
     for (name, _) in disk.file_system.list_files()?.into_iter().filter(|(name, _)| is_orphan(name)) {
-        match pacer.remove_file(disk, &name) {
+        match disk.remove_file(&name).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result?,
         }

@@ -10,7 +10,6 @@ use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
-use super::pacer::{Pace, Pacer};
 use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::splice::Replacement;
 use super::{Disk, JobError, ReadError};
@@ -86,18 +85,20 @@ impl Task {
         }
     }
 
+    /// Returns whether the group's second copy, or calls to the group, wait for the task.
+    pub fn is_repair(&self) -> bool {
+        !matches!(self, Self::MergeRuns(_) | Self::MergeSegments(_) | Self::Compact { .. })
+    }
+
     /// `trim_point` is that of the checkpoint at which `layout` ends.
-    pub fn run(
+    pub async fn run(
         self,
         layout: &Layout,
         trim_point: TrimPoint,
         writer: &mut LayoutWriter<'_>,
-        read_pacer: &mut Pacer,
     ) -> Result<TaskOutput, JobError> {
         let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
         let needs_tombstones = layout.losses.needs_tombstones(layout.last_index);
-        // A salvage or a repair can read the whole log, and the group's second copy waits for it.
-        let mut repair_pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second));
         match self {
             Self::MergeRuns(positions) => {
                 let tombstones =
@@ -106,7 +107,7 @@ impl Task {
                 if has_own_file {
                     writer.runs.file.close_file()?;
                 }
-                let run = writer.runs.merge_runs(&layout.runs[positions.clone()], tombstones, trim_point)?;
+                let run = writer.runs.merge_runs(&layout.runs[positions.clone()], tombstones, trim_point).await?;
                 if has_own_file {
                     writer.runs.file.close_file()?;
                 }
@@ -115,7 +116,7 @@ impl Task {
             Self::MergeSegments(positions) => {
                 let mut builder = SegmentBuilder::new(&mut writer.segments, input_bytes);
                 let mut encoder = CommandEncoder::default();
-                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
+                scan_paced::<JobError>(disk, &layout.segments[positions.clone()], |entry| {
                     let kept_entry =
                         if entry.index <= layout.compacted_index && entry.index < trim_point.idempotency_start_index {
                             compact_entry(&entry, trim_point, |_| true, &mut encoder)
@@ -123,40 +124,43 @@ impl Task {
                             Some(entry)
                         };
                     Ok(kept_entry.iter().try_for_each(|entry| builder.push_entry(entry))?)
-                })?;
+                })
+                .await?;
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
             Self::Compact { positions, trim_offset, tombstones } => {
-                let entries = read_segments(disk, read_pacer, &layout.segments[positions.clone()])?;
+                let entries = read_segments(disk, &layout.segments[positions.clone()]).await?;
                 let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
                 let tombstones = if needs_tombstones { Tombstones::Keep } else { tombstones };
-                let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer)?;
+                let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer).await?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
                 let mut rows = RowBatch::default();
-                scan_paced::<JobError>(disk, read_pacer, &layout.segments[positions.clone()], |entry| {
+                scan_paced::<JobError>(disk, &layout.segments[positions.clone()], |entry| {
                     if entry.index > layout.indexed_index {
                         rows.add_entry(&disk.key_hasher, &entry);
                     }
                     Ok(())
-                })?;
+                })
+                .await?;
                 let indexed_index = layout
                     .segments
                     .get(positions.end)
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
-                Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows())? })
+                Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows()).await? })
             }
             Self::Salvage { positions, expired_producer_count } => {
-                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer, &mut repair_pacer)
+                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer)
+                    .await
                     .map(TaskOutput::Salvaged)
             }
             Self::Repair(replacement) => {
-                let segments = replacement.write_segments(layout, trim_point, writer, &mut repair_pacer)?;
+                let segments = replacement.write_segments(layout, trim_point, writer).await?;
                 Ok(TaskOutput::Repaired(replacement, segments))
             }
-            Self::FillLostRange(found) => fill_lost_range(layout, &found, writer, read_pacer).map(TaskOutput::Filled),
-            Self::UpdateLostRows => Ok(TaskOutput::LostRows(update_rows(disk, read_pacer, layout)?)),
+            Self::FillLostRange(found) => fill_lost_range(layout, &found, writer).await.map(TaskOutput::Filled),
+            Self::UpdateLostRows => Ok(TaskOutput::LostRows(update_rows(disk, layout).await?)),
         }
     }
 }
@@ -202,7 +206,7 @@ impl TaskOutput {
 }
 
 /// Writes the retained records of the trimmed `entries`, followed by the other entries.
-fn compact_entries(
+async fn compact_entries(
     layout: &Layout,
     entries: &[Entry],
     trim_point: TrimPoint,
@@ -231,7 +235,7 @@ fn compact_entries(
     let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
     let [last_index, dropped_tombstone_index] =
         [trimmed.last(), last_dropped].map(|entry| entry.map_or(LogIndex(0), |entry| entry.index));
-    let segments = write_segments(&mut writer.segments, &new_entries, last_index)?;
+    let segments = write_segments(&mut writer.segments, &new_entries, last_index).await?;
     Ok((segments, CompactedRange { last_index, dropped_tombstone_index }))
 }
 

@@ -6,8 +6,8 @@ use bytes::{BufMut, Bytes};
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{TrimPoint, summarize_entry};
 
-use super::data_file::{DataWriter, Extent, ExtentReader, WRITE_BYTES};
-use super::pacer::Pacer;
+use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::pacing::PacedDisk;
 use super::{Disk, ReadError};
 use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
@@ -135,6 +135,14 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
         Ok(())
     }
 
+    pub async fn push_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
+        for entry in entries {
+            self.push_entry(entry)?;
+            self.writer.disk.yield_if_due().await;
+        }
+        Ok(())
+    }
+
     fn finish_block(&mut self) -> io::Result<()> {
         let Some(segment) = self.current.as_mut().filter(|_| !self.block.is_empty()) else { return Ok(()) };
         self.writer.append_bytes(&self.block)?;
@@ -167,7 +175,7 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
 }
 
 /// Writes `entries` as segments, none of which has entries on both sides of `compacted_index`.
-pub(crate) fn write_segments(
+pub(crate) async fn write_segments(
     writer: &mut DataWriter<'_>,
     entries: &[Entry],
     compacted_index: LogIndex,
@@ -177,19 +185,20 @@ pub(crate) fn write_segments(
     for part in [compacted, uncompacted] {
         let expected_bytes = part.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
         let mut builder = SegmentBuilder::new(writer, expected_bytes);
-        part.iter().try_for_each(|entry| builder.push_entry(entry))?;
+        builder.push_entries(part).await?;
         segments.extend(builder.finish()?);
     }
     Ok(segments)
 }
 
 /// Returns every entry of `segments`.
-pub(crate) fn read_segments(disk: &Disk, pacer: &mut Pacer, segments: &[Segment]) -> Result<Vec<Entry>, ReadError> {
+pub(crate) async fn read_segments(disk: &PacedDisk, segments: &[Segment]) -> Result<Vec<Entry>, ReadError> {
     let mut entries = Vec::new();
-    scan_paced::<ReadError>(disk, pacer, segments, |entry| {
+    scan_paced::<ReadError>(disk, segments, |entry| {
         entries.push(entry);
         Ok(())
-    })?;
+    })
+    .await?;
     Ok(entries)
 }
 
@@ -275,28 +284,35 @@ impl Scan {
 }
 
 /// Visits every entry of `segments` in small, paced reads.
-pub(crate) fn scan_paced<E: From<ReadError>>(
-    disk: &Disk,
-    pacer: &mut Pacer,
+pub(crate) async fn scan_paced<E: From<ReadError>>(
+    disk: &PacedDisk,
     segments: &[Segment],
     mut visit: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
-    let scan = Scan { expected_bytes: WRITE_BYTES as u64, ..Scan::new_from_index(LogIndex(0)) };
+    let step_bytes = disk.config.step_bytes;
     for segment in segments {
         // Read-ahead would defeat the pacing, and fetch the segments of other groups from a shared file.
         let mut reader = ExtentReader::open_with_mode(disk, segment.extent, OpenMode::ReadRandom)?;
-        if segment.extent.length <= WRITE_BYTES as u64 {
+        if segment.extent.length <= step_bytes {
             reader.preload_extent()?;
         }
-        let mut unpaced_bytes = 0;
-        let _ = scan.visit_segment::<E>(&reader, &read_index(&reader, segment)?, &mut |entry| {
-            unpaced_bytes += get_payload_bytes(&entry) as u64;
-            if unpaced_bytes >= WRITE_BYTES as u64 {
-                pacer.reserve_bytes(disk, std::mem::take(&mut unpaced_bytes));
+        let describe_damage = |error| segment.extent.describe_damage(error);
+        let blocks = read_index(&reader, segment)?;
+        let (mut unread_blocks, mut position) = (blocks.as_slice(), 0);
+        while !unread_blocks.is_empty() {
+            let block_count = unread_blocks.partition_point(|block| block.end_position < position + step_bytes) + 1;
+            let step_blocks;
+            (step_blocks, unread_blocks) = unread_blocks.split_at(block_count.min(unread_blocks.len()));
+            let byte_count = step_blocks[step_blocks.len() - 1].end_position - position;
+            let mut buffer = reader.read_range(position, byte_count)?;
+            for block in step_blocks {
+                let bytes = buffer.split_to((block.end_position - position) as usize);
+                position = block.end_position;
+                block.verify(&bytes).map_err(describe_damage)?;
+                decode_entries(&bytes).try_for_each(|entry| visit(entry.map_err(describe_damage)?))?;
             }
-            visit(entry).map(ControlFlow::Continue)
-        })?;
-        pacer.reserve_bytes(disk, unpaced_bytes);
+            disk.pace_bytes(byte_count).await;
+        }
     }
     Ok(())
 }
@@ -311,9 +327,8 @@ pub(crate) struct DamagedRange {
 }
 
 /// Visits the entries of the intact blocks of `segment`, whose records start at `first_offset`, and returns the rest.
-pub(crate) fn scan_intact_blocks(
-    disk: &Disk,
-    pacer: &mut Pacer,
+pub(crate) async fn scan_intact_blocks(
+    disk: &PacedDisk,
     segment: &Segment,
     first_offset: u64,
     mut visit: impl FnMut(Entry),
@@ -348,7 +363,7 @@ pub(crate) fn scan_intact_blocks(
             }),
             result => result?.into_iter().for_each(&mut visit),
         }
-        pacer.reserve_bytes(disk, length);
+        disk.pace_bytes(length).await;
         (position, offset) = (block.end_position, end_offset);
         first_index = block.last_index.get_next();
     }

@@ -9,7 +9,6 @@ use twinlog_state_machine::{CommandEncoder, TrimPoint, compact_entry};
 use super::JobError;
 use super::key_run::Tombstones;
 use super::layout::{Layout, LayoutWriter};
-use super::pacer::Pacer;
 use super::rewrite::find_latest_records;
 use super::segment::{Segment, read_segments, write_segments};
 
@@ -51,12 +50,11 @@ pub(crate) fn get_min_prefix_index(layout: &Layout) -> LogIndex {
 
 impl Replacement {
     /// Returns the segments of `layout` after the replacement. Only those that change are written.
-    pub fn write_segments(
+    pub async fn write_segments(
         &self,
         layout: &Layout,
         trim_point: TrimPoint,
         writer: &mut LayoutWriter<'_>,
-        pacer: &mut Pacer,
     ) -> Result<Vec<Segment>, JobError> {
         let (disk, received) = (writer.segments.disk, &self.layout);
         let compacted_index = layout.compacted_index.max(received.compacted_index);
@@ -80,7 +78,7 @@ impl Replacement {
                     segments.push(*segment);
                     continue;
                 }
-                let old_entries = read_segments(disk, pacer, &[*segment])?;
+                let old_entries = read_segments(disk, &[*segment]).await?;
                 let mut entries = old_entries.clone();
                 entries.retain(|entry| indexes.contains(&entry.index));
                 if needs_filter {
@@ -91,7 +89,7 @@ impl Replacement {
                     entries = entries.iter().filter_map(filter_entry).chain(later_entries).collect();
                 }
                 if needs_split || entries != old_entries {
-                    segments.extend(write_segments(&mut writer.segments, &entries, compacted_index)?);
+                    segments.extend(write_segments(&mut writer.segments, &entries, compacted_index).await?);
                 } else {
                     segments.push(*segment);
                 }

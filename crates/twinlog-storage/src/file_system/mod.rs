@@ -5,7 +5,7 @@ mod faulty;
 mod real;
 mod simulated;
 
-use std::{io, sync::Arc, time::Instant};
+use std::{io, sync::Arc};
 
 pub(crate) use aligned_buffer::AlignedBuffer;
 pub use faulty::{DiskFaults, FaultyFileSystem};
@@ -54,10 +54,6 @@ pub trait FileSystem: Send + Sync {
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
     /// Overwrites the first `marker.len()` bytes of the restart marker, and keeps the rest.
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
-    /// Blocks a paced job until `deadline`.
-    fn sleep_until(&self, deadline: Instant) {
-        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
-    }
 }
 
 /// An open file.

@@ -243,8 +243,6 @@ impl FileSystem for SimulatedFileSystem {
         disk.restart_marker.splice(..replaced_length, marker.iter().copied());
         Ok(())
     }
-
-    fn sleep_until(&self, _deadline: std::time::Instant) {}
 }
 
 struct SimulatedFile {

@@ -9,15 +9,16 @@ use std::{io, time::Duration};
 
 use twinlog_consensus::{BootId, Entry, GroupId, MonotonicTime};
 
+use super::scheduler::IoClass;
 use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::{Disk, manifest::WalStart, pacer::Pace};
+use crate::disk::{Disk, manifest::WalStart, pacing::PacedDisk};
 use crate::memory::Capture;
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{FormatVersion, JobClass, OpenMode, PAGE_BYTES};
+use crate::{FormatVersion, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -121,7 +122,7 @@ impl Storage {
             // No append waits for a flush, and all wait for compaction.
             demand = demand.max(self.disk.config.transfer_bytes_per_second / 2);
         }
-        self.disk.demand_bytes_per_second.store(demand, Relaxed);
+        self.scheduler.set_demand(self.now, &self.disk.config, demand);
     }
 
     pub(super) fn poll_checkpoint(&mut self) {
@@ -189,12 +190,14 @@ impl Storage {
         let written_bytes = self.checkpoint.written_bytes.clone();
         let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
-        let write = move |disk: &Disk| {
-            let result = check_manifest_space(disk, growth_bytes, data_bytes + metadata_bytes)
-                .and_then(|()| write_captures(disk, metadata_bytes, format_version, &mut captures, &written_bytes));
+        let write = move |disk: PacedDisk| async move {
+            let result = match check_manifest_space(&disk, growth_bytes, data_bytes + metadata_bytes) {
+                Ok(()) => write_captures(&disk, metadata_bytes, format_version, &mut captures, &written_bytes).await,
+                Err(error) => Err(error),
+            };
             (captures, result)
         };
-        self.start_job(JobClass::Background, "write checkpoint", write, |storage, (captures, result)| {
+        self.start_paced_job(IoClass::Checkpoint, "write checkpoint", write, |storage, (captures, result)| {
             storage.checkpoint.phase = match result {
                 Ok(extensions) => Phase::Releasing(captures.into_iter().zip(extensions).collect()),
                 Err(error) => {
@@ -251,8 +254,8 @@ fn check_manifest_space(disk: &Disk, growth_bytes: u64, other_bytes: u64) -> io:
     Ok(())
 }
 
-fn write_captures(
-    disk: &Disk,
+async fn write_captures(
+    disk: &PacedDisk,
     metadata_bytes: u64,
     format_version: FormatVersion,
     captures: &mut [Capture],
@@ -260,19 +263,15 @@ fn write_captures(
 ) -> io::Result<Vec<LayoutExtension>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
-    let mut writer = LayoutWriter::new(disk, Pace::Checkpoint, OpenMode::CreateCached, format_version);
-    let write_capture = |capture: &Capture| {
+    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
+    let mut extensions = Vec::with_capacity(captures.len());
+    for capture in &*captures {
         let entries = capture.slots.iter().map(|slot| &slot.entry).inspect(|entry| {
             written_bytes.fetch_add(get_payload_bytes(entry) as u64, Relaxed);
         });
         // Until the capture is released, lookups find these keys in the memtable and do not use the cache for them.
-        writer.write_extension(
-            entries,
-            capture.byte_count,
-            capture.checkpoint.summary.get_last_index(),
-            Some(capture.cache_id),
-        )
-    };
-    let extensions = captures.iter().map(write_capture).collect::<io::Result<_>>()?;
+        let last_index = capture.checkpoint.summary.get_last_index();
+        extensions.push(writer.write_extension(entries, capture.byte_count, last_index, Some(capture.cache_id)).await?);
+    }
     finish_data_files(writer, metadata_bytes).map(|()| extensions)
 }

@@ -14,16 +14,17 @@ use super::rewrite_plans::{
     CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
     plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
+use super::scheduler::IoClass;
 use super::space::finish_data_files;
 use super::{RETRY_DELAY, Storage, is_disk_full_error, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
 use crate::disk::layout::{Layout, LayoutWriter};
-use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::pacing::PacedDisk;
 use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
-use crate::disk::{Disk, JobError, ReadError};
+use crate::disk::{JobError, ReadError};
 use crate::timer::Timer;
-use crate::{FormatVersion, GroupLog, JobClass, OpenMode, WriteSequence};
+use crate::{FormatVersion, GroupLog, OpenMode, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -214,11 +215,13 @@ impl Storage {
         let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let is_disk_full = self.space.is_full();
-        let run = move |disk: &Disk| {
-            let result = run_batch(disk, metadata_bytes, format_version, &mut batch);
+        let has_repair = batch.iter().any(|planned| planned.task.is_repair());
+        let class = if has_repair { IoClass::Transfer } else { IoClass::Compaction };
+        let run = move |disk: PacedDisk| async move {
+            let result = run_batch(&disk, metadata_bytes, format_version, &mut batch).await;
             (batch, result)
         };
-        self.start_job(JobClass::Background, "rewrite segments", run, move |storage, (batch, result)| {
+        self.start_paced_job(class, "rewrite segments", run, move |storage, (batch, result)| {
             storage.compaction.first_file_id = None;
             storage.space.request_check();
             storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));
@@ -300,26 +303,22 @@ impl Storage {
     }
 }
 
-fn run_batch(
-    disk: &Disk,
+async fn run_batch(
+    disk: &PacedDisk,
     metadata_bytes: u64,
     format_version: FormatVersion,
     batch: &mut [PlannedTask],
 ) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
     // The small outputs come first, so that they share one file.
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
-    let mut writer = LayoutWriter::new(disk, Pace::Compaction, OpenMode::CreateCached, format_version);
-    let mut read_pacer = Pacer::new(Pace::Compaction);
-    let run_task = |planned: &PlannedTask| match planned.task.clone().run(
-        &planned.layout,
-        planned.trim_point,
-        &mut writer,
-        &mut read_pacer,
-    ) {
-        Ok(output) => Ok(Ok(output)),
-        Err(JobError::Read(error)) => Ok(Err(error)),
-        Err(JobError::Write(error)) => Err(error),
-    };
-    let outputs = batch.iter().map(run_task).collect::<io::Result<_>>()?;
+    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
+    let mut outputs = Vec::with_capacity(batch.len());
+    for planned in &*batch {
+        outputs.push(match planned.task.clone().run(&planned.layout, planned.trim_point, &mut writer).await {
+            Ok(output) => Ok(output),
+            Err(JobError::Read(error)) => Err(error),
+            Err(JobError::Write(error)) => return Err(error),
+        });
+    }
     finish_data_files(writer, metadata_bytes).map(|()| outputs)
 }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use twinlog_consensus::GroupId;
 
 use super::Storage;
+use super::scheduler::IoClass;
 use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
 use crate::timer::Timer;
 use crate::wal::{self, writer::WalFileInfo};
@@ -80,7 +81,7 @@ impl Storage {
     pub fn delete_orphaned_files(&mut self) {
         self.file_check.has_orphans = false;
         self.needs_poll = true;
-        self.start_job(JobClass::Background, "delete orphaned files", orphans::delete_orphans, |storage, result| {
+        self.start_paced_job(IoClass::Transfer, "delete orphaned files", orphans::delete_orphans, |storage, result| {
             if let Err(error) = result {
                 storage.report_write_error("the deletion of orphaned files", &error);
             }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use twinlog_consensus::GroupId;
 
 use super::Storage;
-use crate::JobClass;
+use super::scheduler::IoClass;
 use crate::disk::key_run::{KeyRun, Residency, ResidentSummaries, SummaryCost, SummaryLoader};
-use crate::disk::pacer::{Pace, Pacer};
-use crate::disk::{Disk, ReadError, data_file::Extent, layout::Layout};
+use crate::disk::pacing::PacedDisk;
+use crate::disk::{ReadError, data_file::Extent, layout::Layout};
 
 /// Bounds the time that the shard takes to apply the result of one job.
 const MAX_UPDATED_RUN_COUNT: usize = 256;
@@ -52,8 +52,8 @@ impl Storage {
             return;
         }
         self.key_filters.is_running = true;
-        let update = move |disk: &Disk| update_runs(disk, &layouts);
-        self.start_job(JobClass::Background, "load key filters", update, |storage, (updates, is_complete)| {
+        let update = move |disk: PacedDisk| async move { update_runs(&disk, &layouts).await };
+        self.start_paced_job(IoClass::KeyFilters, "load key filters", update, |storage, (updates, is_complete)| {
             storage.key_filters.is_running = false;
             // After a failed read, the next manifest causes another attempt.
             storage.key_filters.is_due |= !is_complete && updates.iter().any(|update| update.errors.is_empty());
@@ -71,7 +71,7 @@ impl Storage {
 }
 
 /// Returns new summaries for runs whose residency must change, and whether those are all.
-fn update_runs(disk: &Disk, layouts: &[(GroupId, Arc<Layout>)]) -> (Vec<RunUpdate>, bool) {
+async fn update_runs(disk: &PacedDisk, layouts: &[(GroupId, Arc<Layout>)]) -> (Vec<RunUpdate>, bool) {
     let mut runs: Vec<(GroupId, &KeyRun)> =
         layouts.iter().flat_map(|(group_id, layout)| layout.runs.iter().map(|run| (*group_id, run))).collect();
     runs.sort_unstable_by_key(|(_, run)| (run.row_count, run.extent));
@@ -86,11 +86,10 @@ fn update_runs(disk: &Disk, layouts: &[(GroupId, Arc<Layout>)]) -> (Vec<RunUpdat
     // Evictions make room for the loads.
     changes.sort_by_key(|((_, run), target)| run.get_residency().filter_count <= target.filter_count);
 
-    let pacer = Pacer::new(Pace::Fixed(disk.config.transfer_bytes_per_second / 2));
-    let mut loader = SummaryLoader::new(disk, pacer, disk.config.segment_bytes);
+    let mut loader = SummaryLoader::new(disk, disk.config.segment_bytes);
     let mut updates = Vec::new();
     for ((group_id, run), target) in changes {
-        let summaries = loader.load_summaries(run, target);
+        let summaries = loader.load_summaries(run, target).await;
         updates.push(RunUpdate { group_id, extent: run.extent, summaries, errors: loader.take_errors() });
         if loader.is_exhausted() || updates.len() == MAX_UPDATED_RUN_COUNT {
             return (updates, false);

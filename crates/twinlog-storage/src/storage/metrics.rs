@@ -86,6 +86,7 @@ impl Storage {
             (Counter, "storage_repairs", counters.repairs),
             (Counter, "storage_salvages", counters.salvages),
             (Gauge, "storage_unflushed_bytes", pressure.unflushed_bytes),
+            (Gauge, "storage_spare_bytes_per_second", self.scheduler.get_spare_bytes_per_second()),
             (Gauge, "storage_memtable_bytes", self.replicas.memtable_bytes),
             (Gauge, "storage_key_cache_bytes", self.disk.key_cache.get_allocated_bytes()),
             (Gauge, "storage_key_filter_bytes", filter_bytes),

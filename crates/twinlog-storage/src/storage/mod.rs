@@ -9,9 +9,11 @@ mod key_reads;
 mod key_scan;
 mod metrics;
 mod open;
+mod paced_jobs;
 mod publish;
 mod reads;
 mod rewrite_plans;
+mod scheduler;
 mod scrub;
 mod space;
 mod sparse_files;
@@ -55,6 +57,7 @@ pub struct Storage {
     damage: damage::DamageTable,
     file_check: file_check::FileCheck,
     transfers: transfer::Transfers,
+    scheduler: scheduler::IoScheduler<paced_jobs::PacedJob>,
     counters: metrics::Counters,
     events: VecDeque<Event>,
     jobs: Vec<Job>,
@@ -191,6 +194,7 @@ impl Storage {
             self.poll_file_check();
             self.poll_publisher();
             self.poll_key_filters();
+            self.poll_paced_jobs();
         }
         if !self.replicas.garbage.is_empty() {
             let garbage = std::mem::take(&mut self.replicas.garbage);
@@ -230,8 +234,7 @@ impl Storage {
             &self.publisher.interval_timer,
             &self.space.timer,
             &self.transfers.tick_timer,
-            &self.transfers.sender.rate_timer,
-            &self.transfers.receiver.rate_timer,
+            self.scheduler.get_timer(),
         ];
         timers.into_iter().filter_map(|timer| timer.get_deadline(self.now)).min().filter(|_| !self.has_failed)
     }

@@ -6,7 +6,11 @@ use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
 use super::space::SpaceMonitor;
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
-use crate::disk::{node_file::Identity, orphans, pacer::Pace};
+use crate::disk::{
+    node_file::Identity,
+    orphans,
+    pacing::{PacedDisk, run_unpaced},
+};
 use crate::recovery::{RecoveredDirectory, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
@@ -35,7 +39,8 @@ impl Storage {
         let mut directory = recover_directory(file_system.clone(), config, node_file.clone(), marker)?;
         let last_sequence = directory.last_sequence;
         if !directory.has_manifest {
-            directory.replicas.create_manifest(directory.wal_start, last_sequence).write(&directory.disk)?;
+            let manifest = directory.replicas.create_manifest(directory.wal_start, last_sequence);
+            run_unpaced(manifest.write(&PacedDisk::new(directory.disk.clone())))?;
         }
         let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
         let writer = resume_wal(&mut directory, identity, options.boot_id)?;
@@ -63,6 +68,7 @@ impl Storage {
             space: SpaceMonitor::measure(&*file_system, &directory.disk.config, directory.replicas.memtable_bytes)?,
             scrub: ScrubState::new(&directory.disk.config, options.boot_id),
             transfers: super::transfer::Transfers::new(options.boot_id),
+            scheduler: super::scheduler::IoScheduler::new(&directory.disk.config),
             disk: directory.disk,
             identity,
             previous_writer: writer_boot_id,
@@ -124,7 +130,9 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
     };
     let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
         Some(info) => WalFile::open(&*disk.file_system, *info)?,
-        None => WalFile::create(disk, file_number, disk.config.min_wal_file_bytes, Pace::Fixed(u64::MAX))?,
+        None => {
+            run_unpaced(WalFile::create(&PacedDisk::new(disk.clone()), file_number, disk.config.min_wal_file_bytes))?
+        }
     };
     Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
 }

@@ -2,12 +2,12 @@
 
 use std::{io, time::Duration};
 
+use super::scheduler::IoClass;
 use super::space::{count_reclaimable_bytes, select_files_to_move};
 use super::{Storage, is_disk_full_error};
-use crate::JobClass;
+use crate::disk::data_file;
 use crate::disk::manifest::{Manifest, WalStart};
-use crate::disk::pacer::{Pace, Pacer};
-use crate::disk::{Disk, data_file};
+use crate::disk::pacing::PacedDisk;
 use crate::timer::Timer;
 
 /// Changes within this time share one manifest.
@@ -91,18 +91,16 @@ impl Storage {
         self.key_filters.request_update();
         let wal_start = manifest.wal_start;
         let is_disk_full = self.space.is_full();
-        let publish = move |disk: &Disk, manifest: &Manifest| {
-            let mut usage = manifest.publish(disk, first_protected_file_id)?;
-            if is_disk_full {
-                select_files_to_move(disk, manifest, &mut usage)?;
-            }
-            io::Result::Ok((usage, manifest.get_extents().map(|extent| extent.length).sum()))
+        let run = move |disk: PacedDisk| async move {
+            let result = manifest.publish(&disk, first_protected_file_id).await.and_then(|mut usage| {
+                if is_disk_full {
+                    select_files_to_move(&disk, &manifest, &mut usage)?;
+                }
+                Ok((usage, manifest.get_extents().map(|extent| extent.length).sum()))
+            });
+            result.map_err(|error| (error, count_reclaimable_bytes(&disk, &manifest, first_protected_file_id)))
         };
-        let run = move |disk: &Disk| {
-            publish(disk, &manifest)
-                .map_err(|error| (error, count_reclaimable_bytes(disk, &manifest, first_protected_file_id)))
-        };
-        self.start_job(JobClass::Background, "publish manifest", run, move |storage, result| {
+        self.start_paced_job(IoClass::Checkpoint, "publish manifest", run, move |storage, result| {
             let publisher = &mut storage.publisher;
             publisher.is_writing = false;
             publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
@@ -134,20 +132,8 @@ impl Storage {
     fn start_deletion(&mut self) {
         self.publisher.is_deleting = true;
         let file_ids = std::mem::take(&mut self.publisher.unused_file_ids);
-        let pace = if self.space.is_full() { Pace::Fixed(u64::MAX) } else { Pace::Compaction };
-        let delete = move |disk: &Disk| {
-            let mut pacer = Pacer::new(pace);
-            file_ids.into_iter().try_for_each(|file_id| {
-                let result = pacer.remove_file(disk, &data_file::format_file_name(file_id));
-                disk.open_files.close_file(file_id);
-                match result {
-                    // A manifest can list a file that the previous job was still deleting.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                    result => result,
-                }
-            })
-        };
-        self.start_job(JobClass::Background, "delete files", delete, |storage, result| {
+        let delete = move |disk| delete_data_files(disk, file_ids);
+        self.start_paced_job(IoClass::Compaction, "delete files", delete, |storage, result| {
             storage.publisher.is_deleting = false;
             storage.space.request_check();
             if let Err(error) = result {
@@ -156,4 +142,17 @@ impl Storage {
             }
         });
     }
+}
+
+async fn delete_data_files(disk: PacedDisk, file_ids: Vec<u64>) -> io::Result<()> {
+    for file_id in file_ids {
+        let result = disk.remove_file(&data_file::format_file_name(file_id)).await;
+        disk.open_files.close_file(file_id);
+        match result {
+            // A manifest can list a file that the previous job was still deleting.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }

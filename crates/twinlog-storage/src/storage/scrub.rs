@@ -5,11 +5,12 @@ use std::sync::Arc;
 use twinlog_consensus::{BootId, GroupId};
 
 use super::Storage;
+use super::scheduler::IoClass;
+use crate::StorageConfig;
 use crate::disk::data_file::{Extent, ExtentReader};
-use crate::disk::pacer::{Pace, Pacer};
-use crate::disk::{Disk, ReadError, layout::Layout, segment::scan_paced};
+use crate::disk::pacing::PacedDisk;
+use crate::disk::{ReadError, layout::Layout, segment::scan_paced};
 use crate::timer::Timer;
-use crate::{JobClass, StorageConfig};
 
 pub(super) struct ScrubState {
     /// Runs between passes.
@@ -51,8 +52,8 @@ impl Storage {
         let layout = self.get_log(group_id).map_or_else(Arc::default, |log| log.stored.layout.clone());
         let first_position = self.scrub.verified_count;
         self.scrub.is_running = true;
-        let verify = move |disk: &Disk| verify_extents(disk, &layout, first_position);
-        self.start_job(JobClass::Background, "scrub", verify, move |storage, step| {
+        let verify = move |disk: PacedDisk| async move { verify_extents(&disk, &layout, first_position).await };
+        self.start_paced_job(IoClass::Scrub, "scrub", verify, move |storage, step| {
             storage.scrub.is_running = false;
             storage.scrub.verified_count = step.next_position.unwrap_or(0);
             if step.next_position.is_none() {
@@ -72,8 +73,7 @@ struct ScrubStep {
 }
 
 /// Verifies about one segment size of the extents of `layout`, from `first_position`.
-fn verify_extents(disk: &Disk, layout: &Layout, first_position: usize) -> ScrubStep {
-    let mut pacer = Pacer::new(Pace::Fixed(disk.config.scrub_bytes_per_second));
+async fn verify_extents(disk: &PacedDisk, layout: &Layout, first_position: usize) -> ScrubStep {
     let mut step = ScrubStep { next_position: None, byte_count: 0, errors: Vec::new() };
     for (position, extent) in layout.get_extents().enumerate().skip(first_position) {
         if step.byte_count >= disk.config.segment_bytes {
@@ -81,26 +81,19 @@ fn verify_extents(disk: &Disk, layout: &Layout, first_position: usize) -> ScrubS
             break;
         }
         step.byte_count += extent.length;
-        step.errors.extend(verify_extent(disk, layout, position, extent, &mut pacer).err());
+        step.errors.extend(verify_extent(disk, layout, position, extent).await.err());
     }
-    pacer.reserve_bytes(disk, 0);
     step
 }
 
-fn verify_extent(
-    disk: &Disk,
-    layout: &Layout,
-    position: usize,
-    extent: Extent,
-    pacer: &mut Pacer,
-) -> Result<(), ReadError> {
+async fn verify_extent(disk: &PacedDisk, layout: &Layout, position: usize, extent: Extent) -> Result<(), ReadError> {
     let reader = ExtentReader::open(disk, extent)?;
     // A cached copy would hide damage on the device.
     reader.evict_cache();
     if let Some(run_position) = position.checked_sub(layout.segments.len()) {
-        return layout.runs[run_position].verify_paced(&reader, disk, pacer);
+        return layout.runs[run_position].verify_paced(&reader, disk).await;
     }
-    let result = scan_paced(disk, pacer, &layout.segments[position..=position], |_| Ok(()));
+    let result = scan_paced(disk, &layout.segments[position..=position], |_| Ok(())).await;
     // Old segments would push the key index out of the page cache.
     reader.evict_cache();
     result

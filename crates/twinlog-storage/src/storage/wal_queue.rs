@@ -8,8 +8,9 @@ use std::{
 
 use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 
+use super::scheduler::IoClass;
 use super::{RETRY_DELAY, Storage};
-use crate::disk::{Disk, pacer::Pace};
+use crate::disk::{Disk, pacing::PacedDisk};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
 use crate::wal::format::WalRecord;
@@ -181,7 +182,7 @@ impl Storage {
 
     pub(super) fn poll_wal(&mut self) {
         if let Some(start_time) = self.wal.finished_flush_start_time.take() {
-            self.transfers.rate.record_flush(self.now.duration_since(start_time));
+            self.scheduler.record_flush(self.now.duration_since(start_time));
         }
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
@@ -329,16 +330,16 @@ impl Storage {
             wal.full_files.range(..unused_count).position(|file| file.size >= size / 2 && inherited.is_none());
         let recycled = position.and_then(|position| wal.full_files.remove(position));
         wal.is_preparing = true;
-        let prepare = move |disk: &Disk| {
+        let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
             match (inherited, recycled) {
                 (Some(file), _) => WalFile::open(file_system, file),
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
-                (None, None) => WalFile::create(disk, number, size, Pace::Checkpoint),
+                (None, None) => WalFile::create(&disk, number, size).await,
             }
         };
-        self.start_job(
-            JobClass::Background,
+        self.start_paced_job(
+            IoClass::Checkpoint,
             "prepare WAL file",
             prepare,
             move |storage, result: io::Result<WalFile>| {

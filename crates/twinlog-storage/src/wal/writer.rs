@@ -8,7 +8,7 @@ use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, seal_recor
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
 use crate::codec::compute_checksum;
-use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::pacing::PacedDisk;
 use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
 use crate::file_system::{AlignedBuffer, is_disk_full_error};
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
@@ -32,22 +32,22 @@ impl WalFile {
     }
 
     /// Creates a file of zeros.
-    pub fn create(disk: &Disk, number: u64, size: u64, pace: Pace) -> io::Result<Self> {
+    pub async fn create(disk: &PacedDisk, number: u64, size: u64) -> io::Result<Self> {
         let (name, size) = (format_file_name(number), size.next_multiple_of(PAGE_BYTES as u64));
-        let fill_file = || {
+        let fill_file = async {
             let file = disk.file_system.open_file(&name, OpenMode::Create)?;
-            let (mut buffer, mut pacer) = (AlignedBuffer::default(), Pacer::new(pace));
+            let mut buffer = AlignedBuffer::default();
             let zeros = vec![0; WRITE_BYTES.min(size as usize)];
             while buffer.get_end_position() < size {
                 buffer.append_bytes(&zeros[..zeros.len().min((size - buffer.get_end_position()) as usize)]);
-                pacer.reserve_bytes(disk, buffer.get_length() as u64);
+                disk.pace_bytes(buffer.get_length() as u64).await;
                 buffer.write_whole_pages(&*file)?;
             }
             file.sync_data()?;
             disk.file_system.sync_directory()
         };
         // If the removal fails too, the next attempt empties the file.
-        fill_file().inspect_err(|_| drop(disk.file_system.remove_file(&name)))?;
+        fill_file.await.inspect_err(|_| drop(disk.file_system.remove_file(&name)))?;
         disk.written_bytes.fetch_add(size, Relaxed);
         Self::open(&*disk.file_system, WalFileInfo { number, size })
     }

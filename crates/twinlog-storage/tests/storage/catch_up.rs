@@ -99,6 +99,7 @@ fn transfer_keeps_to_its_rate() {
     let config = StorageConfig {
         transfer_bytes_per_second: 10_000,
         transfer_chunk_bytes: 256,
+        step_bytes: 256,
         ..StorageConfig::new_for_simulation()
     };
     let mut pair = NodePair::new(1000, config);

@@ -117,6 +117,7 @@ fn damaged_filter_is_rebuilt_from_its_run() {
             node.run_for(Duration::from_secs(610));
         } else {
             node = open_node(&disk, create_config(1 << 20));
+            node.run_for(Duration::from_millis(100));
         }
         assert_eq!((node.get_metric("detected_damage"), node.get_metric("rewrites")), (1, 1));
         node.verify_group(GROUP, &log);

@@ -121,7 +121,7 @@ fn memory_pressure_ends_when_entries_commit() {
     node.run_for(Duration::from_secs(1));
     assert!(node.storage.get_pressure().is_memory_full);
     node.storage.commit(GROUP, log.get_last_index()).unwrap();
-    node.run_jobs();
+    node.run_for(Duration::from_millis(100));
     assert!(!node.storage.get_pressure().is_memory_full);
 }
 

@@ -19,9 +19,9 @@ pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowR
 pub(crate) use self::search::{find_rows, find_versions};
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 pub(crate) use self::writer::{RunWriter, Tombstones};
+use super::ReadError;
 use super::data_file::{Extent, ExtentReader};
-use super::pacer::Pacer;
-use super::{Disk, ReadError};
+use super::pacing::PacedDisk;
 use crate::FormatVersion;
 use crate::codec::Decoder;
 
@@ -84,10 +84,9 @@ impl KeyRun {
     }
 
     /// Visits the rows of the intact pages in order, and returns the hashes that the other pages may have had.
-    pub fn scan_intact_pages(
+    pub async fn scan_intact_pages(
         &self,
-        disk: &Disk,
-        pacer: &mut Pacer,
+        disk: &PacedDisk,
         mut visit: impl FnMut(KeyRow),
     ) -> Result<Vec<RangeInclusive<KeyHash>>, ReadError> {
         let reader = match ExtentReader::open(disk, self.extent) {
@@ -96,7 +95,7 @@ impl KeyRun {
         };
         let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
         for page_number in 0..self.geometry.get_page_count() {
-            pacer.reserve_bytes(disk, self.geometry.page_bytes);
+            disk.pace_bytes(self.geometry.page_bytes).await;
             let result = self.read_pages(&reader, page_number..page_number + 1).and_then(|page| {
                 self.visit_page_rows(&page, |row| {
                     gaps.extend(gap_start.take().map(|start| start..=row.hash));
@@ -114,13 +113,13 @@ impl KeyRun {
     }
 
     /// Reads and verifies the whole run. Damage to a page takes precedence over damage to a summary.
-    pub fn verify_paced(&self, reader: &ExtentReader, disk: &Disk, pacer: &mut Pacer) -> Result<(), ReadError> {
+    pub async fn verify_paced(&self, reader: &ExtentReader, disk: &PacedDisk) -> Result<(), ReadError> {
         let mut summary_result = Ok(());
         for partition in 0..self.geometry.get_partition_count() {
             let pages = self.geometry.get_partition_pages(partition);
             for first_page in pages.clone().step_by(SCAN_PAGE_COUNT as usize) {
                 let bytes = self.read_pages(reader, first_page..pages.end.min(first_page + SCAN_PAGE_COUNT))?;
-                pacer.reserve_bytes(disk, bytes.len() as u64);
+                disk.pace_bytes(bytes.len() as u64).await;
                 bytes
                     .chunks(self.geometry.page_bytes as usize)
                     .try_for_each(|page| self.visit_page_rows(page, drop))?;

@@ -12,7 +12,7 @@ use super::format::{CHECKSUM_BYTES, Geometry, strip_checksum};
 use super::{KeyHash, KeyRun};
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::disk::data_file::{Extent, ExtentReader};
-use crate::disk::{Disk, ReadError, pacer::Pacer};
+use crate::disk::{ReadError, pacing::PacedDisk};
 
 const BITS_PER_KEY: usize = 10;
 /// The false positives of a group's runs add up. Most runs have one partition, and together they have few of the rows.
@@ -219,15 +219,14 @@ impl KeyRun {
 
 /// Changes which summaries of runs are resident, with a bounded number of bytes read.
 pub(crate) struct SummaryLoader<'a> {
-    disk: &'a Disk,
-    pacer: Pacer,
+    disk: &'a PacedDisk,
     remaining_bytes: u64,
     errors: Vec<ReadError>,
 }
 
 impl<'a> SummaryLoader<'a> {
-    pub fn new(disk: &'a Disk, pacer: Pacer, max_bytes: u64) -> Self {
-        Self { disk, pacer, remaining_bytes: max_bytes, errors: Vec::new() }
+    pub fn new(disk: &'a PacedDisk, max_bytes: u64) -> Self {
+        Self { disk, remaining_bytes: max_bytes, errors: Vec::new() }
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -240,7 +239,7 @@ impl<'a> SummaryLoader<'a> {
     }
 
     /// Returns the summaries of `run` with the residency `target`, or with less after an error or at the limit of bytes.
-    pub fn load_summaries(&mut self, run: &KeyRun, target: Residency) -> ResidentSummaries {
+    pub async fn load_summaries(&mut self, run: &KeyRun, target: Residency) -> ResidentSummaries {
         let kept = run.summaries.partitions.iter().take(target.page_index_count as usize);
         let mut partitions: Vec<_> = kept.cloned().collect();
         for partition in 0..target.page_index_count {
@@ -253,6 +252,7 @@ impl<'a> SummaryLoader<'a> {
             if self.is_exhausted() {
                 break;
             }
+            self.disk.yield_if_due().await;
             match self.load_summary(run, partition, needs_filter) {
                 Ok(summary) if position < partitions.len() => partitions[position] = summary,
                 Ok(summary) => partitions.push(summary),
@@ -294,6 +294,6 @@ impl<'a> SummaryLoader<'a> {
 
     fn charge_read(&mut self, byte_count: u64) {
         self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
-        self.pacer.reserve_bytes(self.disk, byte_count);
+        self.disk.charge_bytes(byte_count);
     }
 }

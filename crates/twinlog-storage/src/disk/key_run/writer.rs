@@ -11,7 +11,7 @@ use super::{KeyRun, RowRef, SCAN_PAGE_COUNT, Version};
 use crate::FormatVersion;
 use crate::codec::Decoder;
 use crate::disk::data_file::{DataWriter, ExtentReader};
-use crate::disk::{Disk, JobError, ReadError, key_run::KeyHash};
+use crate::disk::{JobError, ReadError, key_run::KeyHash, pacing::PacedDisk};
 
 /// What a merge or a compaction does with tombstones, and with the expired records that act as such.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,14 +33,17 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Writes `rows`, whose hashes ascend strictly, as a run, unless there is none.
-    pub fn write_run<'r>(&mut self, mut rows: impl Iterator<Item = RowRef<'r>>) -> io::Result<Option<KeyRun>> {
+    pub async fn write_run<'r>(&mut self, rows: impl Iterator<Item = RowRef<'r>>) -> io::Result<Option<KeyRun>> {
         let mut builder = RunBuilder::new(self);
-        rows.try_for_each(|row| builder.push_row(row))?;
+        for row in rows {
+            builder.push_row(row)?;
+            builder.file.disk.yield_if_due().await;
+        }
         builder.finish()
     }
 
     /// Merges `runs` into one. Apart from its resident summaries, the memory does not depend on their size.
-    pub fn merge_runs(
+    pub async fn merge_runs(
         &mut self,
         runs: &[KeyRun],
         tombstones: Tombstones,
@@ -67,6 +70,7 @@ impl<'a> RunWriter<'a> {
                 Some((hash, version)) => *first = (Reverse(hash), version, input),
                 None => drop(PeekMut::pop(first)),
             }
+            disk.yield_if_due().await;
         }
         Ok(builder.finish()?)
     }
@@ -176,7 +180,7 @@ impl<'a> RunCursor<'a> {
     }
 
     #[inline]
-    fn read_next_row(&mut self, disk: &Disk) -> Result<Option<(KeyHash, Version)>, ReadError> {
+    fn read_next_row(&mut self, disk: &PacedDisk) -> Result<Option<(KeyHash, Version)>, ReadError> {
         if self.unread_rows.is_empty() && !self.open_next_page(disk)? {
             return Ok(None);
         }
@@ -194,7 +198,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// Returns false at the end of the run.
-    fn open_next_page(&mut self, disk: &Disk) -> Result<bool, ReadError> {
+    fn open_next_page(&mut self, disk: &PacedDisk) -> Result<bool, ReadError> {
         let geometry = &self.run.geometry;
         if self.next_page_start == self.pages.len() {
             if self.next_page == geometry.get_page_count() {
@@ -204,6 +208,7 @@ impl<'a> RunCursor<'a> {
             let pages = self.next_page..partition_end.min(self.next_page + SCAN_PAGE_COUNT);
             self.next_page = pages.end;
             self.pages = self.run.read_pages(&ExtentReader::open_shared(disk, self.run.extent)?, pages)?;
+            disk.charge_bytes(self.pages.len() as u64);
             self.next_page_start = 0;
         }
         let start = self.next_page_start;

@@ -12,7 +12,6 @@ use twinlog_state_machine::{RowTarget, get_entry_offsets, visit_index_rows};
 use super::{KeyKind, LossKey, Losses, LostRange, get_own_secret};
 use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Version, find_versions};
 use crate::disk::layout::{Layout, LayoutWriter};
-use crate::disk::pacer::Pacer;
 use crate::disk::segment::{Segment, read_segments, write_segments};
 use crate::disk::{Disk, JobError};
 
@@ -86,11 +85,10 @@ impl Filled {
 }
 
 /// Writes `found` as segments of `layout`. Returns `None` if they do not fit any of its lost ranges.
-pub(crate) fn fill_lost_range(
+pub(crate) async fn fill_lost_range(
     layout: &Layout,
     found: &FoundEntries,
     writer: &mut LayoutWriter<'_>,
-    pacer: &mut Pacer,
 ) -> Result<Option<Filled>, JobError> {
     let Some(range) = found.find_range(layout) else { return Ok(None) };
     let disk = writer.segments.disk;
@@ -100,11 +98,11 @@ pub(crate) fn fill_lost_range(
     let is_spanning = layout.segments.get(start).is_some_and(|segment| segment.first_index < last_index);
     let positions = start..start + usize::from(is_spanning);
     let mut entries = found.entries.clone();
-    entries.extend(read_segments(disk, pacer, &layout.segments[positions.clone()])?);
+    entries.extend(read_segments(disk, &layout.segments[positions.clone()]).await?);
     entries.sort_by_key(|entry| entry.index);
     let compacted_index =
         if found.compaction.is_some() { layout.compacted_index.max(last_index) } else { layout.compacted_index };
-    let segments = write_segments(&mut writer.segments, &entries, compacted_index)?;
+    let segments = write_segments(&mut writer.segments, &entries, compacted_index).await?;
 
     let mut losses = layout.losses.clone();
     let mut rows = losses.restore_rows(disk, range, found);
@@ -116,7 +114,7 @@ pub(crate) fn fill_lost_range(
         let mut indexed_versions = find_versions(disk, &layout.runs, &hashes)?.into_iter();
         rows.retain(|(_, version)| indexed_versions.next().flatten() < Some(*version));
     }
-    let run = writer.runs.write_run(RowBatch::from_iter(rows).sort_latest_rows())?;
+    let run = writer.runs.write_run(RowBatch::from_iter(rows).sort_latest_rows()).await?;
     Ok(Some(Filled { positions, segments, run, losses, last_index, compaction: found.compaction }))
 }
 

@@ -19,7 +19,7 @@ use twinlog_state_machine::{IndexKey, RowTarget, TrimPoint, visit_index_rows};
 
 use super::key_run::{KeyHash, KeyHasher, Version};
 use super::layout::Layout;
-use super::pacer::Pacer;
+use super::pacing::PacedDisk;
 use super::segment::scan_paced;
 use super::{Disk, ReadError};
 
@@ -304,15 +304,16 @@ impl Losses {
 }
 
 /// Returns the losses of `layout` without the rows that later entries supersede.
-pub(crate) fn update_rows(disk: &Disk, pacer: &mut Pacer, layout: &Layout) -> Result<Losses, ReadError> {
+pub(crate) async fn update_rows(disk: &PacedDisk, layout: &Layout) -> Result<Losses, ReadError> {
     let mut losses = layout.losses.clone();
     let examined_index = std::mem::replace(&mut losses.examined_index, layout.last_index);
-    scan_paced::<ReadError>(disk, pacer, &layout.segments[layout.find_segment_after(examined_index)..], |entry| {
+    scan_paced::<ReadError>(disk, &layout.segments[layout.find_segment_after(examined_index)..], |entry| {
         if entry.index > examined_index {
             losses.remove_superseded_rows(&entry);
         }
         Ok(())
-    })?;
+    })
+    .await?;
     Ok(losses)
 }
 

@@ -9,9 +9,9 @@ use super::{Losses, LostRange, UnknownRows, get_own_secret};
 use crate::DecodeError;
 use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, Version};
 use crate::disk::layout::{Layout, LayoutWriter};
-use crate::disk::pacer::Pacer;
+use crate::disk::pacing::PacedDisk;
 use crate::disk::segment::{DamagedRange, Segment, SegmentBuilder, scan_intact_blocks};
-use crate::disk::{Disk, JobError, ReadError};
+use crate::disk::{JobError, ReadError};
 
 /// Bounds the rows of one salvage to 6 MB of the manifest. With more, every key counts as possibly lost.
 const MAX_ROW_COUNT: usize = 250_000;
@@ -52,13 +52,12 @@ impl Salvaged {
 }
 
 /// Salvages the segments at `positions`. `expired_producer_count` is that of the state at the end of `layout`.
-pub(crate) fn salvage_segments(
+pub(crate) async fn salvage_segments(
     layout: &Layout,
     positions: &[usize],
     expired_producer_count: u64,
     trim_point: TrimPoint,
     writer: &mut LayoutWriter<'_>,
-    pacer: &mut Pacer,
 ) -> Result<Salvaged, JobError> {
     let disk = writer.segments.disk;
     let (mut segments, mut damaged_ranges, mut may_have_results) = (Vec::new(), Vec::new(), false);
@@ -66,9 +65,9 @@ pub(crate) fn salvage_segments(
         let mut entries = Vec::new();
         let segment = &layout.segments[position];
         let first_offset = layout.get_offset_before(position);
-        damaged_ranges.extend(scan_intact_blocks(disk, pacer, segment, first_offset, |entry| entries.push(entry))?);
+        damaged_ranges.extend(scan_intact_blocks(disk, segment, first_offset, |entry| entries.push(entry)).await?);
         let mut builder = SegmentBuilder::new(&mut writer.segments, segment.extent.length);
-        entries.iter().try_for_each(|entry| builder.push_entry(entry))?;
+        builder.push_entries(&entries).await?;
         let outputs = builder.finish()?;
         let intact_key_count: u64 = outputs.iter().map(|output| output.idempotency_keys.count).sum();
         may_have_results |= intact_key_count < segment.idempotency_keys.count;
@@ -81,9 +80,9 @@ pub(crate) fn salvage_segments(
     }
 
     let (runs, indexed_index) = layout.get_most_complete_index();
-    let mut analysis = Analysis { disk, pacer, runs, indexed_index, trim_point, unknown_hashes: Vec::new() };
-    let mut rows = analysis.find_rows_in_ranges(&new_ranges)?;
-    let intact_expiry_count = analysis.compare_intact_entries(layout, &damaged_ranges, &mut rows)?;
+    let mut analysis = Analysis { disk, runs, indexed_index, trim_point, unknown_hashes: Vec::new() };
+    let mut rows = analysis.find_rows_in_ranges(&new_ranges).await?;
+    let intact_expiry_count = analysis.compare_intact_entries(layout, &damaged_ranges, &mut rows).await?;
     let mut unknown_hashes = analysis.unknown_hashes;
     if rows.len() > MAX_ROW_COUNT || unknown_hashes.len() > MAX_INTERVAL_COUNT {
         rows.clear();
@@ -130,8 +129,7 @@ fn list_new_ranges(damaged_ranges: &[DamagedRange], losses: &Losses) -> Vec<Lost
 
 /// Reads what is left of the key index.
 struct Analysis<'a> {
-    disk: &'a Disk,
-    pacer: &'a mut Pacer,
+    disk: &'a PacedDisk,
     runs: &'a [KeyRun],
     /// The last entry that `runs` cover.
     indexed_index: LogIndex,
@@ -141,9 +139,9 @@ struct Analysis<'a> {
 }
 
 impl Analysis<'_> {
-    fn scan_index(&mut self, mut visit: impl FnMut(KeyRow)) -> Result<(), ReadError> {
+    async fn scan_index(&mut self, mut visit: impl FnMut(KeyRow)) -> Result<(), ReadError> {
         for run in self.runs {
-            for hashes in run.scan_intact_pages(self.disk, self.pacer, &mut visit)? {
+            for hashes in run.scan_intact_pages(self.disk, &mut visit).await? {
                 if !self.unknown_hashes.contains(&hashes) {
                     self.unknown_hashes.push(hashes);
                 }
@@ -153,7 +151,7 @@ impl Analysis<'_> {
     }
 
     /// Returns the latest rows that lie in `ranges`, and those of all expiries, which do not say where they lie.
-    fn find_rows_in_ranges(&mut self, ranges: &[LostRange]) -> Result<BTreeMap<KeyHash, Version>, ReadError> {
+    async fn find_rows_in_ranges(&mut self, ranges: &[LostRange]) -> Result<BTreeMap<KeyHash, Version>, ReadError> {
         let (mut rows, mut expiries, mut has_overflowed) = (BTreeMap::new(), BTreeMap::new(), false);
         // The runs are ordered from old to new, so a row supersedes those that were visited before.
         self.scan_index(|(hash, version)| {
@@ -168,7 +166,8 @@ impl Analysis<'_> {
                     rows.insert(hash, version);
                 }
             }
-        })?;
+        })
+        .await?;
         if has_overflowed {
             self.unknown_hashes = vec![KeyHash::MIN..=KeyHash::MAX];
             rows.clear();
@@ -179,7 +178,7 @@ impl Analysis<'_> {
 
     /// Removes the expiries of the intact entries from `rows`, and returns their number. Adds a tombstone for each
     /// key that the entries have and the index lacks: it was deleted by a lost entry, and the index forgets deleted keys.
-    fn compare_intact_entries(
+    async fn compare_intact_entries(
         &mut self,
         layout: &Layout,
         damaged_ranges: &[DamagedRange],
@@ -205,12 +204,12 @@ impl Analysis<'_> {
                 });
             };
             let first_offset = layout.get_offset_before(position);
-            let ranges = scan_intact_blocks(self.disk, self.pacer, segment, first_offset, visit_entry)?;
+            let ranges = scan_intact_blocks(self.disk, segment, first_offset, visit_entry).await?;
             if !ranges.iter().all(|range| damaged_ranges.contains(range)) {
                 return Err(segment.extent.describe_damage(DecodeError("a further block is damaged")));
             }
             if latest_versions.len() >= max_key_count || position + 1 == layout.segments.len() {
-                self.find_deleted_keys(std::mem::take(&mut latest_versions), &mut deleted_keys)?;
+                self.find_deleted_keys(std::mem::take(&mut latest_versions), &mut deleted_keys).await?;
             }
         }
         rows.extend(deleted_keys);
@@ -218,7 +217,7 @@ impl Analysis<'_> {
     }
 
     /// Updates `deleted_keys` for the next part of the log, in which the keys have `latest_versions`.
-    fn find_deleted_keys(
+    async fn find_deleted_keys(
         &mut self,
         mut latest_versions: BTreeMap<KeyHash, Version>,
         deleted_keys: &mut BTreeMap<KeyHash, Version>,
@@ -227,7 +226,8 @@ impl Analysis<'_> {
         latest_versions.retain(|_, version| version.get_target().is_live(self.trim_point));
         self.scan_index(|(hash, _)| {
             latest_versions.remove(&hash);
-        })?;
+        })
+        .await?;
         for (hash, version) in latest_versions {
             if !self.unknown_hashes.iter().any(|hashes| hashes.contains(&hash)) {
                 deleted_keys.insert(hash, Version::new(RowTarget::Tombstone { offset: version.get_offset() }));

@@ -13,6 +13,7 @@ use twinlog_consensus::MonotonicTime;
 pub(super) use self::file_selection::{count_reclaimable_bytes, select_files_to_move};
 use super::Storage;
 use super::rewrite_plans::plan_pass;
+use super::scheduler::IoClass;
 use super::transfer::count_exclusive_bytes;
 use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, data_file, manifest, parse_file_number};
@@ -334,12 +335,12 @@ impl Storage {
         if std::mem::replace(&mut self.space.is_resizing_reserve, true) {
             return;
         }
-        let resize = move |disk: &Disk| {
-            reserve_file::resize_file(disk, size + trial_bytes)?;
-            reserve_file::resize_file(disk, size)
+        let resize = move |disk| async move {
+            reserve_file::resize_file(&disk, size + trial_bytes).await?;
+            reserve_file::resize_file(&disk, size).await
         };
         let trial_write_at = self.space.trial_write_at;
-        self.start_job(JobClass::Background, "resize reserve file", resize, move |storage, result| {
+        self.start_paced_job(IoClass::Checkpoint, "resize reserve file", resize, move |storage, result| {
             let space = &mut storage.space;
             space.is_resizing_reserve = false;
             match result {

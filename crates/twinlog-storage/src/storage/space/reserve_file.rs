@@ -7,7 +7,7 @@ use std::io;
 
 use crate::disk::Disk;
 use crate::disk::data_file::WRITE_BYTES;
-use crate::disk::pacer::{Pace, Pacer};
+use crate::disk::pacing::PacedDisk;
 use crate::file_system::AlignedBuffer;
 use crate::{File, OpenMode, PAGE_BYTES, StorageConfig};
 
@@ -33,7 +33,7 @@ pub(super) fn measure_space(disk: &Disk) -> io::Result<(u64, u64)> {
 }
 
 /// Extends or shortens the file to `size`, a multiple of [`PAGE_BYTES`].
-pub(super) fn resize_file(disk: &Disk, size: u64) -> io::Result<()> {
+pub(super) async fn resize_file(disk: &PacedDisk, size: u64) -> io::Result<()> {
     let file = match disk.file_system.open_file(FILE_NAME, OpenMode::Write) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             disk.file_system.open_file(FILE_NAME, OpenMode::Create)?
@@ -46,19 +46,18 @@ pub(super) fn resize_file(disk: &Disk, size: u64) -> io::Result<()> {
     }
     // Writing the zeros would delay WAL flushes.
     match file.allocate_space(size) {
-        Err(error) if error.kind() == io::ErrorKind::Unsupported => write_zeros(disk, &*file, old_size, size)?,
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => write_zeros(disk, &*file, old_size, size).await?,
         result => result?,
     }
     file.sync_data()
 }
 
-fn write_zeros(disk: &Disk, file: &dyn File, old_size: u64, size: u64) -> io::Result<()> {
+async fn write_zeros(disk: &PacedDisk, file: &dyn File, old_size: u64, size: u64) -> io::Result<()> {
     let mut buffer = AlignedBuffer::new_at(old_size - old_size % PAGE_BYTES as u64);
-    let mut pacer = Pacer::new(Pace::Checkpoint);
     let zeros = vec![0; WRITE_BYTES.min(size as usize)];
     while buffer.get_end_position() < size {
         let byte_count = (size - buffer.get_end_position()).min(zeros.len() as u64);
-        pacer.reserve_bytes(disk, byte_count);
+        disk.pace_bytes(byte_count).await;
         buffer.append_bytes(&zeros[..byte_count as usize]);
         buffer.write_whole_pages(file)?;
     }

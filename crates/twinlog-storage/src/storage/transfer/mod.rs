@@ -5,7 +5,6 @@ mod admission;
 mod download;
 mod loss_search;
 mod message;
-mod rate;
 mod receiver;
 mod repair;
 mod sender;
@@ -38,7 +37,6 @@ pub(super) struct Transfers {
     pub sender: sender::Sender,
     pub receiver: receiver::Receiver,
     pub tick_timer: Timer,
-    pub rate: rate::RateController,
     admission: admission::Admission,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
@@ -53,7 +51,6 @@ impl Transfers {
             sender: Default::default(),
             receiver: Default::default(),
             tick_timer: Timer::Stopped,
-            rate: Default::default(),
             admission: Default::default(),
             holds: BTreeMap::new(),
             last_id,
@@ -117,10 +114,6 @@ impl Storage {
 
     pub(super) fn hold_compaction(&mut self, group_id: GroupId) {
         self.transfers.holds.insert(group_id, HOLD_TICK_COUNT);
-    }
-
-    fn update_transfer_rate(&mut self) -> u64 {
-        self.transfers.rate.update_rate(self.now, self.disk.config.transfer_bytes_per_second)
     }
 
     fn send_message(&mut self, group_id: GroupId, peer: NodeId, message: &Message) {

@@ -16,9 +16,9 @@ use super::sender::{ChunkScope, get_generation};
 use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::splice::RepairMethod;
-use crate::disk::{Disk, manifest::StagedData, pacer::Pace};
-use crate::timer::Timer;
-use crate::{DecodeError, Event, FormatVersion, JobClass, OpenMode, Storage, WriteSequence};
+use crate::disk::{manifest::StagedData, pacing::PacedDisk};
+use crate::storage::scheduler::IoClass;
+use crate::{DecodeError, Event, FormatVersion, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -121,7 +121,6 @@ pub(in crate::storage) struct Receiver {
     confirmations: VecDeque<Confirmation>,
     /// The exclusive downloads in the order of their offers. Only the first requests chunks.
     exclusive_group_ids: VecDeque<GroupId>,
-    pub rate_timer: Timer,
 }
 
 impl Receiver {
@@ -378,8 +377,6 @@ impl Storage {
         receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
         receiver.buffered_group_ids.insert(group_id);
         receiver.buffered_bytes += byte_count;
-        let bytes_per_second = self.update_transfer_rate();
-        self.transfers.receiver.rate_timer.charge_bytes(byte_count, bytes_per_second);
         self.counters.transfer_received_bytes += byte_count;
         self.enforce_space_limit(group_id);
     }
@@ -428,11 +425,10 @@ impl Storage {
         }
         // A snapshot has its own, stricter limit. A repair must run on a full disk, because damage stops compaction.
         let has_disk_space = self.has_disk_space_for_chunks();
-        let is_ready = self.transfers.receiver.rate_timer.poll_ready(self.now) && has_disk_space;
         if self.transfers.receiver.downloads.is_empty() {
             return self.transfers.receiver.peers.clear();
         }
-        while is_ready
+        while has_disk_space
             && self.has_buffer_space()
             && let Some(group_id) = self.transfers.receiver.take_waiting_group()
         {
@@ -483,13 +479,13 @@ impl Storage {
         }
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
-        let pace = Pace::Fixed(self.update_transfer_rate());
         let format_version = self.format_version;
-        let stage = move |disk: &Disk| {
+        let stage = move |disk: PacedDisk| async move {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
-            (downloads, stage_chunks(disk, pace, format_version, batch.iter().map(|(_, _, chunks)| chunks.as_slice())))
+            let chunks = batch.into_iter().map(|(_, _, chunks)| chunks).collect();
+            (downloads, stage_downloads(&disk, format_version, chunks).await)
         };
-        self.start_job(JobClass::Background, "stage chunks", stage, move |storage, (downloads, result)| {
+        self.start_paced_job(IoClass::Transfer, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
             receiver.buffered_bytes -= batch_bytes;
             let position = receiver.staging_file_ids.iter().position(|file_id| *file_id == first_file_id);
@@ -538,29 +534,34 @@ impl Storage {
 type StagedPart = (LayoutExtension, Option<Prefix>);
 
 /// Writes the chunks of each download. A download with an invalid chunk yields `None`.
-fn stage_chunks<'a>(
-    disk: &Disk,
-    pace: Pace,
+async fn stage_downloads(
+    disk: &PacedDisk,
     format_version: FormatVersion,
-    downloads: impl Iterator<Item = &'a [Chunk]>,
+    downloads: Vec<Vec<Chunk>>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, pace, OpenMode::Create, format_version);
-    let mut stage_download = |chunks: &[Chunk]| {
-        let mut parts = Vec::new();
-        for part in chunks.chunk_by(|first, second| first.is_compacted() == second.is_compacted()) {
-            let mut entries = Vec::new();
-            if let Err(error) = part.iter().try_for_each(|chunk| decode_chunk(chunk, &mut entries)) {
-                tracing::warn!(%error, "a peer sent an invalid chunk");
-                return Ok(None);
-            }
-            let (last, byte_count) = (&part[part.len() - 1], part.iter().map(|chunk| chunk.entries.len() as u64).sum());
-            let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, None)?;
-            parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
-        }
-        Ok(Some(parts))
-    };
-    let outputs = downloads.map(&mut stage_download).collect::<io::Result<_>>()?;
+    let mut writer = LayoutWriter::new(disk, OpenMode::Create, format_version);
+    let mut outputs = Vec::new();
+    for chunks in downloads {
+        outputs.push(stage_chunks(&mut writer, &chunks).await?);
+    }
     writer.finish().map(|()| outputs)
+}
+
+async fn stage_chunks(writer: &mut LayoutWriter<'_>, chunks: &[Chunk]) -> io::Result<Option<Vec<StagedPart>>> {
+    let (compacted, uncompacted) = chunks.split_at(chunks.partition_point(Chunk::is_compacted));
+    let mut parts = Vec::new();
+    for part in [compacted, uncompacted] {
+        let Some(last) = part.last() else { continue };
+        let mut entries = Vec::new();
+        if let Err(error) = part.iter().try_for_each(|chunk| decode_chunk(chunk, &mut entries)) {
+            tracing::warn!(%error, "a peer sent an invalid chunk");
+            return Ok(None);
+        }
+        let byte_count = part.iter().map(|chunk| chunk.entries.len() as u64).sum();
+        let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, None).await?;
+        parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
+    }
+    Ok(Some(parts))
 }
 
 /// Verifies a chunk that must have no gap unless it is compacted, and appends its entries.

@@ -13,9 +13,10 @@ use super::loss_search::narrow_request;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
 use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
 use crate::collector::EntryCollector;
+use crate::disk::pacing::PacedDisk;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
-use crate::timer::Timer;
-use crate::{Event, GroupLog, JobClass, Storage, StorageError, TransferOutcome};
+use crate::storage::scheduler::IoClass;
+use crate::{Event, GroupLog, Storage, StorageError, TransferOutcome};
 
 const PROBE_TICK_COUNT: u32 = 4;
 /// Further requests are dropped, and their senders repeat them.
@@ -46,7 +47,6 @@ pub(in crate::storage) struct Sender {
     running_job_count: usize,
     /// The groups whose last transfer has failed. Only the first of consecutive failures is a warning.
     failed_group_ids: BTreeSet<GroupId>,
-    pub rate_timer: Timer,
 }
 
 impl Sender {
@@ -199,8 +199,7 @@ impl Storage {
     }
 
     pub(super) fn poll_sender(&mut self) {
-        while self.transfers.sender.rate_timer.poll_ready(self.now)
-            && self.transfers.sender.running_job_count < MAX_RUNNING_JOB_COUNT
+        while self.transfers.sender.running_job_count < MAX_RUNNING_JOB_COUNT
             && let Some((group_id, peer, request, scope)) = self.transfers.sender.requests.pop_front()
         {
             self.serve_request(group_id, peer, request, scope);
@@ -236,42 +235,42 @@ impl Storage {
         }
         let layout = log.stored.layout.clone();
         let (prefix, generation) = (self.describe_prefix(&layout), get_generation(log));
-        let config = &self.disk.config;
-        let expected_bytes = (log.get_bytes_after(request.first_index.get_previous())
-            - log.get_bytes_after(request.last_index))
-        .min(config.transfer_chunk_bytes);
-        let bytes_per_second = self.update_transfer_rate();
-        self.transfers.sender.rate_timer.charge_bytes(expected_bytes, bytes_per_second);
         self.transfers.sender.running_job_count += 1;
         self.hold_compaction(group_id);
-        let read = move |disk: &Disk| {
+        let read = move |disk: PacedDisk| async move {
             let (last_index, mut entries) = match memory_entries.last() {
                 Some(last) => (last.index, Vec::new()),
-                None => read_chunk(disk, &layout, request)?,
+                None => read_chunk(&disk, &layout, request)?,
             };
             memory_entries.iter().for_each(|entry| put_entry(&mut entries, entry));
+            disk.charge_bytes(entries.len() as u64);
             let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
             let is_partial = scope == ChunkScope::Whole
                 && layout.losses.affects(request.first_index..=last_index, last_index <= layout.compacted_index);
             let message = if is_partial { Message::PartialChunk(header) } else { Message::Chunk(header) };
             Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
-        self.start_job(JobClass::Background, "read chunk", read, move |storage, result: Result<Bytes, ReadError>| {
-            storage.transfers.sender.running_job_count -= 1;
-            match result {
-                Ok(message) => {
-                    storage.counters.transfer_sent_bytes += message.len() as u64;
-                    storage.events.push_back(Event::SendTransferMessage { peer, message });
-                }
-                Err(error) => {
-                    storage.report_read_error(group_id, &error);
-                    // Other blocks of the range may be intact. After a salvage, the repeated request gets those.
-                    if scope == ChunkScope::Whole {
-                        storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+        self.start_paced_job(
+            IoClass::Transfer,
+            "read chunk",
+            read,
+            move |storage, result: Result<Bytes, ReadError>| {
+                storage.transfers.sender.running_job_count -= 1;
+                match result {
+                    Ok(message) => {
+                        storage.counters.transfer_sent_bytes += message.len() as u64;
+                        storage.events.push_back(Event::SendTransferMessage { peer, message });
+                    }
+                    Err(error) => {
+                        storage.report_read_error(group_id, &error);
+                        // Other blocks of the range may be intact. After a salvage, the repeated request gets those.
+                        if scope == ChunkScope::Whole {
+                            storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                        }
                     }
                 }
-            }
-        });
+            },
+        );
     }
 }
 
