@@ -11,7 +11,6 @@ use clap::Parser;
 use mimalloc::MiMalloc;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustix::time::{ClockId, clock_gettime};
 use twinlog_proto::v1::{self as api, call_reply::Result as Reply};
 use twinlog_storage::JobClass;
 
@@ -67,7 +66,7 @@ struct Cost {
 
 impl Cost {
     fn measure_work(&mut self, work: impl FnOnce()) {
-        let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let read_cpu_time = || cpu_time::ThreadTime::now().as_duration();
         // Reading this clock is a system call, whose own duration is subtracted.
         let (calibration_time, start_time) = (read_cpu_time(), read_cpu_time());
         let start_count = ALLOCATION_COUNT.get();
