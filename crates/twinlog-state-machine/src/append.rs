@@ -1,11 +1,12 @@
 //! Decides an append against the end of a leader's log (R16).
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use crate::command::put_headers;
-use crate::conditions::{BalanceUpdate, KeyState, KeyStates, evaluate_append};
+use crate::conditions::{BalanceUpdate, BalanceUpdates, KeyState, KeyStates, evaluate_append};
 use crate::request_result::encode_balances;
 use crate::{
     AppliedState, CommandEncoder, CommandHeader, Fingerprint, IndexKey, IndexQuery, IndexValue, LogTail, LogView,
@@ -42,7 +43,7 @@ pub enum SequenceConflict<'a> {
 }
 
 /// The balances of an append that applies, or the reason why it does not.
-pub struct Evaluation(Result<Vec<BalanceUpdate>, Refusal>);
+pub struct Evaluation(Result<BalanceUpdates, Refusal>);
 
 impl From<Refusal> for Evaluation {
     fn from(refusal: Refusal) -> Self {
@@ -114,8 +115,8 @@ impl<'a> Append<'a> {
 
     /// Returns everything that the request must look up in the key index. A blind append needs nothing.
     #[inline]
-    pub fn list_queries(&self, includes_producer: bool) -> Vec<IndexQuery<'a>> {
-        let mut queries = Vec::new();
+    pub fn list_queries(&self, includes_producer: bool) -> SmallVec<[IndexQuery<'a>; 3]> {
+        let mut queries = SmallVec::new();
         match self.request_id {
             Some(RequestId::IdempotencyKey(key)) => {
                 queries.push(IndexQuery::new(IndexKey::Idempotency(key), true));
@@ -138,8 +139,8 @@ impl<'a> Append<'a> {
 
     /// Evaluates the conditions and the balance changes, for records that would start at `first_offset`.
     #[inline]
-    pub fn evaluate(&self, first_offset: u64, inputs: &AppendInputs<'_>) -> Evaluation {
-        Evaluation(evaluate_append(self.request, first_offset, &inputs.keys))
+    pub fn evaluate(&self, first_offset: u64, inputs: AppendInputs<'_>) -> Evaluation {
+        Evaluation(evaluate_append(self.request, first_offset, inputs.keys))
     }
 
     /// Returns the refusal of a request that has no command: one that cannot be repeated, or one under an idempotency
@@ -195,14 +196,15 @@ impl<'a> Append<'a> {
         first_offset: u64,
         updates: &[BalanceUpdate],
     ) -> Bytes {
-        let balance_texts: Vec<String> = updates.iter().map(|update| update.balance.to_string()).collect();
+        let mut text_buffers: SmallVec<[_; 2]> = updates.iter().map(|_| itoa::Buffer::new()).collect();
         let mut encoded_headers = Vec::new();
         for record in self.request.records.iter().filter(|record| !record.headers.is_empty()) {
             let mut output = Vec::new();
             put_headers(&mut output, &record.headers);
             encoded_headers.push(output);
         }
-        let mut updates = updates.iter().zip(&balance_texts);
+        let mut updates =
+            updates.iter().zip(&mut text_buffers).map(|(update, buffer)| (update, buffer.format(update.balance)));
         let mut encoded_headers = encoded_headers.iter();
         let records = self.request.records.iter().map(|record| {
             let update = record.add.and_then(|_| updates.next());
@@ -240,33 +242,32 @@ impl<'a> AppendInputs<'a> {
         tail: &mut LogTail,
         log: &impl LogView,
         queries: &[IndexQuery<'a>],
-        values: Vec<Option<IndexValue>>,
+        mut values: Vec<Option<IndexValue>>,
     ) -> Self {
         let mut inputs = Self::default();
         let trim_point = tail.state.get_trim_point();
-        let overlay = tail.get_overlay(log);
-        for (query, applied_value) in queries.iter().zip(values) {
-            match query.key {
-                IndexKey::ExpiredProducer(producer_id) => {
-                    inputs.is_producer_expired = applied_value.is_some() || overlay.is_expired(producer_id);
+        tail.update_values(log, queries, &mut values);
+        // The last query of a key is the one that reads its value, and `dedup_by_key` keeps the first.
+        for (query, value) in queries.iter().zip(&values).rev() {
+            match (query.key, value) {
+                (IndexKey::ExpiredProducer(_), value) => inputs.is_producer_expired = value.is_some(),
+                (IndexKey::Idempotency(_), Some(IndexValue::Result(result)))
+                    if result.index >= trim_point.idempotency_start_index =>
+                {
+                    inputs.logged_result = Some(result.clone());
                 }
-                IndexKey::Idempotency(key) => {
-                    let applied_result = match applied_value {
-                        Some(IndexValue::Result(result)) => Some(result),
-                        _ => None,
-                    };
-                    let result = overlay.get_result(key).or(applied_result);
-                    inputs.logged_result = result.filter(|result| result.index >= trim_point.idempotency_start_index);
+                (IndexKey::Idempotency(_), _) => {}
+                // A trim that is not applied yet has expired the key too.
+                (IndexKey::Record(key), Some(IndexValue::Record(record)))
+                    if !record.attributes.expires || record.offset >= trim_point.start_offset =>
+                {
+                    inputs.keys.push((key, Some(KeyState::new(record.offset, &record.value))));
                 }
-                IndexKey::Record(key) => {
-                    let applied_state = applied_value.and_then(IndexValue::into_record).map(KeyState::from);
-                    let state = overlay.get_key_state(key).unwrap_or(applied_state);
-                    // A trim that is not applied yet has expired the key too.
-                    let state = state.filter(|state| !state.expires || state.offset >= trim_point.start_offset);
-                    inputs.keys.extend(state.map(|state| (key, state)));
-                }
+                (IndexKey::Record(key), _) => inputs.keys.push((key, None)),
             }
         }
+        inputs.keys.sort_by_key(|(key, _)| *key);
+        inputs.keys.dedup_by_key(|(key, _)| *key);
         inputs
     }
 }

@@ -1,28 +1,32 @@
 //! Evaluates the conditions and balance changes of an append (R16).
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
+use smallvec::SmallVec;
 use twinlog_proto::v1::{self as api, condition::Kind};
 
-use crate::{LatestRecord, LoggedChange, Refusal};
+use crate::{LoggedChange, Refusal};
 
 /// What a request examines of the latest record of a key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct KeyState {
-    pub offset: u64,
-    pub value: Bytes,
-    pub expires: bool,
+    offset: u64,
+    /// `None` if the record has another kind of value.
+    balance: Option<i64>,
 }
 
-impl From<LatestRecord> for KeyState {
-    fn from(record: LatestRecord) -> Self {
-        Self { offset: record.offset, value: record.value, expires: record.attributes.expires }
+impl KeyState {
+    pub fn new(offset: u64, value: &[u8]) -> Self {
+        Self { offset, balance: str::from_utf8(value).ok().and_then(|text| text.parse().ok()) }
     }
 }
 
-/// The state of each key that an append examines. Absent keys are missing.
-pub(crate) type KeyStates<'a> = BTreeMap<&'a [u8], KeyState>;
+/// Each key that an append examines, once and in ascending order, with its state unless it is absent.
+pub(crate) type KeyStates<'a> = SmallVec<[(&'a [u8], Option<KeyState>); 2]>;
+
+pub(crate) type BalanceUpdates = SmallVec<[BalanceUpdate; 2]>;
+
+fn find_key(keys: &KeyStates<'_>, key: &[u8]) -> Option<usize> {
+    keys.binary_search_by_key(&key, |(key, _)| key).ok()
+}
 
 /// The effect of one `add`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,13 +40,13 @@ pub(crate) struct BalanceUpdate {
 pub(crate) fn evaluate_append(
     request: &api::AppendRequest,
     next_offset: u64,
-    keys: &KeyStates<'_>,
-) -> Result<Vec<BalanceUpdate>, Refusal> {
+    keys: KeyStates<'_>,
+) -> Result<BalanceUpdates, Refusal> {
     for (index, condition) in (0..).zip(&request.conditions) {
-        check_condition(index, condition, next_offset, keys)?;
+        check_condition(index, condition, next_offset, &keys)?;
     }
     if request.records.iter().all(|record| record.add.is_none()) {
-        return Ok(Vec::new());
+        return Ok(BalanceUpdates::new());
     }
     compute_balances(&request.records, next_offset, keys)
 }
@@ -53,7 +57,7 @@ fn check_condition(
     next_offset: u64,
     keys: &KeyStates<'_>,
 ) -> Result<(), Refusal> {
-    let version = condition.get_key().and_then(|key| keys.get(&key[..])).map(|state| state.offset);
+    let version = condition.get_key().and_then(|key| keys[find_key(keys, key)?].1).map(|state| state.offset);
     match (&condition.kind, version) {
         (Some(Kind::KeyVersion(expected)), Some(version)) if version != expected.version => {
             Err(Refusal::VersionDiffers { index, version, expected: expected.version })
@@ -71,22 +75,19 @@ fn check_condition(
 fn compute_balances(
     records: &[api::NewRecord],
     first_offset: u64,
-    keys: &KeyStates<'_>,
-) -> Result<Vec<BalanceUpdate>, Refusal> {
-    // The offset of each key that is not absent, and its balance unless it has another kind of value.
-    let mut current: BTreeMap<&[u8], (u64, Option<i64>)> =
-        keys.iter().map(|(key, state)| (*key, (state.offset, parse_balance(&state.value)))).collect();
-    let mut updates = Vec::new();
+    mut keys: KeyStates<'_>,
+) -> Result<BalanceUpdates, Refusal> {
+    let mut updates = BalanceUpdates::new();
     for (index, record) in (0..).zip(records) {
-        let offset = first_offset + u64::from(index);
+        // The key of each balance change is examined, so other keys do not matter.
+        let Some(position) = find_key(&keys, &record.key) else { continue };
+        let (offset, state) = (first_offset + u64::from(index), &mut keys[position].1);
         if let Some(change) = record.add {
-            let update = apply_change(index, change, current.get(&record.key[..]).copied())?;
-            current.insert(&record.key, (offset, Some(update.balance)));
+            let update = apply_change(index, change, *state)?;
+            *state = Some(KeyState { offset, balance: Some(update.balance) });
             updates.push(update);
-        } else if record.tombstone {
-            current.remove(&record.key[..]);
         } else {
-            current.insert(&record.key, (offset, parse_balance(&record.value)));
+            *state = (!record.tombstone).then(|| KeyState::new(offset, &record.value));
         }
     }
     Ok(updates)
@@ -95,19 +96,15 @@ fn compute_balances(
 fn apply_change(
     index: u32,
     api::BalanceChange { delta, minimum }: api::BalanceChange,
-    previous: Option<(u64, Option<i64>)>,
+    previous: Option<KeyState>,
 ) -> Result<BalanceUpdate, Refusal> {
-    let balance = previous.map_or(Some(0), |(_, balance)| balance).ok_or(Refusal::NotABalance { index })?;
+    let balance = previous.map_or(Some(0), |state| state.balance).ok_or(Refusal::NotABalance { index })?;
     let new_balance = balance.checked_add(delta).ok_or(Refusal::BalanceOverflow { index, balance, delta })?;
     if let Some(minimum) = minimum.filter(|minimum| new_balance < *minimum) {
         return Err(Refusal::Overdraft { index, balance, delta, minimum });
     }
-    let previous_offset = previous.map(|(offset, _)| offset);
+    let previous_offset = previous.map(|state| state.offset);
     Ok(BalanceUpdate { balance: new_balance, change: LoggedChange { delta, previous_offset } })
-}
-
-fn parse_balance(value: &[u8]) -> Option<i64> {
-    str::from_utf8(value).ok()?.parse().ok()
 }
 
 #[cfg(test)]
@@ -116,12 +113,13 @@ mod tests {
 
     use super::*;
 
-    fn evaluate_request(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<BalanceUpdate>, Refusal> {
-        let keys = KeyStates::from([
-            (&b"alice"[..], KeyState { offset: 3, value: "100".into(), expires: false }),
-            (&b"note"[..], KeyState { offset: 4, value: "text".into(), expires: false }),
+    fn evaluate_request(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<BalanceUpdates, Refusal> {
+        let keys = KeyStates::from_slice(&[
+            (b"alice", Some(KeyState::new(3, b"100"))),
+            (b"bob", None),
+            (b"note", Some(KeyState::new(4, b"text"))),
         ]);
-        evaluate_append(&AppendRequest { conditions, ..AppendRequest::new(records) }, 5, &keys)
+        evaluate_append(&AppendRequest { conditions, ..AppendRequest::new(records) }, 5, keys)
     }
 
     fn evaluate_records(conditions: Vec<Condition>, records: Vec<NewRecord>) -> Result<Vec<i64>, (ErrorCode, u32)> {

@@ -1,21 +1,20 @@
 //! The state at the end of a leader's log, against which it evaluates requests (R16).
 
-use std::{collections::BTreeSet, hash::BuildHasher, ops::Range, sync::LazyLock};
+use std::{collections::BTreeSet, hash::BuildHasher, ops::Range};
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use twinlog_consensus::{Entry, LogIndex};
 
-use crate::conditions::KeyState;
 use crate::{
-    AppliedState, Command, CommandHeader, ProducerId, RequestResult, RowTarget, get_command, get_command_bytes,
+    AppliedState, Command, IndexKey, IndexQuery, IndexValue, ProducerId, RowTarget, get_command_bytes, visit_index_rows,
 };
 
-/// The overlay of a group that never drains is rebuilt once this many of its entries have committed.
-const MAX_COMMITTED_OVERLAY_ENTRIES: u64 = 4096;
-/// An overlay that holds more bytes of commands is rebuilt once half of its entries have committed.
-const MAX_OVERLAY_BYTES: usize = 1 << 20;
+/// An overlay with more rows is rebuilt once half of its entries have committed, so that it stays in the CPU's cache.
+const MAX_OVERLAY_ROW_COUNT: usize = 512;
+/// The rows of four payments.
+const INITIAL_OVERLAY_CAPACITY: usize = 12;
 
 /// The part of a replica's log from which a [`LogTail`] is derived.
 pub trait LogView {
@@ -30,43 +29,25 @@ pub trait LogView {
 pub struct LogTail {
     pub state: AppliedState,
     /// Built only when a request needs it, so that unconditional appends do not pay for it.
-    overlay: Option<Box<Overlay>>,
+    overlay: Option<Overlay>,
 }
 
-/// What the entries in `first_index..next_index` change in the key index.
-#[derive(Default)]
-pub(crate) struct Overlay {
-    first_index: LogIndex,
-    next_index: LogIndex,
-    command_bytes: usize,
-    /// The command of each entry, which is empty for the start of an epoch.
-    commands: Vec<Bytes>,
+/// What the entries in `indexes` change in the key index.
+struct Overlay {
+    indexes: Range<LogIndex>,
     rows: HashTable<OverlayRow>,
     /// Randomly seeded, so that clients cannot choose the buckets. Nothing depends on the order of the rows.
     hasher: RandomState,
     expired_producers: BTreeSet<ProducerId>,
 }
 
-/// The latest record of a key, or the result of an idempotency key. Its ranges are in the command at `position`.
+/// The latest record of a key, or the result of an idempotency key.
 struct OverlayRow {
     hash: u64,
-    position: u32,
-    key: Range<u32>,
-    value: Range<u32>,
+    index: LogIndex,
+    /// The position of the key in the command of the entry at `index`.
+    key_range: Range<u32>,
     target: RowTarget,
-}
-
-impl OverlayRow {
-    fn has_key(&self, commands: &[Bytes], key: &[u8], is_idempotency_key: bool) -> bool {
-        matches!(self.target, RowTarget::Result { .. }) == is_idempotency_key
-            && commands[self.position as usize][self.key.start as usize..self.key.end as usize] == *key
-    }
-}
-
-/// Returns the position of `part` in `command`.
-fn locate_part(command: &[u8], part: &[u8]) -> Range<u32> {
-    let start = if part.is_empty() { 0 } else { part.as_ptr().addr() - command.as_ptr().addr() };
-    start as u32..(start + part.len()) as u32
 }
 
 impl LogTail {
@@ -89,84 +70,100 @@ impl LogTail {
         self.overlay.take_if(|overlay| overlay.is_redundant(commit_index));
     }
 
-    /// Returns an overlay that covers at least every entry of `log` after the applied index.
-    pub(crate) fn get_overlay(&mut self, log: &impl LogView) -> &Overlay {
-        static EMPTY_OVERLAY: LazyLock<Overlay> = LazyLock::new(Overlay::default);
+    /// Replaces the `values` that the key index has for `queries` by those at the end of `log`.
+    pub(crate) fn update_values(
+        &mut self,
+        log: &impl LogView,
+        queries: &[IndexQuery<'_>],
+        values: &mut [Option<IndexValue>],
+    ) {
         let applied_index = log.get_applied_state().0;
         if log.get_entries_after(applied_index).next().is_none() {
-            return &EMPTY_OVERLAY;
+            return;
         }
-        let first_index = applied_index.get_next();
-        let overlay = self
-            .overlay
-            .get_or_insert_with(|| Box::new(Overlay { first_index, next_index: first_index, ..Overlay::default() }));
-        log.get_entries_after(overlay.next_index.get_previous()).for_each(|entry| overlay.add_entry(entry));
-        overlay
+        let overlay = self.overlay.get_or_insert_with(|| Overlay::new(applied_index.get_next()));
+        for entry in log.get_entries_after(overlay.indexes.end.get_previous()) {
+            overlay.add_entry(log, entry);
+        }
+        for (query, value) in queries.iter().zip(values) {
+            overlay.update_value(log, query, value);
+        }
+    }
+}
+
+impl OverlayRow {
+    /// Returns the row's command, or `None` if the entry is applied. The key index then has the row.
+    fn get_unapplied_command<'a>(&self, log: &'a impl LogView) -> Option<&'a Bytes> {
+        if self.index <= log.get_applied_state().0 {
+            return None;
+        }
+        log.get_entries_after(self.index.get_previous()).next().and_then(get_command_bytes)
+    }
+
+    fn get_key<'a>(&self, command: &'a [u8]) -> IndexKey<'a> {
+        let key = &command[self.key_range.start as usize..self.key_range.end as usize];
+        match self.target {
+            RowTarget::Result { .. } => IndexKey::Idempotency(key),
+            _ => IndexKey::Record(key),
+        }
     }
 }
 
 impl Overlay {
-    fn find_row(&self, key: &[u8], is_idempotency_key: bool) -> Option<&OverlayRow> {
-        if self.rows.is_empty() {
-            return None;
+    fn new(first_index: LogIndex) -> Self {
+        Self {
+            indexes: first_index..first_index,
+            rows: HashTable::with_capacity(INITIAL_OVERLAY_CAPACITY),
+            hasher: RandomState::default(),
+            expired_producers: BTreeSet::new(),
         }
-        self.rows.find(self.hasher.hash_one(key), |row| row.has_key(&self.commands, key, is_idempotency_key))
     }
 
-    /// Returns the state of a key that the overlay's entries write, which is `None` if they delete it.
-    pub fn get_key_state(&self, key: &[u8]) -> Option<Option<KeyState>> {
-        let row = self.find_row(key, false)?;
-        let value = self.commands[row.position as usize].slice(row.value.start as usize..row.value.end as usize);
-        Some(match row.target {
-            RowTarget::Record { offset } => Some(KeyState { offset, value, expires: false }),
-            RowTarget::ExpiringRecord { offset } => Some(KeyState { offset, value, expires: true }),
-            RowTarget::Tombstone { .. } | RowTarget::Result { .. } => None,
-        })
-    }
-
-    pub fn get_result(&self, idempotency_key: &[u8]) -> Option<RequestResult> {
-        let row = self.find_row(idempotency_key, true)?;
-        let RowTarget::Result { index } = row.target else { return None };
-        RequestResult::from_command(index, &Command::parse(&self.commands[row.position as usize]).ok()?)
-    }
-
-    pub fn is_expired(&self, producer_id: ProducerId) -> bool {
-        self.expired_producers.contains(&producer_id)
+    fn update_value(&self, log: &impl LogView, query: &IndexQuery<'_>, value: &mut Option<IndexValue>) {
+        let hash = match query.key {
+            IndexKey::Record(key) | IndexKey::Idempotency(key) => self.hasher.hash_one(key),
+            IndexKey::ExpiredProducer(producer_id) => {
+                if self.expired_producers.contains(&producer_id) {
+                    *value = RowTarget::PRODUCER_EXPIRY.read_value(None);
+                }
+                return;
+            }
+        };
+        let has_key = |row: &OverlayRow| {
+            row.hash == hash && row.get_unapplied_command(log).is_some_and(|command| row.get_key(command) == query.key)
+        };
+        // A key has two rows if its later one has replaced an applied row of another key with the same hash.
+        let rows = self.rows.iter_hash(hash).filter(|row| has_key(row));
+        let Some(row) = rows.max_by_key(|row| (row.index, row.key_range.start)) else { return };
+        *value = match row.target {
+            RowTarget::Tombstone { .. } => None,
+            target => target.read_value(row.get_unapplied_command(log).filter(|_| query.needs_entry)),
+        };
     }
 
     fn is_redundant(&self, commit_index: LogIndex) -> bool {
-        let entry_count = self.next_index.0 - self.first_index.0;
-        let committed_count = commit_index.get_next().0.saturating_sub(self.first_index.0);
-        committed_count >= entry_count.min(MAX_COMMITTED_OVERLAY_ENTRIES)
-            || (self.command_bytes > MAX_OVERLAY_BYTES && 2 * committed_count >= entry_count)
+        let entry_count = self.indexes.end.0 - self.indexes.start.0;
+        let committed_count = commit_index.get_next().0.saturating_sub(self.indexes.start.0);
+        committed_count >= entry_count
+            || (self.rows.len() > MAX_OVERLAY_ROW_COUNT && 2 * committed_count >= entry_count)
     }
 
-    fn add_entry(&mut self, entry: &Entry) {
-        self.next_index = entry.index.get_next();
-        self.commands.push(get_command_bytes(entry).cloned().unwrap_or_default());
-        let (Some(bytes), Some(command)) = (get_command_bytes(entry), get_command(entry)) else { return };
-        self.command_bytes += bytes.len();
-        if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
-            self.insert_row(bytes, key, &[], RowTarget::Result { index: entry.index });
-        }
-        match command {
-            Command::Append { records, .. } => {
-                for (offset, record) in records.filter(|(_, record)| !record.key.is_empty()) {
-                    self.insert_row(bytes, record.key, record.value, RowTarget::from_record(offset, &record));
-                }
+    fn add_entry(&mut self, log: &impl LogView, entry: &Entry) {
+        self.indexes.end = entry.index.get_next();
+        let Some(command) = get_command_bytes(entry) else { return };
+        visit_index_rows(entry, |index_key, target| match index_key {
+            IndexKey::ExpiredProducer(producer_id) => drop(self.expired_producers.insert(producer_id)),
+            IndexKey::Record(key) | IndexKey::Idempotency(key) => {
+                let hash = self.hasher.hash_one(key);
+                let key_start = (key.as_ptr().addr() - command.as_ptr().addr()) as u32;
+                let key_range = key_start..key_start + key.len() as u32;
+                let is_replaced = |row: &OverlayRow| {
+                    row.hash == hash
+                        && row.get_unapplied_command(log).is_none_or(|command| row.get_key(command) == index_key)
+                };
+                let row = OverlayRow { hash, index: entry.index, key_range, target };
+                self.rows.entry(hash, is_replaced, |row| row.hash).insert(row);
             }
-            Command::ExpireProducers(producer_ids) => self.expired_producers.extend(producer_ids),
-            _ => {}
-        }
-    }
-
-    /// Adds a row whose `key` and `value` are parts of `command`, which is the last one.
-    fn insert_row(&mut self, command: &[u8], key: &[u8], value: &[u8], target: RowTarget) {
-        let (hash, position) = (self.hasher.hash_one(key), self.commands.len() as u32 - 1);
-        let is_idempotency_key = matches!(target, RowTarget::Result { .. });
-        let has_same_key = |row: &OverlayRow| row.has_key(&self.commands, key, is_idempotency_key);
-        let row =
-            OverlayRow { hash, position, key: locate_part(command, key), value: locate_part(command, value), target };
-        self.rows.entry(hash, has_same_key, |row| row.hash).insert(row);
+        });
     }
 }

@@ -77,7 +77,7 @@ impl Group {
         let evaluation = if request.min_copies == 2 && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
             Refusal::InsufficientCopies.into()
         } else {
-            append.evaluate(first_offset, &inputs)
+            append.evaluate(first_offset, inputs)
         };
         if let Some(error) = append.get_unlogged_refusal(&evaluation) {
             return Err(self.answer_with_error(context, error));
