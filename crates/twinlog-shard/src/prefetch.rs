@@ -4,7 +4,7 @@
 
 use twinlog_consensus::{GroupId, prefetch_value};
 use twinlog_proto::v1::{self as api, call::Request};
-use twinlog_state_machine::ProducerId;
+use twinlog_state_machine::{IndexKey, ProducerId};
 use twinlog_storage::{CommitPrefetchStep, GroupLog};
 
 use crate::Shard;
@@ -12,6 +12,8 @@ use crate::group::Group;
 
 /// The most groups of one batch. Their state fits into the L2 cache many times.
 pub(crate) const PREFETCH_BATCH_SIZE: usize = 32;
+/// The most keys of one append that are prefetched.
+const MAX_PREFETCHED_KEY_COUNT: usize = 4;
 
 type GroupBatch<'a, T> = smallvec::SmallVec<[(&'a Group, &'a GroupLog, T); PREFETCH_BATCH_SIZE]>;
 
@@ -23,19 +25,29 @@ impl Shard {
             _ => None,
         });
         let batch = self.prefetch_groups(appends);
-        for (group, log, append) in &batch {
-            if !append.idempotency_key.is_empty() || !append.conditions.is_empty() {
-                log.prefetch_for_lookup();
-                prefetch_value(&append.idempotency_key[..]);
-            }
+        for (group, _, append) in &batch {
+            prefetch_value(&append.idempotency_key[..]);
             group.tail.as_ref().inspect(|tail| tail.state.prefetch_producers());
             prefetch_value(&append.records[..]);
             prefetch_value(append.producer_id.as_str());
         }
         for (group, _, append) in &batch {
-            append.records.first().inspect(|record| prefetch_value(&record.value[..]));
-            group.tail.as_ref().inspect(|tail| tail.state.prefetch_results(ProducerId::from_name(&append.producer_id)));
+            for record in append.records.iter().take(MAX_PREFETCHED_KEY_COUNT) {
+                prefetch_value(&record.key[..]);
+                prefetch_value(&record.value[..]);
+            }
+            if let Some(tail) = group.tail.as_ref().filter(|_| !append.producer_id.is_empty()) {
+                tail.state.prefetch_results(ProducerId::from_name(&append.producer_id));
+            }
         }
+        self.context.storage.prefetch_lookups(batch.iter().flat_map(|&(_, log, append)| {
+            let idempotency_key = Some(&append.idempotency_key[..]).filter(|key| !key.is_empty());
+            let changes = append.records.iter().filter(|record| record.add.is_some());
+            let keys =
+                append.conditions.iter().filter_map(api::Condition::get_key).chain(changes.map(|record| &record.key));
+            let keys = keys.take(MAX_PREFETCHED_KEY_COUNT).map(|key| IndexKey::Record(key));
+            keys.chain(idempotency_key.map(IndexKey::Idempotency)).map(move |key| (log, key))
+        }));
     }
 
     /// Prefetches for a peer's messages about `group_ids`, which usually append or commit entries.

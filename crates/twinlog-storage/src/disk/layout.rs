@@ -113,12 +113,6 @@ impl Layout {
         self.runs.iter_mut().for_each(KeyRun::drop_summaries);
     }
 
-    /// Starts to load what [`Self::is_known_absent`] reads, for all runs at once.
-    pub fn prefetch_filters(&self, hash: KeyHash) {
-        self.runs.iter().for_each(KeyRun::prefetch_summaries);
-        self.runs.iter().for_each(|run| run.prefetch_filter(hash));
-    }
-
     /// Returns true if memory shows that no entry in the segments has a row with `hash`.
     pub fn is_known_absent(&self, hash: KeyHash) -> bool {
         self.is_indexed() && self.losses.is_empty() && !self.runs.iter().any(|run| run.may_contain(hash))

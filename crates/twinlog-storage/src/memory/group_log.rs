@@ -41,7 +41,10 @@ pub struct GroupLog {
     applied: LogEnd,
     /// True if the replica has changed since its state was last captured for a checkpoint.
     pub(super) is_dirty: bool,
-    pub(crate) keys: Option<Box<KeyTable>>,
+    pub(crate) keys: KeyTable,
+    /// Derived from the layout, which the commit path thus need not load.
+    compacted_offset: u64,
+    last_lost_index: LogIndex,
     pub(crate) cache_id: CacheId,
     pub(crate) hard_state: Bytes,
     pub(crate) disk_status: DiskStatus,
@@ -64,14 +67,16 @@ impl GroupLog {
             state,
             applied,
             is_dirty: false,
-            keys: None,
+            keys: KeyTable::default(),
+            compacted_offset: 0,
+            last_lost_index: LogIndex(0),
             cache_id,
             hard_state: checkpoint.hard_state.clone(),
             disk_status: checkpoint.disk_status,
             incarnation: checkpoint.sequence,
             stored,
         };
-        log.summary.compact(log.stored.layout.compacted_index);
+        log.handle_layout_change();
         log.append_entries(&checkpoint.unapplied_entries, arena)
             .map_err(|_| DecodeError("an unapplied entry of a checkpoint is invalid"))?;
         Ok(log)
@@ -82,13 +87,6 @@ impl GroupLog {
     pub fn prefetch_for_append(&self) {
         self.summary.get_runs().last().inspect(|run| prefetch_value(*run));
         self.memtable.prefetch_slot_after(self.get_last_index());
-    }
-
-    /// Starts to load the heap memory that a key lookup reads first.
-    #[inline]
-    pub fn prefetch_for_lookup(&self) {
-        self.keys.as_deref().inspect(|keys| prefetch_value(*keys));
-        prefetch_value(&*self.stored.layout);
     }
 
     /// Starts to load what the next commit needs. Each `step` follows the pointers that the one before has loaded.
@@ -144,12 +142,35 @@ impl GroupLog {
 
     /// Returns the lowest index from which every entry can be read. A peer that needs an earlier one needs a transfer.
     pub fn get_first_sendable_index(&self) -> LogIndex {
-        self.get_first_index().max(self.stored.layout.losses.get_last_index().get_next())
+        self.get_first_index().max(self.last_lost_index.get_next())
     }
 
     /// Returns the last index at which damage may have destroyed the expiry of a producer that nothing names, or 0.
     pub fn get_unknown_expiry_index(&self) -> LogIndex {
         self.stored.layout.losses.get_unknown_expiry_index()
+    }
+
+    /// Returns the offset below which compaction has dropped records. It exceeds the start offset if the replica has
+    /// acted on a trim that is not in its log.
+    pub fn get_compacted_offset(&self) -> u64 {
+        self.compacted_offset
+    }
+
+    fn compute_compacted_offset(&self) -> u64 {
+        let layout = &self.stored.layout;
+        let mut whole_segments = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
+        let (end_offset, record_count, last_index) = match whole_segments.find(|segment| segment.record_count > 0) {
+            Some(segment) => (segment.end_offset, segment.record_count, segment.last_index),
+            None => (self.memtable.get_start().offset, 0, layout.last_index),
+        };
+        let mut first_offset = end_offset - record_count;
+        for range in layout.losses.get_ranges() {
+            if range.last_index > layout.compacted_index && range.first_index <= last_index {
+                // Lost records are missing from the segments, but were not dropped.
+                first_offset = first_offset.saturating_sub(range.offsets.end - range.offsets.start);
+            }
+        }
+        first_offset
     }
 
     /// Returns the last index in segments. Later entries are in memory.
@@ -305,20 +326,18 @@ impl GroupLog {
             self.state.apply_entry(entry);
         }
         let previous = std::mem::replace(&mut self.applied, self.memtable.get_end_at(commit_index));
-        let has_backlog = |indexed_index: LogIndex| commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT;
-        if has_backlog(self.get_checkpoint_index())
-            && self.keys.as_ref().is_none_or(|keys| has_backlog(keys.get_indexed_index()))
-        {
-            self.index_keys(key_hasher);
+        let indexed_index = self.keys.get_indexed_index().max(self.get_checkpoint_index());
+        if self.keys.has_lookups || commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT {
+            self.keys.index_entries(&self.memtable, commit_index, key_hasher);
         }
         Ok(self.applied.get_memory_since(previous))
     }
 
-    /// Brings the key table up to the applied index.
-    pub(crate) fn index_keys(&mut self, key_hasher: &KeyHasher) -> &mut KeyTable {
-        let keys = self.keys.get_or_insert_default();
-        keys.index_entries(&self.memtable, self.applied.index, key_hasher);
-        keys
+    /// Brings the key table up to the applied index, for a lookup.
+    pub(crate) fn index_keys(&mut self, key_hasher: &KeyHasher) -> &KeyTable {
+        self.keys.has_lookups = true;
+        self.keys.index_entries(&self.memtable, self.applied.index, key_hasher);
+        &self.keys
     }
 
     /// Iterates over the applied entries in memory, from the one that holds `offset`.
@@ -350,9 +369,7 @@ impl GroupLog {
         arena: &mut Arena,
     ) -> (Checkpoint, Arc<Vec<Slot>>) {
         let frozen = self.memtable.freeze(self.applied.index, arena);
-        if let Some(keys) = &mut self.keys {
-            keys.freeze();
-        }
+        self.keys.freeze();
         let mut summary = self.summary.clone();
         summary.truncate(self.applied.index);
         let checkpoint = Checkpoint {
@@ -370,8 +387,14 @@ impl GroupLog {
     /// Changes the layout. Jobs that hold the previous one are not affected.
     pub(crate) fn update_layout<T>(&mut self, update: impl FnOnce(&mut Layout) -> T) -> T {
         let result = update(Arc::make_mut(&mut self.stored.layout));
-        self.summary.compact(self.stored.layout.compacted_index);
+        self.handle_layout_change();
         result
+    }
+
+    fn handle_layout_change(&mut self) {
+        self.summary.compact(self.stored.layout.compacted_index);
+        self.compacted_offset = self.compute_compacted_offset();
+        self.last_lost_index = self.stored.layout.losses.get_last_index();
     }
 }
 

@@ -229,7 +229,7 @@ impl ReplicaTable {
         self.applied_memtable_bytes += count_applied_bytes(log);
         self.memtable_bytes += log.get_memtable_bytes();
         let frozen_index = log.get_checkpoint_index();
-        let frozen_keys = log.keys.as_mut().map(|keys| keys.release_frozen(frozen_index));
+        let frozen_keys = log.keys.release_frozen(frozen_index);
         log.update_layout(|layout| layout.apply_extension(extension));
         let previous_checkpoint = std::mem::replace(&mut log.stored.checkpoint, capture.checkpoint);
         self.garbage.push(Box::new((capture.slots, frozen_keys, previous_checkpoint)));

@@ -115,16 +115,6 @@ impl Storage {
         // A full disk may have compacted up to a trim that is not applied yet.
         read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
         let cache = &self.disk.key_cache;
-        if !is_stored_current {
-            // A lookup is a chain of cache misses, so those of the cache and the filters start before the memtable's.
-            for key in &read.keys {
-                if key.is_cacheable {
-                    cache.prefetch_key(log.cache_id, key.hash);
-                } else {
-                    log.stored.layout.prefetch_filters(key.hash);
-                }
-            }
-        }
         let mut results = Vec::with_capacity(read.keys.len());
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);

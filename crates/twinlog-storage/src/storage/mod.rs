@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod file_check;
 mod key_filters;
+mod key_prefetch;
 mod key_reads;
 mod key_scan;
 mod metrics;

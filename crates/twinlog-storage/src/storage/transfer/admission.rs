@@ -56,27 +56,6 @@ pub(in crate::storage) fn count_exclusive_bytes(layout: &Layout, other: &Layout)
     extents.map(|extent| extent.length).sum()
 }
 
-impl GroupLog {
-    /// Returns the offset below which compaction has dropped records. It exceeds the start offset if the replica has
-    /// acted on a trim that is not in its log.
-    pub fn get_compacted_offset(&self) -> u64 {
-        let layout = &self.stored.layout;
-        let mut whole_segments = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
-        let (end_offset, record_count, last_index) = match whole_segments.find(|segment| segment.record_count > 0) {
-            Some(segment) => (segment.end_offset, segment.record_count, segment.last_index),
-            None => (self.memtable.get_start().offset, 0, layout.last_index),
-        };
-        let mut first_offset = end_offset - record_count;
-        for range in layout.losses.get_ranges() {
-            if range.last_index > layout.compacted_index && range.first_index <= last_index {
-                // Lost records are missing from the segments, but were not dropped.
-                first_offset = first_offset.saturating_sub(range.offsets.end - range.offsets.start);
-            }
-        }
-        first_offset
-    }
-}
-
 impl Storage {
     /// Returns whether the last attempt to receive the group's snapshot has ended for lack of space.
     pub fn lacks_space_for_snapshot(&self, group_id: GroupId) -> bool {

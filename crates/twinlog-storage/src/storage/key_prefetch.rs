@@ -1,0 +1,56 @@
+//! Loads the memory of a batch of key lookups into the CPU's cache.
+//!
+//! One lookup is a chain of up to ten cache misses. Each pass here takes one step of all chains, so their misses overlap.
+
+use smallvec::SmallVec;
+use twinlog_consensus::prefetch_value;
+use twinlog_state_machine::IndexKey;
+
+use super::Storage;
+use crate::GroupLog;
+use crate::disk::key_run::{KeyHash, KeyRun};
+
+type KeyBatch<'a> = SmallVec<[(&'a GroupLog, KeyHash); 64]>;
+
+/// About the size of a payment's command up to the end of its balance.
+const COMMAND_PREFIX_BYTES: usize = 112;
+
+impl Storage {
+    /// Prefetches for the lookups of `keys`, each in a log of this storage.
+    pub fn prefetch_lookups<'a>(&self, keys: impl Iterator<Item = (&'a GroupLog, IndexKey<'a>)>) {
+        let mut stored_keys = KeyBatch::new();
+        keys.for_each(|(log, key)| {
+            let hash = self.disk.key_hasher.hash_index_key(key);
+            log.keys.prefetch_slot(hash);
+            prefetch_value(&*log.stored.layout);
+            if matches!(key, IndexKey::Record(_)) {
+                self.disk.key_cache.prefetch_key(log.cache_id, hash);
+            }
+            stored_keys.push((log, hash));
+        });
+        let mut memtable_keys = KeyBatch::new();
+        stored_keys.retain(|&mut (log, hash)| {
+            let is_in_memtable = log.keys.prefetch_row(hash);
+            if is_in_memtable {
+                memtable_keys.push((log, hash));
+            } else {
+                prefetch_value(&log.stored.layout.runs[..]);
+            }
+            !is_in_memtable
+        });
+        for (log, _) in &stored_keys {
+            log.stored.layout.runs.iter().for_each(KeyRun::prefetch_summaries);
+        }
+        let rows = memtable_keys.iter().filter_map(|(log, hash)| Some((log, log.keys.get_memtable_row(*hash)?)));
+        for (log, row) in rows.clone() {
+            log.memtable.prefetch_slot_after(row.index.get_previous());
+        }
+        for (log, hash) in &stored_keys {
+            log.stored.layout.runs.iter().for_each(|run| run.prefetch_filter(*hash));
+        }
+        for (log, row) in rows {
+            let command = log.get_memtable_command(row.index);
+            prefetch_value(&command[..command.len().min(COMMAND_PREFIX_BYTES)]);
+        }
+    }
+}
