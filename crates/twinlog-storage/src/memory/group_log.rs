@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, LogSummary, prefetch_value};
+use twinlog_consensus::{Entry, GroupId, LogIndex, LogSummary, prefetch_value};
 use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command_bytes, verify_entry};
 
 use super::Arena;
@@ -19,8 +19,8 @@ use crate::{DecodeError, DiskStatus, RetentionLimits, StorageError, WriteSequenc
 /// The most applied entries that a key lookup may have to index first.
 const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
 
-/// About the size of a command before its first record.
-const COMMAND_HEADER_BYTES: usize = 48;
+/// About the size of a payment's command up to its last key.
+const COMMAND_PREFIX_BYTES: usize = 128;
 
 /// The steps of [`GroupLog::prefetch_for_commit`], in order.
 #[derive(Clone, Copy, Debug)]
@@ -100,18 +100,22 @@ impl GroupLog {
                 self.memtable.prefetch_slot_after(self.applied.index);
                 self.state.prefetch_producers();
             }
-            CommitPrefetchStep::Command => {
-                if let Some(EntryPayload::Command(bytes)) =
-                    self.get_unapplied_entries().next().map(|entry| &entry.payload)
-                {
-                    prefetch_value(&bytes[..bytes.len().min(COMMAND_HEADER_BYTES)]);
-                }
-            }
+            CommitPrefetchStep::Command => self.prefetch_command(self.applied.index.get_next()),
+            CommitPrefetchStep::Results if self.state.get_producers().len() == 0 => {}
             CommitPrefetchStep::Results => {
                 if let Some(entry) = self.get_unapplied_entries().next() {
                     self.state.prefetch_for_entry(entry);
                 }
             }
+        }
+    }
+
+    /// Starts to load the header and the keys of the command at `index`, which is in the memtable.
+    #[inline]
+    pub(crate) fn prefetch_command(&self, index: LogIndex) {
+        if let Some(command) = self.memtable.get_entries_after(index.get_previous()).next().and_then(get_command_bytes)
+        {
+            prefetch_value(&command[..command.len().min(COMMAND_PREFIX_BYTES)]);
         }
     }
 
@@ -292,13 +296,14 @@ impl GroupLog {
         self.check_index(entry.index, end.index.get_next(), end.index.get_next())?;
         let group_id = self.get_group_id();
         let describe_error = |error| StorageError::InvalidEntry { group_id, index: entry.index, error };
-        if verify_entry(entry).map_err(describe_error)?.is_some_and(|offsets| offsets.start != end.offset) {
+        let offsets = verify_entry(entry).map_err(describe_error)?.unwrap_or(end.offset..end.offset);
+        if offsets.start != end.offset {
             return Err(describe_error(DecodeError("its first offset is not the next offset of the log")));
         }
         self.summary
             .push(entry)
             .map_err(|_| describe_error(DecodeError("its epoch does not follow that of the log")))?;
-        self.memtable.push_entry(entry, arena);
+        self.memtable.push_entry(entry, offsets.end, arena);
         Ok(())
     }
 

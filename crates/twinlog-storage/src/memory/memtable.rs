@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{Entry, EntryPayload, LogIndex, prefetch_address};
-use twinlog_state_machine::get_entry_offsets;
 
 use super::Arena;
 use crate::codec::get_payload_bytes;
@@ -118,12 +117,10 @@ impl Memtable {
     }
 
     /// Appends a copy of `entry`, whose payload then pins no buffer of the caller.
-    pub fn push_entry(&mut self, entry: &Entry, arena: &mut Arena) {
+    pub fn push_entry(&mut self, entry: &Entry, end_offset: u64, arena: &mut Arena) {
         self.end.index = entry.index;
         self.end.byte_count += get_payload_bytes(entry) as u64;
-        if let Some(offsets) = get_entry_offsets(entry) {
-            self.end.offset = offsets.end;
-        }
+        self.end.offset = end_offset;
         let entry = copy_entry(entry, arena);
         if self.checkpoint_number == arena.checkpoint_number {
             self.active.reserve(std::mem::take(&mut self.expected_slot_count) as usize);
@@ -179,7 +176,11 @@ mod tests {
         let header = CommandHeader::new(FormatVersion::NEWEST, 0);
         let payload = EntryPayload::Command(CommandEncoder::default().encode_append(header, 0, records.into_iter()));
         let mut memtable = Memtable::new(LogEnd::default());
-        memtable.push_entry(&Entry { index: LogIndex(1), epoch: Epoch::default(), payload }, &mut Arena::default());
+        memtable.push_entry(
+            &Entry { index: LogIndex(1), epoch: Epoch::default(), payload },
+            1000,
+            &mut Arena::default(),
+        );
         assert!(memtable.get_end().get_memory_since(memtable.get_start()) >= 1000 * size_of::<KeyRow>() as u64);
     }
 
@@ -189,13 +190,13 @@ mod tests {
         let create_entry = |index| Entry { index: LogIndex(index), epoch: Epoch::default(), payload: payload.clone() };
         for (idle_checkpoint_count, expected_capacities) in [(0, 1000..2000), (1, 1..10)] {
             let (mut memtable, mut arena) = (Memtable::new(LogEnd::default()), Arena::default());
-            (1..=1000).for_each(|index| memtable.push_entry(&create_entry(index), &mut arena));
+            (1..=1000).for_each(|index| memtable.push_entry(&create_entry(index), 0, &mut arena));
             memtable.freeze(LogIndex(1000), &mut arena);
             memtable.release_frozen();
             arena.checkpoint_number += idle_checkpoint_count;
             assert_eq!(memtable.active.capacity(), 0);
 
-            memtable.push_entry(&create_entry(1001), &mut arena);
+            memtable.push_entry(&create_entry(1001), 0, &mut arena);
             let capacity = memtable.active.capacity();
             assert!(expected_capacities.contains(&capacity), "capacity {capacity} is not in {expected_capacities:?}");
         }

@@ -12,9 +12,6 @@ use crate::disk::key_run::{KeyHash, KeyRun};
 
 type KeyBatch<'a> = SmallVec<[(&'a GroupLog, KeyHash); 64]>;
 
-/// About the size of a payment's command up to the end of its balance.
-const COMMAND_PREFIX_BYTES: usize = 112;
-
 impl Storage {
     /// Prefetches for the lookups of `keys`, each in a log of this storage.
     pub fn prefetch_lookups<'a>(&self, keys: impl Iterator<Item = (&'a GroupLog, IndexKey<'a>)>) {
@@ -49,8 +46,7 @@ impl Storage {
             log.stored.layout.runs.iter().for_each(|run| run.prefetch_filter(*hash));
         }
         for (log, row) in rows {
-            let command = log.get_memtable_command(row.index);
-            prefetch_value(&command[..command.len().min(COMMAND_PREFIX_BYTES)]);
+            log.prefetch_command(row.index);
         }
     }
 }
