@@ -1,13 +1,17 @@
 //! The frames of one established peer connection. Each has a 4-byte big-endian length prefix.
 
-use std::io;
-
-use bytes::{Buf, Bytes};
-use futures::StreamExt;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::mpsc,
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    io::{self, Cursor},
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    task::{Context, Poll, Waker, ready},
 };
+
+use bytes::{Buf, Bytes, buf::Chain};
+use futures::StreamExt;
+use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use twinlog_net::Connection;
 use twinlog_shard::{ConnectionKind, Input, LinkId, MAX_FRAME_BYTES};
@@ -17,27 +21,93 @@ use crate::event::{Event, EventSender};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-/// The state of the task that reads and writes one connection.
+/// The sending half of a link. The caller writes to the socket, and the link's task only continues a blocked write.
+#[derive(Clone, Default)]
+pub(super) struct FrameSender(Arc<Mutex<SenderState>>);
+
+#[derive(Default)]
+struct SenderState {
+    /// Bounded by the shard, which limits the bytes in flight on each link.
+    frames: VecDeque<Chain<Cursor<[u8; 4]>, Bytes>>,
+    /// The connection and the link's task, once that has completed the handshake.
+    writer: Option<(WriteHalf<Connection>, Waker)>,
+    /// The failure of a write, for the link's task.
+    error: Option<io::Error>,
+}
+
+impl FrameSender {
+    /// Sends `frame`, and queues the part for which the socket has no capacity.
+    pub fn send_frame(&self, frame: Bytes) {
+        let length = u32::try_from(frame.len()).expect("a frame has at most MAX_FRAME_BYTES");
+        let mut state = self.lock_state();
+        state.frames.push_back(Cursor::new(length.to_be_bytes()).chain(frame));
+        state.write_frames();
+    }
+
+    /// Continues blocked writes, and returns the first failure of any write.
+    async fn run_writer(&self, writer: WriteHalf<Connection>) -> io::Error {
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        self.lock_state().writer = Some((writer, waker));
+        poll_fn(|_| {
+            let mut state = self.lock_state();
+            state.write_frames();
+            state.error.take().inspect(|_| state.writer = None).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, SenderState> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl SenderState {
+    fn write_frames(&mut self) {
+        let (Some((writer, waker)), None) = (&mut self.writer, &self.error) else { return };
+        let context = &mut Context::from_waker(waker);
+        let mut poll_writes = || {
+            while let Some(frame) = self.frames.front_mut() {
+                if ready!(tokio_util::io::poll_write_buf(Pin::new(&mut *writer), context, frame))? == 0 {
+                    return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+                }
+                self.frames.pop_front_if(|frame| !frame.has_remaining());
+            }
+            Pin::new(&mut *writer).poll_flush(context)
+        };
+        if let Poll::Ready(Err(error)) = poll_writes() {
+            self.error = Some(error);
+            waker.wake_by_ref();
+        }
+    }
+}
+
+/// The state of the task that reads one connection.
 pub(super) struct LinkTask {
     pub link_id: LinkId,
     pub kind: ConnectionKind,
     pub is_arbiter: bool,
-    /// Bounded by the shard, which limits the bytes in flight on each link.
-    pub outgoing_frames: mpsc::UnboundedReceiver<Bytes>,
+    pub sender: FrameSender,
     pub events: EventSender,
 }
 
 impl LinkTask {
     /// Transfers frames until the connection ends, and then reports that.
-    pub async fn run(mut self, connection: Connection) {
-        let (reader, writer) = tokio::io::split(connection);
-        let result = tokio::select! {
-            biased;
-            result = write_frames(writer, &mut self.outgoing_frames, self.is_arbiter) => result,
-            result = read_frames(reader, self.link_id, self.kind, &self.events) => result,
-        };
+    pub async fn run(self, connection: Connection) {
+        let result = self.transfer_frames(connection).await;
         let reason = result.map_or_else(|error| error.to_string(), |()| "the peer closed the connection".into());
         self.events.send_event(Event::Peer(PeerEvent::LinkEnded { link_id: self.link_id, reason }));
+    }
+
+    async fn transfer_frames(&self, mut connection: Connection) -> io::Result<()> {
+        if self.is_arbiter {
+            announce_adoption(&mut connection).await?;
+        }
+        let (reader, writer) = tokio::io::split(connection);
+        tokio::select! {
+            biased;
+            error = self.sender.run_writer(writer) => Err(error),
+            result = read_frames(reader, self.link_id, self.kind, &self.events) => result,
+        }
     }
 }
 
@@ -54,24 +124,6 @@ async fn read_frames(
         if kind == ConnectionKind::Bulk {
             // A backlog of bulk frames must not keep the thread from the commit path.
             tokio::task::yield_now().await;
-        }
-    }
-    Ok(())
-}
-
-async fn write_frames(
-    mut writer: impl AsyncWrite + Unpin,
-    frames: &mut mpsc::UnboundedReceiver<Bytes>,
-    is_arbiter: bool,
-) -> io::Result<()> {
-    if is_arbiter {
-        announce_adoption(&mut writer).await?;
-    }
-    while let Some(frame) = frames.recv().await {
-        let length_prefix = u32::try_from(frame.len()).map_err(io::Error::other)?.to_be_bytes();
-        writer.write_all_buf(&mut Buf::chain(&length_prefix[..], frame)).await?;
-        if frames.is_empty() {
-            writer.flush().await?;
         }
     }
     Ok(())

@@ -12,7 +12,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::NodeId;
 use twinlog_net::{Listener, Network};
@@ -22,7 +21,7 @@ pub(crate) use self::handshake::PeerIdentity;
 use self::{
     connector::{Connector, FormatVersionSource, PeerConnection},
     handshake::is_arbiter,
-    link::LinkTask,
+    link::{FrameSender, LinkTask},
 };
 use crate::event::EventSender;
 
@@ -44,7 +43,7 @@ type Route = (NodeId, ConnectionKind);
 struct Link {
     route: Route,
     adoption_time: Instant,
-    outgoing_frames: mpsc::UnboundedSender<Bytes>,
+    sender: FrameSender,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -92,10 +91,10 @@ impl PeerTransport {
         }
     }
 
-    /// Queues `frame`, or drops it if its link has ended.
+    /// Sends `frame`, or drops it if its link has ended.
     pub fn send_frame(&self, link_id: LinkId, frame: Bytes) {
         if let Some(link) = self.links.get(&link_id) {
-            let _ended = link.outgoing_frames.send(frame);
+            link.sender.send_frame(frame);
         }
     }
 
@@ -155,10 +154,11 @@ impl PeerTransport {
 
         let link_id = LinkId(self.next_link_id);
         self.next_link_id += 1;
-        let (sender, outgoing_frames) = mpsc::unbounded_channel();
-        let task = LinkTask { link_id, kind, is_arbiter, outgoing_frames, events: self.connector.events.clone() };
+        let sender = FrameSender::default();
+        let task =
+            LinkTask { link_id, kind, is_arbiter, sender: sender.clone(), events: self.connector.events.clone() };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run(candidate.connection)));
-        self.links.insert(link_id, Link { route, adoption_time: Instant::now(), outgoing_frames: sender, _task: task });
+        self.links.insert(link_id, Link { route, adoption_time: Instant::now(), sender, _task: task });
         self.link_ids.insert(route, link_id);
         if kind == ConnectionKind::Replication {
             tracing::info!(peer = node_id.0, "the peer link is established");
