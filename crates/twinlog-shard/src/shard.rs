@@ -26,7 +26,7 @@ pub struct Shard {
     pub(crate) context: ShardContext,
     pub(crate) groups: GroupTable,
     pub(crate) next_tick_at: MonotonicTime,
-    /// The next tick or the next deadline of a failure detector, as of the last loop iteration.
+    /// No later than the next tick and the next deadline of a failure detector.
     pub(crate) detection_deadline: MonotonicTime,
     pub(crate) maintenance: MaintenanceState,
     pub(crate) node_record: NodeRecordDriver,
@@ -42,6 +42,8 @@ impl Shard {
             return;
         }
         self.advance_clock(now);
+        self.context.peers.is_full_check_due |=
+            !matches!(input, Input::Calls { .. } | Input::Frame { .. } | Input::StorageJobCompleted(_));
         match input {
             Input::Calls { client_id, calls } => self.handle_calls(client_id, calls),
             Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id } => {
@@ -161,8 +163,7 @@ impl Shard {
         self.output_frames(is_tick);
         self.output_witness_calls();
         self.context.calls.output_replies(&mut self.context.outputs);
-        self.detection_deadline =
-            self.get_next_suspicion_deadline().unwrap_or(self.next_tick_at).min(self.next_tick_at);
+        self.schedule_detection();
     }
 
     fn handle_tick(&mut self) {

@@ -90,6 +90,15 @@ impl Link {
         }
     }
 
+    pub fn has_unflushed_frames(&self) -> bool {
+        !self.unflushed_frames.is_empty()
+    }
+
+    /// Returns whether [`Self::output_frames`] is due.
+    pub fn has_frames(&self) -> bool {
+        self.is_report_due || !self.buffer.is_empty() || !self.full_buffers.is_empty()
+    }
+
     /// Returns the remote process's window for the frames whose writes are durable.
     pub fn record_flush(&mut self, durable_sequence: WriteSequence) {
         while let Some((_, end)) = self.unflushed_frames.pop_front_if(|(sequence, _)| *sequence <= durable_sequence) {
@@ -101,7 +110,6 @@ impl Link {
     /// Outputs the assembled frames, or a heartbeat if a report is due.
     pub fn output_frames(&mut self, version: FormatVersion, report: LinkReport, outputs: &mut Vec<Output>) {
         let report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
-        let output_count = outputs.len();
         for mut buffer in self.full_buffers.drain(..) {
             finish_frame(&mut buffer, version, &report);
             outputs.push(Output::SendFrame { link_id: self.id, frame: buffer.into() });
@@ -111,9 +119,7 @@ impl Link {
             outputs.push(Output::SendFrame { link_id: self.id, frame: Bytes::copy_from_slice(&self.buffer) });
             self.buffer.clear();
         }
-        if outputs.len() > output_count {
-            self.reported_bytes = self.flushed_bytes;
-            self.has_sent_frame = true;
-        }
+        self.reported_bytes = self.flushed_bytes;
+        self.has_sent_frame = true;
     }
 }

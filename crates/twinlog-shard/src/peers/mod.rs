@@ -52,6 +52,12 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct PeerTable {
     pub nodes: BTreeMap<NodeId, Peer>,
+    /// The peers that the current loop iteration has heard from, sent to or waits for, in ascending order.
+    active_node_ids: Vec<NodeId>,
+    /// When each peer must be visited next. This is apart from the peers, so that the minimum loads none of them.
+    deadlines: BTreeMap<NodeId, Option<MonotonicTime>>,
+    /// Set if something other than frames and deadlines may change a suspicion, so the next iteration visits all peers.
+    pub is_full_check_due: bool,
     links: BTreeMap<LinkId, (NodeId, ConnectionKind)>,
     needed_node_ids: BTreeSet<NodeId>,
     /// The nodes of the last `Output::SetPeers`.
@@ -83,6 +89,35 @@ impl PeerTable {
             catch_up: PeerCatchUp::default(),
             parked_groups: BTreeSet::new(),
         })
+    }
+
+    /// Returns the peer, and makes the current loop iteration visit it.
+    fn activate_peer(&mut self, node_id: NodeId) -> Option<&mut Peer> {
+        let peer = self.nodes.get_mut(&node_id)?;
+        if let Err(position) = self.active_node_ids.binary_search(&node_id) {
+            self.active_node_ids.insert(position, node_id);
+        }
+        Some(peer)
+    }
+
+    fn activate_all_peers(&mut self) {
+        self.active_node_ids.clear();
+        self.active_node_ids.extend(self.nodes.keys());
+    }
+
+    pub fn for_each_active_peer(&mut self, mut visit: impl FnMut(NodeId, &mut Peer)) {
+        for node_id in &self.active_node_ids {
+            if let Some(peer) = self.nodes.get_mut(node_id) {
+                visit(*node_id, peer);
+            }
+        }
+    }
+
+    /// Ends a loop iteration. A peer stays active while it waits for this node to open its window.
+    fn deactivate_peers(&mut self) {
+        self.active_node_ids.retain(|node_id| {
+            self.nodes.get(node_id).and_then(|peer| peer.link.as_ref()).is_some_and(Link::has_unflushed_frames)
+        });
     }
 
     pub fn get_disk_stall(&self) -> Duration {
@@ -167,7 +202,7 @@ impl PeerTable {
 
     /// Returns the peer that runs `replica_id`, if it is connected and not suspected.
     pub fn get_healthy_peer(&mut self, replica_id: ReplicaId) -> Option<&mut Peer> {
-        let peer = self.nodes.get_mut(&replica_id.node_id)?;
+        let peer = self.activate_peer(replica_id.node_id)?;
         (peer.get_healthy_link()?.remote.replica_id == replica_id).then_some(peer)
     }
 
@@ -186,6 +221,6 @@ impl PeerTable {
     }
 
     fn get_link(&mut self, node_id: NodeId) -> Option<&mut Link> {
-        self.nodes.get_mut(&node_id)?.link.as_mut()
+        self.activate_peer(node_id)?.link.as_mut()
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use smallvec::{SmallVec, smallvec};
 use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
 
 use super::Suspicion;
@@ -122,6 +123,9 @@ impl Shard {
             .peers
             .nodes
             .retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
+        context.peers.full_node_ids.retain(|id| *id == own_node_id || context.peers.nodes.contains_key(id));
+        context.peers.deadlines.clear();
+        context.peers.activate_all_peers();
         context.peers.is_outdated = false;
         // A connection from an inactive copy of this node would replace that of the process which serves (R17).
         let is_active = self.node_record.get_writer().get_inactive_reason().is_none();
@@ -133,24 +137,27 @@ impl Shard {
         context.peers.needed_node_ids = node_ids;
     }
 
-    /// Recomputes every suspicion.
+    /// Recomputes the suspicions of the peers that have sent a frame, or of all at a deadline.
     pub(crate) fn update_suspicions(&mut self) {
         let now = self.context.now.monotonic;
         if self.get_flush_duration() >= self.context.config.disk_stall_timeout / 2 {
             self.context.peers.own_health.flush_slow_at = now;
         }
+        if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
+            self.context.peers.activate_all_peers();
+            self.context.detect_rack_cut();
+        }
         self.update_full_disks();
-        self.context.detect_rack_cut();
         let own_health = self.context.peers.own_health;
         let (mut changes, mut resumed_group_ids) = (Vec::new(), BTreeSet::new());
-        for (&node_id, peer) in &mut self.context.peers.nodes {
+        self.context.peers.for_each_active_peer(|node_id, peer| {
             if let Some(previous) = peer.detector.update_suspicion(now, &self.context.config, own_health) {
                 changes.push((node_id, previous));
             }
             if !peer.parked_groups.is_empty() && !peer.detector.get_ping_timer().is_overdue(now, &self.context.config) {
                 resumed_group_ids.append(&mut peer.parked_groups);
             }
-        }
+        });
         for group_id in resumed_group_ids {
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.mark_ready(&mut self.context);
@@ -182,15 +189,15 @@ impl Shard {
     fn update_full_disks(&mut self) {
         let context = &mut self.context;
         let own_node_id = context.get_node_id();
-        let peer_states = context.peers.nodes.iter().map(|(id, peer)| (*id, peer.detector.get_report().is_disk_full));
-        let states = peer_states.chain([(own_node_id, context.storage.get_pressure().is_disk_full)]);
-        let full_node_ids: BTreeSet<NodeId> = states.filter(|(_, is_full)| *is_full).map(|(id, _)| id).collect();
-        if full_node_ids == context.peers.full_node_ids {
-            return;
-        }
-        let changed_node_ids = &full_node_ids ^ &context.peers.full_node_ids;
-        context.peers.full_node_ids = full_node_ids;
-        for node_id in changed_node_ids {
+        let mut states: SmallVec<[_; 8]> = smallvec![(own_node_id, context.storage.get_pressure().is_disk_full)];
+        context
+            .peers
+            .for_each_active_peer(|node_id, peer| states.push((node_id, peer.detector.get_report().is_disk_full)));
+        let full_node_ids = &mut context.peers.full_node_ids;
+        states.retain(
+            |(node_id, is_full)| if *is_full { full_node_ids.insert(*node_id) } else { full_node_ids.remove(node_id) },
+        );
+        for (node_id, _) in states {
             if node_id == own_node_id {
                 self.report_to_peers();
                 self.groups.for_each_group(|group| group.request_reconcile(&mut self.context));
@@ -238,37 +245,48 @@ impl Shard {
         let producer_limits = context.get_node_producer_limits();
         report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
-        for (&node_id, peer) in &mut context.peers.nodes {
-            let Some(link) = &mut peer.link else { continue };
+        context.peers.for_each_active_peer(|node_id, peer| {
+            let Some(link) = &mut peer.link else { return };
             if !is_window_withheld {
                 link.record_flush(context.storage.get_durable_sequence());
             }
-            let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
-            report.extension.is_ping =
-                peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
-            link.is_report_due |= report.extension.is_ping;
-            context.clock.fill_report(context.now, node_id, &mut report);
-            link.output_frames(format_version, report, &mut context.outputs);
+            let is_ping = peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
+            link.is_report_due |= is_ping;
+            if link.has_frames() {
+                let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
+                report.extension.is_ping = is_ping;
+                context.clock.fill_report(context.now, node_id, &mut report);
+                link.output_frames(format_version, report, &mut context.outputs);
+            }
             link.has_sent_frame &= !is_tick;
-        }
+        });
     }
 
     /// Sends the node's state to every peer in this loop iteration.
     pub(crate) fn report_to_peers(&mut self) {
+        self.context.peers.activate_all_peers();
         for link in self.context.peers.nodes.values_mut().filter_map(|peer| peer.link.as_mut()) {
             link.is_report_due = true;
         }
     }
 
-    pub(crate) fn get_next_suspicion_deadline(&self) -> Option<MonotonicTime> {
-        let context = &self.context;
-        let deadlines = context.peers.nodes.values().flat_map(|peer| {
-            let is_pinged = peer.link.is_some();
-            let ping_time =
-                if is_pinged { peer.detector.get_ping_timer().get_ping_time(&context.config) } else { None };
-            [ping_time, peer.detector.get_next_deadline(context.now.monotonic, &context.config)]
-        });
-        deadlines.flatten().min()
+    /// Updates `detection_deadline` for the peers that this loop iteration has visited.
+    pub(crate) fn schedule_detection(&mut self) {
+        let (now, config, peers) = (self.context.now.monotonic, &self.context.config, &mut self.context.peers);
+        for node_id in &peers.active_node_ids {
+            let Some(peer) = peers.nodes.get(node_id) else { continue };
+            let ping_timer = peer.detector.get_ping_timer();
+            let ping_time = ping_timer.get_ping_time(config).filter(|_| peer.link.is_some());
+            peers
+                .deadlines
+                .insert(*node_id, ping_time.into_iter().chain(peer.detector.get_next_deadline(now, config)).min());
+            // An unanswered ping may be part of a rack cut, which involves the other peers.
+            peers.is_full_check_due |=
+                ping_timer.get_ping_age(now).is_some() && peer.detector.get_suspicion() < Suspicion::CampaignEarly;
+        }
+        self.detection_deadline =
+            peers.deadlines.values().flatten().copied().fold(self.next_tick_at, MonotonicTime::min);
+        peers.deactivate_peers();
     }
 
     /// Returns for how long the disk has held up replication: by a flush, by a checkpoint that is long overdue, or by

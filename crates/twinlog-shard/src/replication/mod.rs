@@ -105,11 +105,11 @@ impl Shard {
     pub(crate) fn resume_blocked_streams(&mut self) {
         let window_bytes = self.context.config.replication_window_bytes;
         let mut resumed_groups = Vec::new();
-        for (&node_id, peer) in &mut self.context.peers.nodes {
+        self.context.peers.for_each_active_peer(|node_id, peer| {
             if peer.link.as_ref().is_none_or(|link| link.get_bytes_in_flight() < window_bytes) {
                 resumed_groups.extend(peer.blocked_groups.drain(..).map(|group_id| (node_id, group_id)));
             }
-        }
+        });
         for (node_id, group_id) in resumed_groups {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
             for stream in group.streams.streams.iter_mut().filter(|stream| stream.follower.node_id == node_id) {
