@@ -49,17 +49,19 @@ impl AdminClient {
         Ok(summarize_reports(&metadata, &reports))
     }
 
-    /// Like [`Self::get_cluster_status`], but the peers of `node_id` ask the witness store now. Without that node,
-    /// its groups need the store, and the state that a node has from its last poll can be many seconds old.
+    /// Like [`Self::get_cluster_status`], but the peers of `node_ids` ask the witness store now. Without those nodes,
+    /// their groups need the store, and the state that a node has from its last poll can be many seconds old.
     pub async fn get_status_before_stop(
         &self,
         endpoints: &[String],
-        node_id: u32,
+        node_ids: &BTreeSet<u32>,
     ) -> Result<ClusterStatus, ClusterError> {
         let metadata = self.fetch_metadata(endpoints).await?;
         let mut peer_ids = BTreeSet::new();
-        for placement in metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| id == node_id)) {
-            peer_ids.extend(placement.list_node_ids().filter(|id| *id != node_id));
+        for placement in
+            metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| node_ids.contains(&id)))
+        {
+            peer_ids.extend(placement.list_node_ids().filter(|id| !node_ids.contains(id)));
         }
         let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| metadata.find_node(*peer_id)).collect();
         let results = join_all(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;

@@ -122,7 +122,7 @@ async fn run_round(
         || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
     if has_work {
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
-        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, rebalance: false };
+        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, ..MoveGoal::default() };
         log_plan(&goal, &editor.advance_moves(&goal, limits).await?);
     }
     Ok(())

@@ -63,6 +63,14 @@ pub enum ClusterError {
         reasons.join("; ")
     )]
     UpgradeNotConfirmed { format_version: u32, reasons: Vec<String> },
+    #[error("{rack:?} is neither a node ID nor a rack of the cluster")]
+    UnknownRack { rack: String },
+    #[error(
+        "node {node_id} cannot lead group {group}, which is placed on the nodes {placed_node_ids:?}; use move-group first"
+    )]
+    NoReplicaOnNode { node_id: u32, group: u32, placed_node_ids: [u32; 2] },
+    #[error("group {group} is moving; run this command again when the move has ended")]
+    GroupIsMoving { group: u32 },
     #[error("the metadata changed concurrently in each of {attempt_count} attempts to edit it")]
     EditConflict { attempt_count: usize },
     #[error("nothing was changed: another command has just changed the retention policy; run this one again")]

@@ -15,6 +15,7 @@ mod move_planner;
 mod node_health;
 mod placement;
 mod recovery;
+mod restarts;
 mod retention;
 mod slow_nodes;
 mod status;
@@ -27,15 +28,16 @@ pub use editor::ClusterEditor;
 pub use error::ClusterError;
 pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use membership::MetadataChange;
-pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, plan_moves};
+pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, RequestedMove, plan_moves};
 pub use node_health::NodeFault;
 pub use placement::create_placement;
 pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
+pub use restarts::{plan_restart_waves, select_nodes};
 pub use retention::RetentionImpact;
 pub use slow_nodes::{SlowNodeGoal, SlowStage, Slowness};
 pub use status::{
-    ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup, UnavailableGroup,
-    summarize_reports,
+    AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,
+    UnavailableGroup, summarize_reports,
 };
 pub use store_rebuild::{StoreCondition, build_rebuilt_metadata};
 pub use upgrade::Finalization;

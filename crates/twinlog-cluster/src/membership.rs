@@ -4,7 +4,11 @@ use std::collections::BTreeSet;
 
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
 
-use crate::{ClusterError, upgrade::check_format_support};
+use crate::{
+    ClusterError,
+    placement::{find_placement, swap_leader},
+    upgrade::check_format_support,
+};
 
 /// One edit of the metadata. Applying it twice has the same result as applying it once.
 #[derive(Clone, Debug)]
@@ -19,6 +23,11 @@ pub enum MetadataChange {
     RemoveNode {
         node_id: u32,
     },
+    /// Makes a node that has a replica of the group its preferred leader.
+    PreferLeader {
+        group: u32,
+        node_id: u32,
+    },
     SetRetention(RetentionPolicy),
 }
 
@@ -29,6 +38,7 @@ impl MetadataChange {
             Self::AddNode(info) => add_node(metadata, info),
             Self::DrainNode { node_id } => drain_node(metadata, *node_id),
             Self::RemoveNode { node_id } => remove_node(metadata, *node_id),
+            Self::PreferLeader { group, node_id } => prefer_leader(metadata, *group, *node_id),
             Self::SetRetention(retention) => {
                 metadata.retention = Some(*retention);
                 Ok(())
@@ -90,6 +100,22 @@ fn remove_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), Clust
         return Err(ClusterError::NodeNotEmpty { node_id, group_count });
     }
     metadata.nodes.retain(|node| node.node_id != node_id);
+    Ok(())
+}
+
+fn prefer_leader(metadata: &mut ClusterMetadata, group: u32, node_id: u32) -> Result<(), ClusterError> {
+    let mut placement = find_placement(metadata, group)?;
+    let placed_node_ids = [placement.primary_node_id, placement.secondary_node_id];
+    if !placed_node_ids.contains(&node_id) {
+        return Err(ClusterError::NoReplicaOnNode { node_id, group, placed_node_ids });
+    }
+    if placement.leaving_node_id.is_some() {
+        return Err(ClusterError::GroupIsMoving { group });
+    }
+    if placement.primary_node_id != node_id {
+        swap_leader(&mut placement);
+    }
+    metadata.groups[group as usize] = placement;
     Ok(())
 }
 

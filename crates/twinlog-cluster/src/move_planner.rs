@@ -12,7 +12,7 @@ use crate::{
     ClusterError, NodeReports, SlowNodeGoal,
     disk_space::SpaceLedger,
     node_health::find_node_faults,
-    placement::{balance_leaders, split_into_racks},
+    placement::{balance_leaders, find_placement, split_into_racks},
     slow_nodes::find_slow_nodes,
     status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
 };
@@ -48,6 +48,14 @@ pub struct MoveGoal {
     pub slow_nodes: SlowNodeGoal,
     /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
     pub rebalance: bool,
+    pub requested_move: Option<RequestedMove>,
+}
+
+/// An operator's choice of the node for the replica that `group` has in that node's rack.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestedMove {
+    pub group: u32,
+    pub to_node_id: u32,
 }
 
 /// The replacement of one replica by a replica in the same rack.
@@ -84,6 +92,10 @@ pub fn plan_moves(
     limits: MoveLimits,
 ) -> Result<MovePlan, ClusterError> {
     let racks = split_into_racks(&metadata.nodes)?;
+    if let Some(RequestedMove { group, to_node_id }) = goal.requested_move {
+        find_placement(metadata, group)?;
+        metadata.find_node(to_node_id).ok_or(ClusterError::UnknownNode { node_id: to_node_id })?;
+    }
     let replicas_by_group = index_replicas(metadata, reports);
     let space = SpaceLedger::new(metadata, reports, &replicas_by_group);
     let mut planner = Planner::new(metadata, &replicas_by_group, space, limits);
@@ -116,6 +128,9 @@ pub fn plan_moves(
             } else if goal.slow_nodes.recovered_node_ids.contains(node_id) && destinations.contains(node_id) {
                 planner.cancel_moves_from_node(*node_id, rack);
             }
+        }
+        if let Some(request) = goal.requested_move.filter(|request| rack.contains(&request.to_node_id)) {
+            planner.start_requested_move(request, rack, &destinations);
         }
         if goal.rebalance {
             let node_ids: Vec<u32> = destinations.into_iter().filter(|id| !planner.space.is_short(*id)).collect();
@@ -232,6 +247,19 @@ impl<'a> Planner<'a> {
             if !can_move || self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
             }
+        }
+    }
+
+    fn start_requested_move(&mut self, request: RequestedMove, rack: &[u32], destinations: &[u32]) {
+        let group = request.group as usize;
+        let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[group];
+        let from_node_id = if rack.contains(&primary_node_id) { primary_node_id } else { secondary_node_id };
+        if from_node_id == request.to_node_id {
+            return;
+        }
+        let can_move = destinations.contains(&request.to_node_id) && self.has_copy_in_other_rack(group, rack);
+        if !can_move || self.start_move(group, from_node_id, rack, &[request.to_node_id]) != MoveStart::Started {
+            self.plan.waiting_count += 1;
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use twinlog_proto::v1::{GroupPlacement, NodeDescriptor};
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, NodeDescriptor};
 
 use crate::ClusterError;
 
@@ -52,7 +52,12 @@ pub fn create_placement(nodes: &[NodeDescriptor], group_count: u32) -> Result<Ve
     Ok(groups)
 }
 
-fn swap_leader(placement: &mut GroupPlacement) {
+pub(crate) fn find_placement(metadata: &ClusterMetadata, group: u32) -> Result<GroupPlacement, ClusterError> {
+    let group_count = metadata.groups.len();
+    metadata.groups.get(group as usize).copied().ok_or(ClusterError::UnknownGroup { group, group_count })
+}
+
+pub(crate) fn swap_leader(placement: &mut GroupPlacement) {
     std::mem::swap(&mut placement.primary_node_id, &mut placement.secondary_node_id);
 }
 

@@ -40,6 +40,20 @@ pub struct ClusterStatus {
     pub single_copy_groups: Vec<SingleCopyGroup>,
     pub unavailable_groups: Vec<UnavailableGroup>,
     pub lost_records: Vec<LostRecords>,
+    /// Not in the JSON form, whose size does not grow with the healthy groups.
+    #[serde(skip)]
+    pub available_groups: Vec<AvailableGroup>,
+}
+
+/// A group that has a leader which can commit, by that leader's report.
+#[derive(Clone, Debug, Serialize)]
+pub struct AvailableGroup {
+    pub group: u32,
+    pub leader_node_id: u32,
+    /// The nodes of its pair.
+    pub node_ids: Vec<u32>,
+    pub end_offset: u64,
+    pub stored_bytes: u64,
 }
 
 /// The number of groups in each state.
@@ -80,6 +94,8 @@ pub struct NodeSummary {
     pub is_disk_full: bool,
     /// The bytes that the node can store before its disk is full. If negative, the bytes that must be freed.
     pub spare_disk_bytes: Option<i64>,
+    /// The disk space of its replicas.
+    pub stored_bytes: u64,
     /// The replicas with damaged data that has not been repaired yet.
     pub damaged_replica_count: usize,
     pub replica_count: usize,
@@ -192,6 +208,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         single_copy_groups: Vec::new(),
         unavailable_groups: Vec::new(),
         lost_records: Vec::new(),
+        available_groups: Vec::new(),
     };
     let replicas_by_group = index_replicas(metadata, reports);
     for (group, replicas) in (0..).zip(&replicas_by_group) {
@@ -230,6 +247,9 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
 impl ClusterStatus {
     fn count_available_group(&mut self, metadata: &ClusterMetadata, replicas: &GroupReplicas, leader_node_id: u32) {
         let leader = replicas[&leader_node_id];
+        let ReplicaStatus { group, end_offset, stored_bytes, .. } = *leader;
+        let node_ids = leader.pair_node_ids.clone();
+        self.available_groups.push(AvailableGroup { group, leader_node_id, node_ids, end_offset, stored_bytes });
         self.moving_group_count += usize::from(!is_placed(metadata, leader));
         self.displaced_leader_count +=
             usize::from(metadata.groups[leader.group as usize].primary_node_id != leader_node_id);
@@ -286,6 +306,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             inactive_reason: status.map(|status| status.inactive_reason.clone()).unwrap_or_default(),
             is_disk_full: status.is_some_and(is_short_of_space),
             spare_disk_bytes: status.and_then(|status| status.disk_space).map(|space| space.spare_bytes),
+            stored_bytes: status.iter().flat_map(|status| &status.replicas).map(|replica| replica.stored_bytes).sum(),
             damaged_replica_count: status
                 .iter()
                 .flat_map(|status| &status.replicas)

@@ -212,3 +212,42 @@ async fn rebuilt_store_lets_groups_fail_over_again() {
     assert_eq!(append_value(&client, 0, "after").await.copies, 1);
     assert_eq!(read_values(&client, 0).await, ["before", "without a store", "after"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
+    let client = cluster.connect_client().await;
+    let placement = client.get_metadata().groups[5];
+    let to_node_id = (placement.primary_node_id + 2) % 4;
+    append_value(&client, 2, "x".repeat(1 << 20)).await;
+    let load = tokio::spawn(async move {
+        loop {
+            assert_eq!(append_value(&client, 5, "").await.copies, 2);
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    });
+    let top = run_cluster_command(&cluster, "top --count 1").unwrap();
+    assert_eq!([&top["busiest"][0]["group"], &top["largest"][0]["group"]], [5, 2]);
+
+    assert_refused(&cluster, &format!("move-leader 5 --to {to_node_id}"), "use move-group first");
+    assert_refused(&cluster, "move-group 8 --to 0", "group 8 does not exist");
+    assert_eq!(run_cluster_command(&cluster, &format!("move-group 5 --to {to_node_id}")).unwrap()["move_count"], 1);
+    for node_id in [placement.secondary_node_id, to_node_id] {
+        run_cluster_command(&cluster, &format!("move-leader 5 --to {node_id}")).unwrap();
+        let is_leader =
+            |status: &ClusterStatus| status.is_fully_paired() && status.available_groups[5].leader_node_id == node_id;
+        cluster.wait_for_status("the chosen node to lead", is_leader).await;
+    }
+    load.abort();
+    assert!(load.await.unwrap_err().is_cancelled());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_rack_is_safe_to_stop_and_both_are_not() {
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
+    assert_eq!(run_cluster_command(&cluster, "restart-waves --wave-size 5").unwrap().to_string(), "[[0,2],[1,3]]");
+    for selectors in ["0,2", "rack-b"] {
+        run_cluster_command(&cluster, &format!("status --wait-paired 2m --safe-to-stop {selectors}")).unwrap();
+    }
+    assert_refused(&cluster, "status --safe-to-stop rack-a,1", "not safe to stop: 4 groups");
+}

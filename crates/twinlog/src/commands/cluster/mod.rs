@@ -5,8 +5,10 @@ mod init;
 mod moves;
 mod rebuild_store;
 mod recover;
+mod restart_waves;
 mod retention;
 mod status;
+mod top;
 
 use std::path::{Path, PathBuf};
 
@@ -30,6 +32,8 @@ pub struct Arguments {
 enum Command {
     Init(init::Arguments),
     Status(status::Arguments),
+    Top(top::Arguments),
+    RestartWaves(restart_waves::Arguments),
     Retention(retention::Arguments),
     #[command(flatten)]
     Move(moves::Command),
@@ -47,6 +51,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         match arguments.command {
             Command::Init(arguments) => init::run(arguments, output).await,
             Command::Status(arguments) => status::run(arguments, output).await,
+            Command::Top(arguments) => top::run(arguments, output).await,
+            Command::RestartWaves(arguments) => restart_waves::run(arguments, output).await,
             Command::Retention(arguments) => retention::run(arguments, output).await,
             Command::Move(command) => moves::run(command, output).await,
             Command::Recover(arguments) => recover::run(arguments, output).await,

@@ -1,11 +1,11 @@
-//! The `twinlog cluster` commands that move replicas: add, drain, remove and replace a node, and rebalance.
+//! The `twinlog cluster` commands that move replicas: add, drain, remove and replace a node, move a group, and rebalance.
 
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use twinlog_cluster::{ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan};
+use twinlog_cluster::{ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove};
 
 use super::StoreArguments;
 use super::status::format_group_list;
@@ -52,6 +52,22 @@ pub enum Command {
         /// The client address of the new node, which has another node ID
         #[arg(value_name = "HOST:PORT")]
         address: String,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Move a group's replica to another node of the same rack
+    MoveGroup {
+        group: u32,
+        #[arg(long = "to", value_name = "NODE")]
+        to_node_id: u32,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Make the other replica of a group its leader, until the next move or rebalance evens out the leaders
+    MoveLeader {
+        group: u32,
+        #[arg(long = "to", value_name = "NODE")]
+        to_node_id: u32,
         #[command(flatten)]
         options: MoveOptions,
     },
@@ -103,6 +119,8 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::DrainNode { options, .. }
     | Command::RemoveNode { options, .. }
     | Command::ReplaceNode { options, .. }
+    | Command::MoveGroup { options, .. }
+    | Command::MoveLeader { options, .. }
     | Command::Rebalance { options }) = &command;
     let editor = options.store.create_editor()?;
     let procedure = create_procedure(&command, &editor).await?;
@@ -146,6 +164,12 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
             }
             procedure = Procedure::new_removal(*node_id);
             procedure.first_changes.insert(0, MetadataChange::AddNode(info));
+        }
+        &Command::MoveGroup { group, to_node_id, .. } => {
+            procedure.goal.requested_move = Some(RequestedMove { group, to_node_id });
+        }
+        &Command::MoveLeader { group, to_node_id, .. } => {
+            procedure.first_changes.push(MetadataChange::PreferLeader { group, node_id: to_node_id });
         }
         Command::Rebalance { .. } => procedure.goal.rebalance = true,
     }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
-use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary};
+use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, select_nodes};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
@@ -20,10 +20,10 @@ pub struct Arguments {
     /// Print every node and every group that is not paired
     #[arg(long)]
     all: bool,
-    /// Fail unless every group stays available and complete while this node is stopped; its peers ask the witness store now
-    #[arg(long, value_name = "NODE")]
-    safe_to_stop: Option<u32>,
-    /// Wait until every group is paired and the node of --safe-to-stop is safe, and fail if that takes longer than this
+    /// Fail unless every group stays available and complete while these nodes are stopped; their peers ask the witness store now
+    #[arg(long, value_name = "NODE|RACK,...", value_delimiter = ',')]
+    safe_to_stop: Vec<String>,
+    /// Wait until every group is paired and the nodes of --safe-to-stop are safe, and fail if that takes longer than this
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     wait_paired: Option<Duration>,
     #[command(flatten)]
@@ -34,15 +34,11 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let start_time = Instant::now();
-    let is_ready = |status: &ClusterStatus| {
-        status.is_fully_paired()
-            && status.nodes.iter().all(|node| node.is_safe_to_stop || Some(node.node_id) != arguments.safe_to_stop)
+    let is_ready = |(status, dependent_groups): &(ClusterStatus, Vec<u32>)| {
+        status.is_fully_paired() && dependent_groups.is_empty()
     };
-    let status = loop {
-        let result = match arguments.safe_to_stop {
-            Some(node_id) => admin.get_status_before_stop(&endpoints, node_id).await,
-            None => admin.get_cluster_status(&endpoints).await,
-        };
+    let (status, dependent_groups) = loop {
+        let result = fetch_status(&admin, &endpoints, &arguments.safe_to_stop).await;
         if result.as_ref().is_ok_and(is_ready) || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default() {
             break result?;
         }
@@ -57,20 +53,36 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         let GroupCounts { paired, total, .. } = status.groups;
         ensure!(paired == total, "{paired} of {total} groups are paired after {timeout:?}");
     }
-    if let Some(node_id) = arguments.safe_to_stop {
-        let node = status.nodes.iter().find(|node| node.node_id == node_id);
-        let groups = &node.context(ClusterError::UnknownNode { node_id })?.dependent_groups;
-        ensure!(
-            groups.is_empty(),
-            "node {node_id} is not safe to stop: {} groups would be unavailable or lack records ({})",
-            groups.len(),
-            format_group_list(groups)
-        );
-        if !output.json {
-            print_line(format_args!("\nnode {node_id} is safe to stop"))?;
-        }
+    let subject = match &arguments.safe_to_stop[..] {
+        [] => return Ok(()),
+        [node_id] if node_id.parse::<u32>().is_ok() => format!("node {node_id} is"),
+        selectors => format!("the nodes {} are", selectors.join(",")),
+    };
+    ensure!(
+        dependent_groups.is_empty(),
+        "{subject} not safe to stop: {} groups would be unavailable or lack records ({})",
+        dependent_groups.len(),
+        format_group_list(&dependent_groups)
+    );
+    if !output.json {
+        print_line(format_args!("\n{subject} safe to stop"))?;
     }
     Ok(())
+}
+
+/// Returns the status, and the groups that depend on the nodes which `selectors` name.
+async fn fetch_status(
+    admin: &AdminClient,
+    endpoints: &[String],
+    selectors: &[String],
+) -> Result<(ClusterStatus, Vec<u32>), ClusterError> {
+    if selectors.is_empty() {
+        return Ok((admin.get_cluster_status(endpoints).await?, Vec::new()));
+    }
+    let node_ids = select_nodes(&admin.fetch_metadata(endpoints).await?, selectors)?;
+    let status = admin.get_status_before_stop(endpoints, &node_ids).await?;
+    let dependent_groups = status.find_dependent_groups(&node_ids);
+    Ok((status, dependent_groups))
 }
 
 fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
@@ -88,7 +100,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         status.format_version,
         if status.can_finalize_upgrade { "; every node is ready for `twinlog cluster finalize-upgrade`" } else { "" },
         status.nodes.len(),
-        ByteSize(status.exposed_bytes).display().si(),
+        format_size(status.exposed_bytes),
         status.moving_group_count,
         status.displaced_leader_count,
     ))?;
@@ -107,8 +119,18 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             )
         });
     }
-    let header =
-        format_node_row(["NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "SAFE TO STOP", "RELEASE", "STATE"]);
+    let header = format_node_row([
+        "NODE",
+        "RACK",
+        "ADDRESS",
+        "REPLICAS",
+        "LEADERS",
+        "SAFE TO STOP",
+        "RELEASE",
+        "STORED",
+        "FREE",
+        "STATE",
+    ]);
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
     if let Some(node) = status.nodes.iter().find(|node| !node.store_error.is_empty()) {
         print_line(format_args!("\nnode {} cannot use the witness store: {}", node.node_id, node.store_error))?;
@@ -128,7 +150,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             &group.group.to_string(),
             if group.is_catching_up { "catching_up" } else { "solo" },
             &group.leader_node_id.to_string(),
-            &ByteSize(group.exposed_bytes).display().si().to_string(),
+            &format_size(group.exposed_bytes),
             &if group.since_unix_ms == 0 { "-".to_owned() } else { humantime::format_duration(duration).to_string() },
             &group.remark,
         ])
@@ -187,16 +209,25 @@ fn format_node(node: &NodeSummary) -> String {
         &show_if_reachable(node.leader_count.to_string()),
         &show_if_reachable(if node.is_safe_to_stop { "yes" } else { "no" }.to_owned()),
         node.release.as_deref().unwrap_or("-"),
+        &show_if_reachable(format_size(node.stored_bytes)),
+        &node.spare_disk_bytes.map_or("-".to_owned(), |spare_bytes| format_size(spare_bytes.max(0) as u64)),
         &state,
     ])
 }
 
-fn format_node_row([node_id, rack, address, replicas, leaders, safety, release, state]: [&str; 8]) -> String {
-    format!("{node_id:<5} {rack:<8} {address:<21} {replicas:>8} {leaders:>7}  {safety:<12}  {release:<7}  {state}")
+fn format_node_row(
+    [node_id, rack, address, replicas, leaders, safety, release, stored, free, state]: [&str; 10],
+) -> String {
+    let identity = format!("{node_id:<5} {rack:<8} {address:<21}");
+    format!("{identity} {replicas:>8} {leaders:>7}  {safety:<12}  {release:<7} {stored:>9} {free:>9}  {state}")
 }
 
 fn format_single_copy_row([group, state, node_id, exposed, duration, remark]: [&str; 6]) -> String {
     format!("{group:<6} {state:<11} {node_id:>7} {exposed:>10}  {duration:<11}  {remark}").trim_end().to_owned()
+}
+
+pub fn format_size(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
 }
 
 /// Returns the first few of `groups`, separated by commas.
