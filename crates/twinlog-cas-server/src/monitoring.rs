@@ -31,7 +31,8 @@ pub async fn serve_monitoring<S: Service>(listener: Option<Listener>, service: A
         .route("/readyz", get(serve_readiness::<S>))
         .route("/metrics", get(serve_metrics::<S>))
         .with_state(service);
-    let result = create_grpc_server().accept_http1(true).serve_with_incoming(router, listener).await;
+    let result =
+        create_grpc_server().accept_http1(true).serve_with_incoming(router, listener.close_silent_connections()).await;
     result.map_err(|error| ServerError::Stopped(format!("the server at metrics_address failed: {error}")))
 }
 

@@ -24,6 +24,8 @@ pub enum NodeFault {
     Silent,
     #[error("a disk operation has not ended for {} s", duration_ms / 1000)]
     DiskStalled { duration_ms: u64 },
+    #[error("it is inactive")]
+    Inactive,
     #[error("its peers {peer_node_ids:?} cannot replicate to it")]
     SuspectedByPeers { peer_node_ids: Vec<u32> },
 }
@@ -49,6 +51,7 @@ pub(crate) fn find_node_faults(metadata: &ClusterMetadata, reports: &NodeReports
             Ok(status) if Duration::from_millis(status.disk_stall_ms) >= DISK_STALL_TIMEOUT => {
                 Some(NodeFault::DiskStalled { duration_ms: status.disk_stall_ms })
             }
+            Ok(status) if !status.inactive_reason.is_empty() => Some(NodeFault::Inactive),
             Ok(_) if peer_reports.credible_node_ids.len() > peer_reports.healthy_count => {
                 Some(NodeFault::SuspectedByPeers { peer_node_ids: peer_reports.credible_node_ids })
             }

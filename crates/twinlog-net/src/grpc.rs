@@ -11,7 +11,7 @@ use tonic::{
 use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse_address};
 
 /// Starts the user agent of every channel, since release 0.3.
-pub const USER_AGENT_PRODUCT: &str = "twinlog/";
+pub const USER_AGENT: &str = concat!("twinlog/", env!("CARGO_PKG_VERSION"));
 /// The HTTP/2 flow control windows bound the bytes that were received but not processed.
 const CLIENT_STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The largest that HTTP/2 allows, so that unread subscriptions do not stop the other calls of their connection.
@@ -26,16 +26,18 @@ pub const MAX_STREAMS_PER_CONNECTION: u32 = 2048;
 /// The calls that a client may cancel before the server has seen them, as it does while the server is paused. One more
 /// closes the connection, which bounds the memory of a flood of cancellations.
 const MAX_CANCELLED_UNSEEN_STREAMS: usize = 16_384;
+/// What `h2` holds of one response while the socket is full.
+const SEND_BUFFER_BYTES: usize = 128 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server pings a silent client at this interval, and disconnects it after as long again without an answer.
-const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+pub const SERVER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Network {
     /// Returns a channel to `address` (`HOST:PORT`) that connects at its first call, and again after an error.
     /// It sends no keepalive, so replace a channel whose calls time out. Needs a Tokio runtime.
     pub fn create_channel(&self, address: &str, identity: ServerIdentity) -> Result<Channel, NetError> {
-        Ok(self.connect_lazily(self.create_endpoint(address)?, address, identity))
+        Ok(self.connect_lazily(create_endpoint(address)?, address, identity))
     }
 
     /// Like [`Self::create_channel`]. While a call is open, a connection that is silent for `interval` sends a
@@ -47,7 +49,7 @@ impl Network {
         interval: Duration,
         timeout: Duration,
     ) -> Result<Channel, NetError> {
-        let endpoint = self.create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
+        let endpoint = create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
         Ok(self.connect_lazily(endpoint, address, identity))
     }
 
@@ -58,23 +60,17 @@ impl Network {
             async move { network.connect(&address, identity).await.map(TokioIo::new) }
         }))
     }
+}
 
-    /// Returns the value of the `user-agent` header, by which a node recognizes forwarded calls.
-    pub fn get_user_agent(&self) -> String {
-        let product = self.product.as_deref().unwrap_or_default();
-        format!("{USER_AGENT_PRODUCT}{} {product}", env!("CARGO_PKG_VERSION")).trim_end().to_owned()
-    }
-
-    fn create_endpoint(&self, address: &str) -> Result<Endpoint, NetError> {
-        parse_address(address)?;
-        Ok(Endpoint::from_shared(format!("http://{address}"))
-            .and_then(|endpoint| endpoint.user_agent(self.get_user_agent()))
-            .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
-            .connect_timeout(CONNECT_TIMEOUT)
-            .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_HTTP2_FRAME_BYTES))
-    }
+fn create_endpoint(address: &str) -> Result<Endpoint, NetError> {
+    parse_address(address)?;
+    Ok(Endpoint::from_shared(format!("http://{address}"))
+        .and_then(|endpoint| endpoint.user_agent(USER_AGENT))
+        .map_err(|error| NetError::InvalidAddress { address: address.into(), reason: error.to_string() })?
+        .connect_timeout(CONNECT_TIMEOUT)
+        .initial_stream_window_size(CLIENT_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES))
 }
 
 /// Returns a server builder with twinlog's HTTP/2 limits. Pass a [`crate::Listener`] to `serve_with_incoming`.
@@ -88,6 +84,31 @@ pub fn create_grpc_server() -> Server {
         .http2_max_header_list_size(MAX_HEADER_BYTES)
         .http2_keepalive_interval(Some(SERVER_KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(SERVER_KEEPALIVE_INTERVAL))
+}
+
+/// Returns a builder with the limits of [`create_grpc_server`], for a server that drives HTTP/2 itself.
+pub fn create_http2_server() -> h2::server::Builder {
+    let mut builder = h2::server::Builder::new();
+    builder
+        .initial_window_size(SERVER_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(SERVER_CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_CANCELLED_UNSEEN_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_send_buffer_size(SEND_BUFFER_BYTES);
+    builder
+}
+
+/// Returns a builder with the windows of a channel, for a client that drives HTTP/2 itself.
+pub fn create_http2_client() -> h2::client::Builder {
+    let mut builder = h2::client::Builder::new();
+    builder
+        .initial_window_size(CLIENT_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CLIENT_CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+        .enable_push(false);
+    builder
 }
 
 /// Returns the connection on which `request` arrived. Fails unless the server uses a [`crate::Listener`].

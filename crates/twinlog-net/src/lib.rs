@@ -9,11 +9,13 @@ mod connection;
 mod error;
 pub mod fault;
 mod grpc;
+mod handshake;
 mod listener;
 mod logging;
 mod network;
 mod process;
 mod role;
+mod runtime;
 mod tls;
 
 pub use certificates::CertificateAuthority;
@@ -22,11 +24,14 @@ pub use connection::{Connection, ConnectionInfo};
 pub use error::NetError;
 pub use fault::FaultInjector;
 pub use grpc::{
-    MAX_STREAMS_PER_CONNECTION, USER_AGENT_PRODUCT, create_grpc_server, get_connection_info, require_permission,
+    MAX_STREAMS_PER_CONNECTION, SERVER_KEEPALIVE_INTERVAL, USER_AGENT, create_grpc_server, create_http2_client,
+    create_http2_server, get_connection_info, require_permission,
 };
+pub use handshake::HANDSHAKE_TIMEOUT;
 pub use listener::{ConnectionLimits, Listener};
 pub use logging::{LogFormat, LogOptions, initialize_logging};
 pub use network::Network;
 pub use process::{listen_for_termination, raise_open_file_limit};
 pub use role::{Permission, PermissionDenied, Role};
+pub use runtime::BackgroundRuntime;
 pub use tls::{ServerIdentity, TlsOptions};

@@ -10,23 +10,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::Stream;
+use futures::{Stream, TryStreamExt};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     sync::mpsc,
     task::JoinSet,
     time::{sleep, timeout},
 };
+use tokio_io_timeout::TimeoutReader;
 
 use crate::{
-    Connection, ConnectionInfo, NetError, Network,
+    Connection, ConnectionInfo, NetError, Network, SERVER_KEEPALIVE_INTERVAL,
     fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
+    handshake::{HANDSHAKE_TIMEOUT, HandshakeThread},
     parse_address,
-    tls::{get_certificate_name, get_certificate_role},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after `accept` fails, such as for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A listener logs at most one rejected connection in this time.
@@ -58,6 +58,16 @@ impl Listener {
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
+
+    /// Ends each connection that receives nothing for longer than a gRPC server waits for the answer to a ping. Such a
+    /// server sends pings only after the client's first frames, and none on HTTP/1.
+    pub fn close_silent_connections(self) -> impl Stream<Item = io::Result<Connection>> {
+        self.map_ok(|connection| {
+            let mut stream = TimeoutReader::new(connection.stream);
+            stream.set_timeout(Some(2 * SERVER_KEEPALIVE_INTERVAL));
+            Connection { stream: Box::new(Box::pin(stream)), ..connection }
+        })
+    }
 }
 
 impl Stream for Listener {
@@ -72,11 +82,13 @@ impl Network {
     /// Listens on `address` (`HOST:PORT`). Without TLS it must be a loopback address, unless the network is insecure.
     pub async fn listen(&self, address: &str, limits: ConnectionLimits) -> Result<Listener, NetError> {
         let socket_address = self.check_listen_address(address).await?;
-        let (socket, local_address) =
-            bind_socket(socket_address).map_err(|cause| NetError::Listen { address: address.into(), cause })?;
+        let create_error = |cause| NetError::Listen { address: address.into(), cause };
+        let (socket, local_address) = bind_socket(socket_address).map_err(create_error)?;
+        let handshake_thread = self.tls.is_some().then(HandshakeThread::start).transpose().map_err(create_error)?;
+        let authenticator = Arc::new(Authenticator { network: self.clone(), handshake_thread });
         let (sender, connections) = mpsc::channel(64);
         let mut accept_task = JoinSet::new();
-        accept_task.spawn(accept_connections(self.clone(), socket, limits, sender));
+        accept_task.spawn(accept_connections(authenticator, socket, limits, sender));
         Ok(Listener { local_address, connections, _accept_task: accept_task })
     }
 
@@ -93,29 +105,34 @@ impl Network {
             _ => Ok(socket_address),
         }
     }
+}
 
+struct Authenticator {
+    network: Network,
+    handshake_thread: Option<HandshakeThread>,
+}
+
+impl Authenticator {
     async fn authenticate_connection(&self, socket: TcpStream, permit: ConnectionPermit) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
         let remote_address = socket.peer_addr()?;
         // A cluster member applies the faults of the connections that it opens.
-        let mut stream = match remote_address.ip() {
+        let wrap_socket = |socket| match remote_address.ip() {
             MEMBER_SOURCE_ADDRESS => Box::new(socket),
-            _ => self.faults.wrap_socket(socket, CLIENTS_REMOTE),
+            _ => self.network.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
-        let mut role = None;
-        let mut certificate_name = None;
-        if let Some(acceptor) = self.tls.as_ref().and_then(|tls| tls.acceptor.as_ref()) {
-            let tls_stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            let certificate = tls_stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-            role = Some(get_certificate_role(certificate.ok_or_else(|| io::Error::other("no client certificate"))?)?);
-            certificate_name = certificate.and_then(get_certificate_name);
-            stream = Box::new(tls_stream);
-        }
-        Ok(Connection {
-            stream,
-            info: ConnectionInfo { remote_address, role, certificate_name },
-            _permit: Some(permit),
-        })
+        let mut info = ConnectionInfo { remote_address, role: None, certificate_name: None };
+        let acceptor = self.network.tls.as_ref().and_then(|tls| tls.acceptor.clone());
+        let stream = match self.handshake_thread.as_ref().zip(acceptor) {
+            None => wrap_socket(socket),
+            Some((thread, acceptor)) => {
+                let client =
+                    timeout(HANDSHAKE_TIMEOUT, thread.authenticate_client(acceptor, socket, wrap_socket)).await??;
+                (info.role, info.certificate_name) = (Some(client.role), client.certificate_name);
+                client.stream
+            }
+        };
+        Ok(Connection { stream, info, _permit: Some(permit) })
     }
 }
 
@@ -135,7 +152,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 }
 
 async fn accept_connections(
-    network: Network,
+    authenticator: Arc<Authenticator>,
     listener: TcpListener,
     limits: ConnectionLimits,
     sender: mpsc::Sender<Connection>,
@@ -148,9 +165,9 @@ async fn accept_connections(
             accepted = listener.accept() => match accepted {
                 Ok((socket, remote_address)) => match ConnectionPermit::acquire(&counts, remote_address.ip(), limits) {
                     Ok(permit) => {
-                        let (network, sender) = (network.clone(), sender.clone());
+                        let (authenticator, sender) = (authenticator.clone(), sender.clone());
                         handshakes.spawn(async move {
-                            match network.authenticate_connection(socket, permit).await {
+                            match authenticator.authenticate_connection(socket, permit).await {
                                 Ok(connection) => sender.send(connection).await.err().map(|error| error.to_string()),
                                 Err(error) => Some(format!("the handshake with {remote_address} failed: {error}")),
                             }

@@ -24,7 +24,6 @@ pub struct Network {
     pub(crate) tls: Option<Arc<TlsContext>>,
     pub(crate) faults: FaultInjector,
     pub(crate) is_insecure: bool,
-    pub(crate) product: Option<Arc<str>>,
 }
 
 impl Network {
@@ -41,11 +40,6 @@ impl Network {
     /// Sets whether a listener without TLS may use an address that is not a loopback address.
     pub fn with_insecure(self, is_insecure: bool) -> Self {
         Self { is_insecure, ..self }
-    }
-
-    /// Adds `product` to the user agent of every later gRPC channel.
-    pub fn with_product(self, product: String) -> Self {
-        Self { product: Some(product.into()), ..self }
     }
 
     /// Returns the fault injector of this process.

@@ -117,6 +117,8 @@ impl TlsContext {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(create_tls_error)?;
+        // The default cache holds the sessions of 256 clients. Tickets need no memory here.
+        server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
         Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role }))
@@ -192,10 +194,14 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetErr
         .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
 }
 
-/// Returns the common name of the subject of `certificate`, if it has one that is text.
-pub(crate) fn get_certificate_name(certificate: &CertificateDer<'_>) -> Option<Arc<str>> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
-    certificate.subject().iter_common_name().next()?.as_str().ok().map(Arc::from)
+/// Returns the common name of the subject of `certificate`, if it has one that is text. Fails if the certificate has
+/// expired, which the resumption of a session does not check.
+pub(crate) fn get_valid_certificate_name(certificate: &CertificateDer<'_>) -> io::Result<Option<Arc<str>>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(io::Error::other)?;
+    if !certificate.validity().is_valid() {
+        return Err(io::Error::other(format!("the certificate expired on {}", certificate.validity().not_after)));
+    }
+    Ok(certificate.subject().iter_common_name().next().and_then(|name| name.as_str().ok()).map(Arc::from))
 }
 
 /// Returns the one role that `certificate` names.

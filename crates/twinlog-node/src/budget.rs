@@ -2,8 +2,7 @@
 
 use std::{
     collections::HashMap,
-    hash::Hash,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::{
         Arc, Mutex, PoisonError, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -11,17 +10,15 @@ use std::{
     time::Duration,
 };
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use twinlog_net::MAX_STREAMS_PER_CONNECTION;
-use twinlog_proto::limits::MAX_MESSAGE_BYTES;
+use twinlog_proto::{
+    limits::MAX_MESSAGE_BYTES,
+    v1::{Error, ErrorCode},
+};
 
 use crate::ClientLimits;
 
 /// Calls and replies leave this much of a budget free, so that the node can still read a message and refuse its calls.
 const HEADROOM_BYTES: usize = MAX_MESSAGE_BYTES;
-/// A gRPC library queues a call without any error while its connection is at the limit of streams. So half of them
-/// are kept for calls that end by themselves.
-pub(crate) const MAX_LONG_CALLS_PER_CONNECTION: usize = MAX_STREAMS_PER_CONNECTION as usize / 2;
 const NODE_SCOPE: &str = "node (limits.max_buffer_mb)";
 const ADDRESS_SCOPE: &str = "client address (limits.max_buffer_per_address_mb)";
 const STREAM_SCOPE: &str = "stream (half of limits.max_buffer_per_address_mb)";
@@ -59,6 +56,12 @@ pub(crate) struct BudgetExceeded {
     limit_bytes: usize,
 }
 
+impl From<BudgetExceeded> for Error {
+    fn from(error: BudgetExceeded) -> Self {
+        Self::not_applied(ErrorCode::Overloaded, error.to_string())
+    }
+}
+
 /// A limit on buffered bytes. A charge also counts toward every ancestor.
 #[derive(Debug)]
 pub(crate) struct Budget {
@@ -71,6 +74,16 @@ pub(crate) struct Budget {
 impl Budget {
     pub fn new(scope: &'static str, limit_bytes: usize, parent: Option<Arc<Budget>>) -> Arc<Self> {
         Arc::new(Self { scope, limit_bytes, used_bytes: AtomicUsize::new(0), parent })
+    }
+
+    /// Creates a budget for bytes that are bounded in another way.
+    pub fn new_unlimited() -> Arc<Self> {
+        Self::new("process", isize::MAX as usize, None)
+    }
+
+    /// Returns a budget for one stream of this address: half of it, so that it leaves capacity for other streams.
+    pub fn create_stream_budget(self: &Arc<Self>) -> Arc<Self> {
+        Self::new(STREAM_SCOPE, self.limit_bytes / 2, Some(self.clone()))
     }
 
     /// Returns the sum of the charges.
@@ -118,11 +131,6 @@ pub(crate) struct Charge {
 }
 
 impl Charge {
-    /// Returns the size of the charge.
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
-    }
-
     /// Changes the charge, even beyond the limit.
     pub fn set_byte_count(&mut self, byte_count: usize) {
         let difference = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
@@ -139,45 +147,22 @@ impl Drop for Charge {
     }
 }
 
-/// Values that exist only while some stream uses them.
-struct WeakTable<K, V>(Mutex<HashMap<K, Weak<V>>>);
-
-impl<K: Eq + Hash, V> WeakTable<K, V> {
-    fn new() -> Self {
-        Self(Mutex::default())
-    }
-
-    fn get_or_create(&self, key: K, create_value: impl FnOnce() -> Arc<V>) -> Arc<V> {
-        let mut values = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(value) = values.get(&key).and_then(Weak::upgrade) {
-            return value;
-        }
-        if values.len() == values.capacity() {
-            values.retain(|_, value| value.strong_count() > 0);
-        }
-        let value = create_value();
-        values.insert(key, Arc::downgrade(&value));
-        value
-    }
-}
-
-/// The budget of the node, and that of each client address and connection that has a call open.
+/// The budget of the node, and that of each client address that has a connection.
 pub(crate) struct ClientBudgets {
     node_budget: Arc<Budget>,
     address_limit_bytes: usize,
     stalled_reader_timeout: Duration,
-    address_budgets: WeakTable<IpAddr, Budget>,
-    long_call_permits: WeakTable<SocketAddr, Semaphore>,
+    address_budgets: Mutex<HashMap<IpAddr, Weak<Budget>>>,
 }
 
 impl ClientBudgets {
-    pub fn new(limits: &ClientLimits) -> Self {
+    pub fn new(limits: &ClientLimits, memory_budget_bytes: u64) -> Self {
+        let (node_limit_bytes, address_limit_bytes) = limits.get_buffer_limits(memory_budget_bytes);
         Self {
-            node_budget: Budget::new(NODE_SCOPE, (limits.max_buffer_mb as usize) << 20, None),
-            address_limit_bytes: (limits.max_buffer_per_address_mb as usize) << 20,
+            node_budget: Budget::new(NODE_SCOPE, node_limit_bytes, None),
+            address_limit_bytes,
             stalled_reader_timeout: limits.stalled_reader_timeout,
-            address_budgets: WeakTable::new(),
-            long_call_permits: WeakTable::new(),
+            address_budgets: Mutex::default(),
         }
     }
 
@@ -192,20 +177,17 @@ impl ClientBudgets {
     }
 
     /// Returns the budget that all connections from `address` share.
-    fn get_address_budget(&self, address: IpAddr) -> Arc<Budget> {
-        let create_budget = || Budget::new(ADDRESS_SCOPE, self.address_limit_bytes, Some(self.node_budget.clone()));
-        self.address_budgets.get_or_create(address, create_budget)
-    }
-
-    /// Returns a budget for one stream: half that of its address, so that it leaves capacity for other streams.
-    pub fn create_stream_budget(&self, address: IpAddr) -> Arc<Budget> {
-        Budget::new(STREAM_SCOPE, self.address_limit_bytes / 2, Some(self.get_address_budget(address)))
-    }
-
-    /// Counts a call toward [`MAX_LONG_CALLS_PER_CONNECTION`] of the connection from `address`, unless it is full.
-    pub fn acquire_long_call_permit(&self, address: SocketAddr) -> Option<OwnedSemaphorePermit> {
-        let create_permits = || Arc::new(Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION));
-        self.long_call_permits.get_or_create(address, create_permits).try_acquire_owned().ok()
+    pub fn get_address_budget(&self, address: IpAddr) -> Arc<Budget> {
+        let mut budgets = self.address_budgets.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(budget) = budgets.get(&address).and_then(Weak::upgrade) {
+            return budget;
+        }
+        if budgets.len() == budgets.capacity() {
+            budgets.retain(|_, budget| budget.strong_count() > 0);
+        }
+        let budget = Budget::new(ADDRESS_SCOPE, self.address_limit_bytes, Some(self.node_budget.clone()));
+        budgets.insert(address, Arc::downgrade(&budget));
+        budget
     }
 }
 
@@ -220,7 +202,20 @@ mod tests {
     }
 
     fn create_budgets(max_buffer_mb: u32, max_buffer_per_address_mb: u32) -> ClientBudgets {
-        ClientBudgets::new(&ClientLimits { max_buffer_mb, max_buffer_per_address_mb, ..ClientLimits::default() })
+        let limits =
+            ClientLimits { max_buffer_mb: Some(max_buffer_mb), max_buffer_per_address_mb, ..Default::default() };
+        ClientBudgets::new(&limits, 0)
+    }
+
+    #[test]
+    fn default_limits_follow_the_memory_budget() {
+        for (memory_mb, node_mb, address_mb) in [(16, 32, 24), (256, 64, 48), (800, 200, 64), (64_000, 256, 64)] {
+            let budgets = ClientBudgets::new(&ClientLimits::default(), memory_mb << 20);
+            assert_eq!(
+                (budgets.node_budget.limit_bytes >> 20, budgets.address_limit_bytes >> 20),
+                (node_mb, address_mb)
+            );
+        }
     }
 
     #[test]
@@ -235,7 +230,7 @@ mod tests {
     #[test]
     fn stream_charge_counts_toward_node_until_dropped() {
         let budgets = create_budgets(120, 100);
-        let stream_budget = budgets.create_stream_budget(get_address(1));
+        let stream_budget = budgets.get_address_budget(get_address(1)).create_stream_budget();
         assert_eq!(stream_budget.try_charge(50 * MEBIBYTE + 1).unwrap_err().scope, STREAM_SCOPE);
         let charge = stream_budget.try_charge(50 * MEBIBYTE).unwrap();
         let error = budgets.get_address_budget(get_address(2)).try_charge(70 * MEBIBYTE + 1).unwrap_err();

@@ -18,6 +18,8 @@ const MIN_CPUS_FOR_CLIENT_THREAD: usize = 4;
 
 /// A stream gets half of this, which must hold a message, its calls and the budget's headroom.
 const MIN_BUFFER_PER_ADDRESS_MB: u32 = 24;
+/// Within this range, the buffers of all clients get a quarter of the memory budget.
+const DEFAULT_BUFFER_RANGE_MB: [u32; 2] = [MIN_BUFFER_PER_ADDRESS_MB / 3 * 4, 256];
 
 /// The contents of a node's config file.
 #[derive(Clone, Debug, Deserialize)]
@@ -147,8 +149,8 @@ impl StorageSettings {
 pub struct ClientLimits {
     pub max_connections: usize,
     pub max_connections_per_address: usize,
-    /// The requests and replies of all clients.
-    pub max_buffer_mb: u32,
+    /// The requests and replies of all clients. The default follows the memory budget.
+    pub max_buffer_mb: Option<u32>,
     /// The requests and replies of one IP address.
     pub max_buffer_per_address_mb: u32,
     /// How long a call whose client reads nothing keeps its replies while the buffers are nearly full.
@@ -159,9 +161,9 @@ pub struct ClientLimits {
 impl Default for ClientLimits {
     fn default() -> Self {
         Self {
-            max_connections: 4096,
-            max_connections_per_address: 256,
-            max_buffer_mb: 256,
+            max_connections: 16_384,
+            max_connections_per_address: 4096,
+            max_buffer_mb: None,
             max_buffer_per_address_mb: 64,
             stalled_reader_timeout: Duration::from_secs(5),
         }
@@ -169,6 +171,18 @@ impl Default for ClientLimits {
 }
 
 impl ClientLimits {
+    /// Returns the limits on the buffered bytes of the node and of one address.
+    pub(crate) fn get_buffer_limits(&self, memory_budget_bytes: u64) -> (usize, usize) {
+        let address_bytes = convert_to_bytes(self.max_buffer_per_address_mb);
+        if let Some(node_mb) = self.max_buffer_mb {
+            return (convert_to_bytes(node_mb) as usize, address_bytes as usize);
+        }
+        let [min_bytes, max_bytes] = DEFAULT_BUFFER_RANGE_MB.map(convert_to_bytes);
+        let node_bytes = (memory_budget_bytes / 4).clamp(min_bytes, max_bytes);
+        // One address leaves capacity for the others.
+        (node_bytes as usize, address_bytes.min(node_bytes / 4 * 3) as usize)
+    }
+
     pub(crate) fn get_connection_limits(&self) -> ConnectionLimits {
         ConnectionLimits {
             max_connections: self.max_connections,
@@ -239,7 +253,7 @@ impl NodeConfig {
             ("limits.max_connections_per_address", limits.max_connections_per_address as u128, 1),
             ("limits.max_buffer_per_address_mb", address_mb, MIN_BUFFER_PER_ADDRESS_MB.into()),
             ("limits.stalled_reader_timeout in ms", limits.stalled_reader_timeout.as_millis(), 100),
-            ("limits.max_buffer_mb", limits.max_buffer_mb.into(), address_mb),
+            ("limits.max_buffer_mb", get_setting(limits.max_buffer_mb), address_mb),
         ];
         match minimums.into_iter().find(|(_, value, minimum)| value < minimum) {
             Some((name, value, minimum)) => Err(format!("{name} is {value}, expected at least {minimum}")),

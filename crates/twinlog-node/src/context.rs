@@ -1,27 +1,22 @@
 //! The state that a node's services share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use twinlog_proto::format::FormatVersion;
-use twinlog_proto::v1::{
-    Call, ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply,
-};
-use twinlog_shard::{AdminReply, AdminRequest, ClientId};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply};
+use twinlog_shard::{AdminReply, AdminRequest, UnreadyReason};
 use twinlog_witness::Witness;
 
 use crate::{
-    admission::{AdmissionSemaphore, estimate_work_units},
-    budget::{Charge, ClientBudgets},
+    budget::ClientBudgets,
     event::{Event, EventSender},
-    forwarding::Forwarder,
+    grpc::{Forwarder, PagePermits},
     metadata::MetadataCache,
     metrics::{NodeMetrics, add_process_metrics},
+    shard_queue::ShardQueue,
 };
 
 pub(crate) struct NodeContext {
@@ -32,24 +27,17 @@ pub(crate) struct NodeContext {
     pub witness: Witness,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
-    pub admission: AdmissionSemaphore,
+    pub shard_queue: ShardQueue,
+    pub page_permits: PagePermits,
+    pub unready_reason: watch::Sender<Option<UnreadyReason>>,
     pub metrics: NodeMetrics,
     /// Cancelled when a graceful stop begins.
     pub stopping: CancellationToken,
     /// Cancelled when the shard has handed over its groups. Streams then finish their calls and end.
     pub draining: CancellationToken,
-    pub next_stream_id: AtomicU64,
 }
 
-/// The receiver of the replies to all calls outside streams. Stream IDs start above it.
-pub(crate) const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(0);
-
 impl NodeContext {
-    /// Returns a new ID for a `Batch` stream.
-    pub fn allocate_client_id(&self) -> ClientId {
-        ClientId(self.next_stream_id.fetch_add(1, Relaxed) + 1)
-    }
-
     /// Returns the node's identity, and the versions of its program, formats and metadata.
     pub fn get_node_info(&self) -> NodeInfo {
         let metadata = self.metadata.get_current().unwrap_or_default();
@@ -78,20 +66,17 @@ impl NodeContext {
         Ok(metadata)
     }
 
-    /// Succeeds if the node has joined a cluster and is not stopping. A ready node serves or forwards every call.
+    /// Succeeds if the node is a member of a cluster, can serve calls and is not stopping.
     pub fn check_readiness(&self) -> Result<(), Error> {
-        if self.stopping.is_cancelled() { Err(create_stopping_error()) } else { self.get_metadata().map(drop) }
-    }
-
-    /// Executes `call` on this node's shard.
-    pub async fn execute_locally(&self, call: Call, charge: Charge) -> call_reply::Result {
-        let arrival_time = Instant::now();
-        let _permit = self.admission.acquire_permit(estimate_work_units(charge.get_byte_count())).await;
-        let (reply, result) = oneshot::channel();
-        self.events.send_event(Event::SingleCall { call: Box::new(call), charge, reply, _permit });
-        let mut result = result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error()));
-        self.complete_result(&mut result, arrival_time.elapsed());
-        result
+        if self.stopping.is_cancelled() {
+            return Err(create_stopping_error());
+        }
+        let cause = match (self.get_metadata()?.find_node(self.info.node_id), *self.unready_reason.borrow()) {
+            (None, _) => format!("node {} has been removed from the cluster", self.info.node_id),
+            (_, Some(reason)) => reason.to_string(),
+            (_, None) => return Ok(()),
+        };
+        Err(Error::not_applied(ErrorCode::Unavailable, cause))
     }
 
     /// Adds to a result of the shard what the shard does not know: the call's `duration`, the address of the leader,

@@ -1,33 +1,18 @@
 //! What other tasks and threads send to the event loop.
 
 use tokio::sync::{mpsc, oneshot};
-use twinlog_proto::v1::{Call, CallReply, Error, call_reply};
+use twinlog_proto::v1::{Call, Error};
 use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
 
-use crate::{admission::AdmissionPermit, budget::Charge, peer::PeerEvent};
+use crate::{peer::PeerEvent, shard_queue::AdmissionPermit};
 
 pub(crate) enum Event {
     /// Goes to the shard unchanged.
     Input(Input),
     Peer(PeerEvent),
-    /// Routes the replies for `client_id` to `replies`, until `CloseStream`.
-    OpenStream {
-        client_id: ClientId,
-        replies: mpsc::UnboundedSender<Vec<CallReply>>,
-    },
-    StreamCalls {
+    Calls {
         client_id: ClientId,
         calls: Vec<Call>,
-        _permit: AdmissionPermit,
-    },
-    CloseStream {
-        client_id: ClientId,
-    },
-    /// One call outside a stream. `charge` is released when the shard answers, even if the caller has gone.
-    SingleCall {
-        call: Box<Call>,
-        charge: Charge,
-        reply: oneshot::Sender<call_reply::Result>,
         _permit: AdmissionPermit,
     },
     Admin {
@@ -45,6 +30,11 @@ impl EventSender {
     pub fn create_channel() -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
+    }
+
+    /// Returns once the event loop has ended.
+    pub async fn wait_until_closed(&self) {
+        self.0.closed().await;
     }
 
     /// Queues `event`, or drops it if the event loop has ended.

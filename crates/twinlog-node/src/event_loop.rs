@@ -1,27 +1,24 @@
 //! The task that owns the shard: it feeds it events and performs its outputs.
 
 use std::{
-    collections::HashMap,
     pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use foldhash::fast::FixedState;
 use slab::Slab;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, sleep},
 };
 use twinlog_consensus::{MonotonicTime, NodeId};
-use twinlog_proto::v1::{CallReply, Error, call_reply};
-use twinlog_shard::{AdminReply, ClientId, Input, Now, Output, Shard};
+use twinlog_proto::v1::Error;
+use twinlog_shard::{AdminReply, Input, Now, Output, Shard, UnreadyReason};
 use twinlog_witness::Witness;
 
 use crate::{
     NodeError,
-    budget::Charge,
-    context::{NodeContext, SINGLE_CALL_CLIENT_ID},
+    context::NodeContext,
     event::Event,
     generations::{Generations, record_generations},
     peer::PeerTransport,
@@ -64,9 +61,8 @@ pub(crate) struct EventLoop {
     storage_workers: StorageWorkers,
     witness: Witness,
     generation_requests: watch::Sender<Generations>,
-    streams: HashMap<ClientId, mpsc::UnboundedSender<Vec<CallReply>>, FixedState>,
-    /// By call ID.
-    single_calls: Slab<(oneshot::Sender<call_reply::Result>, Charge)>,
+    /// The shard's last reason for serving no call.
+    unready_reason: Option<UnreadyReason>,
     /// By request ID.
     admin_requests: Slab<oneshot::Sender<Result<AdminReply, Error>>>,
 }
@@ -93,8 +89,7 @@ impl EventLoop {
             peers,
             peer_node_ids: Vec::new(),
             witness,
-            streams: HashMap::default(),
-            single_calls: Slab::new(),
+            unready_reason: None,
             admin_requests: Slab::new(),
         }
     }
@@ -120,6 +115,7 @@ impl EventLoop {
             }
             self.shard.poll_outputs(now, &mut outputs);
             outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
+            self.publish_readiness();
 
             self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
 
@@ -148,19 +144,7 @@ impl EventLoop {
                 Some(input)
             }
             Event::Peer(event) => self.peers.handle_event(event),
-            Event::OpenStream { client_id, replies } => {
-                self.streams.insert(client_id, replies);
-                None
-            }
-            Event::StreamCalls { client_id, calls, .. } => Some(Input::Calls { client_id, calls }),
-            Event::CloseStream { client_id } => {
-                self.streams.remove(&client_id);
-                None
-            }
-            Event::SingleCall { mut call, charge, reply, .. } => {
-                call.id = self.single_calls.insert((reply, charge)) as u64;
-                Some(Input::Calls { client_id: SINGLE_CALL_CLIENT_ID, calls: vec![*call] })
-            }
+            Event::Calls { client_id, calls, .. } => Some(Input::Calls { client_id, calls }),
             Event::Admin { request, reply } => {
                 Some(Input::Admin { request_id: self.admin_requests.insert(reply) as u64, request })
             }
@@ -169,7 +153,7 @@ impl EventLoop {
 
     fn perform_output(&mut self, output: Output) -> Result<(), NodeError> {
         match output {
-            Output::Replies { client_id, replies } => self.deliver_replies(client_id, replies),
+            Output::Replies { client_id, replies } => self.context.shard_queue.send_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
             Output::RegisterBatch { batch, call_id } => {
@@ -216,15 +200,10 @@ impl EventLoop {
         Ok(())
     }
 
-    fn deliver_replies(&mut self, client_id: ClientId, replies: Vec<CallReply>) {
-        if client_id == SINGLE_CALL_CLIENT_ID {
-            for CallReply { id, result } in replies {
-                if let (Some((sender, _charge)), Some(result)) = (self.single_calls.try_remove(id as usize), result) {
-                    let _cancelled = sender.send(result);
-                }
-            }
-        } else if let Some(sender) = self.streams.get(&client_id) {
-            let _ended = sender.send(replies);
+    fn publish_readiness(&mut self) {
+        let reason = self.shard.get_unready_reason();
+        if std::mem::replace(&mut self.unready_reason, reason) != reason {
+            self.context.unready_reason.send_replace(reason);
         }
     }
 

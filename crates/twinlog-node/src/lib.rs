@@ -1,10 +1,9 @@
 //! The node process. It drives one [`twinlog_shard::Shard`] with sockets, threads and gRPC services.
 //!
-//! The shard, the peer connections and the gRPC services share one thread, so a write crosses threads only to
-//! reach the WAL. Its path is `grpc::batch`, `event_loop`, the shard, then `peer::link` and `storage_workers` in
-//! parallel, and back.
+//! The shard and the peer connections share one thread, and the gRPC services have another (`client_threads`). The
+//! path of a write is `grpc::call`, `shard_queue`, `event_loop` and the shard, then `peer::link` and `storage_workers`
+//! in parallel, and back.
 
-mod admission;
 mod arguments;
 mod budget;
 mod client_threads;
@@ -17,7 +16,6 @@ mod disk_watch;
 mod error;
 mod event;
 mod event_loop;
-mod forwarding;
 mod generations;
 mod grpc;
 mod memory_usage;
@@ -29,6 +27,7 @@ mod mount_check;
 mod node;
 mod old_disk_flag;
 mod peer;
+mod shard_queue;
 mod storage_workers;
 mod time_file;
 mod watched_file_system;

@@ -29,7 +29,7 @@ pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listen
         .route("/readyz", get(serve_readiness))
         .with_state(context);
     let server = create_grpc_server().accept_http1(true).concurrency_limit_per_connection(1);
-    if let Err(error) = server.serve_with_incoming(router, listener).await {
+    if let Err(error) = server.serve_with_incoming(router, listener.close_silent_connections()).await {
         tracing::error!(%error, "the monitoring server failed");
     }
 }

@@ -27,13 +27,13 @@ use crate::{
     disk_watch::report_disk_stalls,
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
-    forwarding::Forwarder,
-    grpc::{create_node_product, serve_clients},
+    grpc::{Forwarder, serve_clients},
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
     mount_check::{MountCheck, find_path_in_file_system},
     peer::{PeerIdentity, PeerTransport},
+    shard_queue::ShardQueue,
     time_file::TimeFile,
     watched_file_system::DiskActivity,
 };
@@ -112,7 +112,15 @@ impl Node {
         let metadata = Arc::new(MetadataCache::load(recovery.node_file, &info)?);
         let (events, event_receiver) = EventSender::create_channel();
         auxiliary_tasks.spawn(report_disk_stalls(disk_activity, events.clone()));
-        let context = Arc::new(create_context(&config, info, events, metadata.clone(), &network, witness.clone()));
+        let context = Arc::new(create_context(
+            &config,
+            info,
+            events,
+            metadata.clone(),
+            &network,
+            witness.clone(),
+            &client_threads.get_handle(),
+        ));
         let mut metrics_address = None;
         if let Some(address) = &config.metrics_address {
             let listener = network.listen(address, MONITORING_LIMITS).await?;
@@ -197,19 +205,21 @@ fn create_context(
     metadata: Arc<MetadataCache>,
     network: &Network,
     witness: Witness,
+    client_runtime: &Handle,
 ) -> NodeContext {
     NodeContext {
-        forwarder: Forwarder::new(network.clone().with_product(create_node_product(info.node_id)), metadata.clone()),
+        forwarder: Forwarder::new(info.node_id, network.clone(), config.shard.fence_timeout),
+        shard_queue: ShardQueue::start(events.clone(), client_runtime),
         info,
         events,
         metadata,
         witness,
-        budgets: ClientBudgets::new(&config.limits),
+        budgets: ClientBudgets::new(&config.limits, config.storage.create_storage_config().memory_budget_bytes),
         metrics: NodeMetrics::default(),
-        admission: Default::default(),
+        page_permits: Default::default(),
         stopping: Default::default(),
         draining: Default::default(),
-        next_stream_id: Default::default(),
+        unready_reason: Default::default(),
     }
 }
 

@@ -11,6 +11,9 @@ use crate::v1::{
     ScanRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
+/// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
+const CALL_OVERHEAD_BYTES: usize = 512;
+
 impl NewRecord {
     /// Creates a record that sets `key` to `value`. An empty `key` creates a record without a key.
     pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
@@ -143,6 +146,28 @@ impl Request {
     /// Returns true for an append or a trim, the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Append(_) | Self::Trim(_))
+    }
+
+    /// Estimates the memory that a node needs for the call until it has its result.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let content_bytes = match self {
+            Self::Append(append) => {
+                let record_bytes = append.records.iter().map(|record| {
+                    let header_bytes = size_of_val(&record.headers[..]) + record.get_header_bytes();
+                    size_of_val(record) + record.key.len() + record.value.len() + header_bytes
+                });
+                let condition_bytes = append
+                    .conditions
+                    .iter()
+                    .map(|condition| size_of_val(condition) + condition.get_key().map_or(0, |key| key.len()));
+                let id_bytes = [append.producer_id.len(), append.idempotency_key.len(), append.writer.len()];
+                record_bytes.chain(condition_bytes).chain(id_bytes).sum()
+            }
+            Self::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
+            Self::Scan(scan) => scan.prefix.len(),
+            Self::Read(_) | Self::Trim(_) => 0,
+        };
+        CALL_OVERHEAD_BYTES + content_bytes
     }
 
     /// Returns the request's `no_forward` field.

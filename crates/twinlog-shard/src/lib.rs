@@ -30,6 +30,7 @@ mod startup;
 mod status;
 mod time;
 
+pub use calls::UnreadyReason;
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;
 pub use peers::frame::{FrameError, verify_frame};

@@ -7,7 +7,7 @@ use twinlog_consensus::Entry;
 use twinlog_state_machine::{ReplySize, iterate_records};
 
 use crate::codec::get_payload_bytes;
-use crate::{ReadLimits, Record};
+use crate::{ReadLimits, Record, RecordLimits};
 
 /// Collects at least one entry, and then entries up to a number of payload bytes.
 pub(crate) struct EntryCollector<'a> {
@@ -37,17 +37,20 @@ pub(crate) struct RecordCollector {
     pub records: Vec<Record>,
     pub next_offset: u64,
     pub limits: ReadLimits,
+    may_cut_append: bool,
     size: ReplySize,
 }
 
 impl RecordCollector {
-    pub fn new(from_offset: u64, limits: ReadLimits) -> Self {
-        Self { records: Vec::new(), next_offset: from_offset, limits, size: ReplySize::default() }
+    pub fn new(from_offset: u64, limits: impl Into<RecordLimits>) -> Self {
+        let RecordLimits { limits, may_cut_append } = limits.into();
+        Self { records: Vec::new(), next_offset: from_offset, limits, may_cut_append, size: ReplySize::default() }
     }
 
     pub fn push_entry(&mut self, entry: &Entry) -> ControlFlow<()> {
         let previous_count = self.records.len();
-        self.records.extend(iterate_records(entry, self.next_offset));
+        let max_count = if self.may_cut_append { self.limits.max_records.saturating_add(1) } else { usize::MAX };
+        self.records.extend(iterate_records(entry, self.next_offset).take(max_count));
         let mut size = self.size;
         self.records[previous_count..].iter().for_each(|record| size.add_record(record));
         let is_within_limits = self.records.len() <= self.limits.max_records && size.is_within(self.limits.max_bytes);

@@ -62,6 +62,8 @@ pub enum StorageError {
     ValuesTooLarge { group_id: GroupId, max_bytes: usize },
     #[error("the limit of {0} pending disk reads is reached")]
     TooManyReads(usize),
+    #[error("lookups of keys wait for the disk for more than {0:?}")]
+    SlowLookups(std::time::Duration),
     #[error("group {group_id}: stored data is damaged and not repaired yet: {detail}")]
     Damaged { group_id: GroupId, detail: String },
     /// Only another replica that still has these records can end this, or for a key, its next record.

@@ -41,6 +41,20 @@ pub struct ReadLimits {
     pub max_bytes: usize,
 }
 
+/// The limits of a read of records. It ends at the end of an append, and exceeds `limits` to complete the first one.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordLimits {
+    pub limits: ReadLimits,
+    /// Allows the read to end one record after `max_records`, even inside the first append.
+    pub may_cut_append: bool,
+}
+
+impl From<ReadLimits> for RecordLimits {
+    fn from(limits: ReadLimits) -> Self {
+        Self { limits, may_cut_append: false }
+    }
+}
+
 /// What retention may drop. A limit that is `None` drops nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RetentionLimits {

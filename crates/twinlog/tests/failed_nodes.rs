@@ -69,6 +69,16 @@ async fn node_that_is_cut_off_from_its_peers_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebooted_node_that_cannot_reach_the_witness_is_not_ready_and_is_replaced() {
+    let cluster = start_cluster().await;
+    cluster.inject("cut --from node:3 --to witness").await;
+    let reboot = cluster.inject("kill --reboot --target node:3").await;
+    cluster.undo_fault(reboot).await.unwrap();
+    assert_eq!(wait_for_replacement(&cluster).await.nodes[3].fault, Some(NodeFault::Inactive));
+    assert!(!cluster.is_node_ready(3).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn node_in_a_crash_loop_is_replaced() {
     let cluster = start_cluster().await;
     // The node answers and pairs between its crashes, and is never down for as long as the timeout.

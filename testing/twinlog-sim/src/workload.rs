@@ -34,6 +34,7 @@ pub(crate) fn draw_request(
         85..99 => {
             let any_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
             Request::Read(ReadRequest {
+                known_two_copy_offset: None,
                 group,
                 from_offset: choose(random, &[any_offset, any_offset, end_offset]),
                 max_records: choose(random, &[0, 1, 20]),

@@ -30,7 +30,6 @@ const PREFIX_BYTES: usize = 5;
 pub struct Channel {
     sender: SendRequest<Bytes>,
     address: String,
-    user_agent: String,
 }
 
 /// The response of a call.
@@ -78,7 +77,7 @@ impl Channel {
             builder.handshake(stream).await.map_err(create_transport_error)
         };
         let (sender, connection) = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
-        Ok((Self { sender, address: address.to_owned(), user_agent: network.get_user_agent() }, connection))
+        Ok((Self { sender, address: address.to_owned() }, connection))
     }
 
     /// Calls `method` of the service `Log`, and waits for the response headers. Without `only_message`, the request
@@ -90,7 +89,7 @@ impl Channel {
     ) -> Result<(SendStream<Bytes>, MessageReader), Error> {
         let request = http::Request::post(format!("http://{}/twinlog.v1.Log/{method}", self.address))
             .header("content-type", "application/grpc")
-            .header("user-agent", &self.user_agent)
+            .header("user-agent", twinlog_net::USER_AGENT)
             .header("te", "trailers");
         let request = request.body(()).map_err(create_transport_error)?;
         let mut sender = self.sender.clone().ready().await.map_err(create_transport_error)?;

@@ -1,167 +1,188 @@
-//! One `Batch` stream: admits its calls, passes them to the shard, and encodes the replies.
+//! One `Batch` stream: admits its calls, passes them to the shard or their leaders, and encodes the replies.
 
-use std::{pin::pin, sync::Arc, time::Instant};
+use std::{pin::pin, time::Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use prost::Message;
 use slab::Slab;
-use tokio::sync::mpsc;
 use twinlog_consensus::prefetch_value;
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
-    v1::{BatchReply, Call, CallReply, Error, call_reply},
+    v1::{
+        BatchReply, Call, CallReply, ClusterMetadata, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
+    },
 };
-use twinlog_shard::ClientId;
 
 use super::{
     Caller,
+    call::{CallTimes, ClientCall, Route, execute_call, finish_call, submit_call},
     call_batches::{CallBatch, read_call_batches},
-    decoding::{decode_call, decode_call_id, estimate_call_bytes},
+    decoding::{decode_call_id, decode_request},
+    forwarding::is_routing_error,
     framing::{MessageReader, encode_message},
+    log_service::CallStream,
+    origin::Origin,
+    writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{
-    budget::Charge,
-    context::{NodeContext, create_stopped_error, create_stopping_error},
-    event::Event,
-    forwarding::{copy_for_forwarding, is_forwardable},
-    metrics::CallKind,
-};
+use crate::{budget::Charge, context::create_stopping_error, metrics::CallKind, shard_queue::ShardStream};
 
 /// The most that the tag and length of one `CallReply` add to a `BatchReply`.
 const REPLY_FRAMING_BYTES: usize = 5;
 /// An upper bound on the encoding of the reply to a write, apart from its balances.
 const WRITE_REPLY_BYTES: usize = 96;
+/// An upper bound on the encoding of one balance.
+const BALANCE_BYTES: usize = 10;
 
 struct PendingCall {
     /// The client's ID of the call. The shard sees the slab index instead, which is unique.
     id: u64,
     kind: CallKind,
-    charged_bytes: usize,
-    arrival_time: Instant,
-    forwardable_copy: Option<Box<Call>>,
+    memory_bytes: usize,
+    times: CallTimes,
+    /// Kept while the shard has a call that may be forwarded, since the shard consumes the decoded one.
+    encoded_call: Option<Bytes>,
 }
 
-/// The state of one `Batch` stream.
-pub(super) struct BatchSession {
-    context: Arc<NodeContext>,
-    caller: Caller,
-    client_id: ClientId,
+struct BatchSession<'a> {
+    caller: &'a Caller,
+    origin: Origin,
+    shard: ShardStream<'a>,
     pending_calls: Slab<PendingCall>,
-    /// The sum of the `charged_bytes` of `pending_calls`.
+    /// The sum of the `memory_bytes` of `pending_calls`.
     pending_bytes: usize,
-    /// Follows `pending_bytes` after each call_batch or batch of replies, which spares each call the atomic operations.
+    /// Follows `pending_bytes` after each batch of calls or replies, which spares each call the atomic operations.
     pending_charge: Charge,
-    forwarded_calls: FuturesUnordered<BoxFuture<'static, (usize, call_reply::Result)>>,
+    /// The calls that do not go straight to the shard: reads of the log, and calls for another leader.
+    indirect_calls: FuturesUnordered<BoxFuture<'a, (usize, CallResult)>>,
     unsent: BatchReply,
     unsent_bytes: usize,
-    /// Bounded by the caller's budget, to which each message is charged.
-    output: mpsc::UnboundedSender<Result<Bytes, Error>>,
+    /// Its queue is bounded by the caller's budget, to which each message is charged.
+    writer: MessageWriter,
+    is_closed: bool,
 }
 
-impl BatchSession {
-    pub fn new(context: Arc<NodeContext>, caller: Caller, output: mpsc::UnboundedSender<Result<Bytes, Error>>) -> Self {
-        Self {
-            client_id: context.allocate_client_id(),
-            pending_bytes: 0,
-            pending_charge: caller.budget.force_charge(0),
-            context,
-            caller,
-            pending_calls: Slab::new(),
-            forwarded_calls: FuturesUnordered::new(),
-            unsent: BatchReply::default(),
-            unsent_bytes: 0,
-            output,
-        }
+pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<(), StreamClosed> {
+    let CallStream { caller, reader, mut response } = stream;
+    let admission = caller.get_context().get_metadata().and_then(|_| caller.admit_long_call());
+    let Ok(_permit) = admission.map_err(|error| refuse_request(&mut response, error)) else { return Ok(()) };
+    let mut session = BatchSession {
+        caller: &caller,
+        origin,
+        shard: caller.get_context().shard_queue.open_stream(),
+        pending_calls: Slab::new(),
+        pending_bytes: 0,
+        pending_charge: caller.get_budget().force_charge(0),
+        indirect_calls: FuturesUnordered::new(),
+        unsent: BatchReply::default(),
+        unsent_bytes: 0,
+        writer: MessageWriter::start_response(&mut response, caller.get_budget().clone())?,
+        is_closed: false,
+    };
+    let status = session.serve_calls(reader).await;
+    while session.writer.has_unsent_bytes() {
+        caller.send_chunk_or_reset(&mut session.writer).await?;
     }
+    session.writer.send_status(status)
+}
 
+impl BatchSession<'_> {
     /// Runs until the requests end and every call has its reply. It outlives a disconnected client, so that the
     /// calls that the shard still holds stay charged to that client.
-    pub async fn run(mut self, reader: MessageReader) {
-        let (replies, mut shard_replies) = mpsc::unbounded_channel();
-        self.context.events.send_event(Event::OpenStream { client_id: self.client_id, replies });
-        let mut call_batches = pin!(read_call_batches(reader, self.context.clone()));
-        let mut draining = pin!(self.context.draining.clone().cancelled_owned());
+    async fn serve_calls(&mut self, reader: MessageReader) -> Result<(), Error> {
+        let context = self.caller.get_context();
+        let mut call_batches = pin!(read_call_batches(reader, &context.shard_queue));
+        let mut draining = pin!(context.draining.child_token().cancelled_owned());
         let mut end_status = None;
-        while end_status.is_none() || !self.pending_calls.is_empty() {
+        loop {
             tokio::select! {
                 biased;
-                replies = shard_replies.recv() => match replies {
-                    Some(replies) => self.handle_shard_replies(replies),
-                    None => return drop(self.output.send(Err(create_stopped_error()))),
-                },
-                Some((index, result)) = self.forwarded_calls.next() => self.complete_call(index, result, Instant::now()),
+                result = self.caller.send_chunk_or_reset(&mut self.writer), if self.writer.has_unsent_bytes() => {
+                    self.is_closed = result.is_err();
+                }
+                replies = self.shard.receive_replies() => self.handle_shard_replies(replies?),
+                Some((index, result)) = self.indirect_calls.next() => self.complete_call(index, result, Instant::now()),
+                () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
                 call_batch = call_batches.next(), if end_status.is_none() => end_status = match call_batch {
                     Some(Ok(call_batch)) => self.submit_calls(call_batch).err().map(Err),
                     Some(Err(error)) => Some(Err(error)),
                     None => Some(Ok(())),
                 },
-                () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
             }
             self.pending_charge.set_byte_count(self.pending_bytes);
-            self.send_replies();
-            if self.output.is_closed() {
+            self.encode_replies();
+            if self.is_closed {
                 // No reply would reach the client, so no further call is read.
+                self.writer.discard_unsent_bytes();
                 end_status = Some(Ok(()));
             }
+            if let Some(status) = end_status.take_if(|_| self.pending_calls.is_empty()) {
+                return status;
+            }
         }
-        if let Some(Err(error)) = end_status {
-            let _disconnected = self.output.send(Err(error));
-        }
-        self.context.events.send_event(Event::CloseStream { client_id: self.client_id });
     }
 
-    fn submit_calls(&mut self, call_batch: CallBatch) -> Result<(), Error> {
-        let _permit = match call_batch.permit {
+    /// Fails at the first call that is too malformed to have an ID.
+    fn submit_calls(&mut self, CallBatch { encoded_calls, arrival_time, permit }: CallBatch) -> Result<(), Error> {
+        let permit = match permit {
             Ok(permit) => permit,
-            Err(error) => return self.refuse_calls(call_batch.encoded_calls, &error),
+            Err(error) => return self.refuse_calls(encoded_calls, &error),
         };
-        let mut calls = Vec::with_capacity(call_batch.encoded_calls.len());
-        let result = self.admit_calls(call_batch.encoded_calls, call_batch.arrival_time, &mut calls);
-        self.context.events.send_event(Event::StreamCalls { client_id: self.client_id, calls, _permit });
+        let (metadata, now) = (self.caller.get_context().get_metadata()?, Instant::now());
+        let mut shard_calls = Vec::with_capacity(encoded_calls.len());
+        let result = encoded_calls.into_iter().try_for_each(|encoded_call| {
+            match self.start_call(&encoded_call, &metadata, arrival_time, now) {
+                Ok(shard_call) => shard_calls.extend(shard_call),
+                Err(error) => self.queue_reply(decode_call_id(&encoded_call)?, CallResult::Error(error)),
+            }
+            Ok(())
+        });
+        self.shard.submit_calls(shard_calls, permit);
         result
     }
 
     fn refuse_calls(&mut self, encoded_calls: Vec<Bytes>, error: &Error) -> Result<(), Error> {
         for encoded_call in encoded_calls {
             let id = decode_call_id(&encoded_call)?;
-            if let Ok(Call { request: Some(request), .. }) = decode_call(encoded_call) {
-                self.context.metrics.record_error(CallKind::from_request(&request), error);
+            if let Ok(Call { request: Some(request), .. }) = decode_request(encoded_call) {
+                self.caller.get_context().metrics.record_error(CallKind::from_request(&request), error);
             }
-            self.queue_reply(id, call_reply::Result::Error(error.clone()));
+            self.queue_reply(id, CallResult::Error(error.clone()));
         }
         Ok(())
     }
 
-    /// Decodes `encoded_calls`, and appends the admitted ones to `calls`. Fails at the first malformed one.
-    fn admit_calls(
+    /// Returns the call for the shard, unless it takes another route.
+    fn start_call(
         &mut self,
-        encoded_calls: Vec<Bytes>,
+        encoded_call: &Bytes,
+        metadata: &ClusterMetadata,
         arrival_time: Instant,
-        calls: &mut Vec<Call>,
-    ) -> Result<(), Error> {
-        for encoded_call in encoded_calls {
-            let encoded_bytes = encoded_call.len();
-            let mut call = match decode_call(encoded_call.clone()) {
-                Ok(call) => call,
-                Err(error) => {
-                    self.queue_reply(decode_call_id(&encoded_call)?, call_reply::Result::Error(error));
-                    continue;
-                }
+        now: Instant,
+    ) -> Result<Option<Call>, Error> {
+        let call: Call = decode_request(encoded_call.clone())?;
+        let id = call.id;
+        let call = submit_call(self.caller, self.origin, metadata, call, arrival_time)?;
+        let timeout_ms = call.times.get_remaining_ms(now)?;
+        let is_direct = !matches!(call.request, Request::Read(_))
+            && match call.route {
+                Route::OwnShard => true,
+                Route::Leader { node_id, .. } => node_id == self.caller.get_context().info.node_id,
             };
-            let charged_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
-            match self.caller.admit_call(&self.context, &mut call, charged_bytes) {
-                Ok(kind) => {
-                    self.pending_bytes += charged_bytes;
-                    let forwardable_copy = copy_for_forwarding(&call).map(Box::new);
-                    let pending = PendingCall { id: call.id, kind, charged_bytes, arrival_time, forwardable_copy };
-                    call.id = self.pending_calls.insert(pending) as u64;
-                    calls.push(call);
-                }
-                Err(error) => self.queue_reply(call.id, call_reply::Result::Error(error)),
-            }
+        let (kind, memory_bytes) = (CallKind::from_request(&call.request), call.memory_bytes);
+        let encoded_call = (is_direct && call.route != Route::OwnShard).then(|| encoded_call.clone());
+        let index = self.pending_calls.insert(PendingCall { id, kind, memory_bytes, times: call.times, encoded_call });
+        self.pending_bytes += memory_bytes;
+        if is_direct {
+            return Ok(Some(Call { id: index as u64, timeout_ms, request: Some(call.request) }));
         }
-        Ok(())
+        self.start_indirect_call(index, call);
+        Ok(None)
+    }
+
+    fn start_indirect_call(&mut self, index: usize, call: ClientCall) {
+        let (caller, origin) = (self.caller, self.origin);
+        self.indirect_calls.push(Box::pin(async move { (index, execute_call(caller, origin, call).await) }));
     }
 
     fn handle_shard_replies(&mut self, replies: Vec<CallReply>) {
@@ -171,43 +192,45 @@ impl BatchSession {
     }
 
     fn handle_shard_reply(&mut self, reply: CallReply, now: Instant) {
-        let index = reply.id as usize;
+        let (index, context) = (reply.id as usize, self.caller.get_context());
         let (Some(pending), Some(mut result)) = (self.pending_calls.get_mut(index), reply.result) else { return };
-        self.context.complete_result(&mut result, now - pending.arrival_time);
-        match pending.forwardable_copy.take_if(|_| is_forwardable(&result)) {
-            Some(call) => {
-                let (context, arrival_time) = (self.context.clone(), pending.arrival_time);
-                self.forwarded_calls
-                    .push(Box::pin(async move { (index, context.forwarder.forward_call(*call, arrival_time).await) }));
-            }
-            None => self.complete_call(index, result, now),
+        context.complete_result(&mut result, now - pending.times.arrival_time);
+        let is_misrouted = matches!(&result, CallResult::Error(error) if error.is_not_applied()
+            && (error.code() == ErrorCode::NotLeader || (is_routing_error(error) && now < pending.times.deadline)));
+        let Some(encoded_call) = pending.encoded_call.take_if(|_| is_misrouted) else {
+            return self.complete_call(index, result, now);
+        };
+        let call = decode_request(encoded_call).and_then(|call| {
+            submit_call(self.caller, self.origin, &*context.get_metadata()?, call, pending.times.arrival_time)
+        });
+        match call {
+            Ok(call) => self.start_indirect_call(index, call),
+            Err(error) => self.complete_call(index, CallResult::Error(error), now),
         }
     }
 
-    fn complete_call(&mut self, index: usize, result: call_reply::Result, now: Instant) {
+    fn complete_call(&mut self, index: usize, result: CallResult, now: Instant) {
         let pending = self.pending_calls.remove(index);
-        self.pending_bytes -= pending.charged_bytes;
-        let result = self.caller.admit_reply(result);
-        self.context.metrics.record_call(pending.kind, now - pending.arrival_time, &result);
-        self.queue_reply(pending.id, result);
+        self.pending_bytes -= pending.memory_bytes;
+        self.queue_reply(pending.id, finish_call(self.caller, pending.kind, now - pending.times.arrival_time, result));
     }
 
-    fn queue_reply(&mut self, id: u64, result: call_reply::Result) {
+    fn queue_reply(&mut self, id: u64, result: CallResult) {
         let reply = CallReply { id, result: Some(result) };
         let reply_bytes = match &reply.result {
-            Some(call_reply::Result::Append(append)) if append.balances.is_empty() => WRITE_REPLY_BYTES,
+            Some(CallResult::Append(append)) => WRITE_REPLY_BYTES + append.balances.len() * BALANCE_BYTES,
             _ => REPLY_FRAMING_BYTES + reply.encoded_len(),
         };
         if self.unsent_bytes + reply_bytes > MAX_MESSAGE_BYTES {
-            self.send_replies();
+            self.encode_replies();
         }
         self.unsent_bytes += reply_bytes;
         self.unsent.replies.push(reply);
     }
 
-    fn send_replies(&mut self) {
+    fn encode_replies(&mut self) {
         if !self.unsent.replies.is_empty() {
-            let _disconnected = self.output.send(Ok(encode_message(&self.unsent, &self.caller.budget)));
+            self.writer.queue_bytes(encode_message(&self.unsent, self.caller.get_budget()));
             self.unsent.replies.clear();
             self.unsent_bytes = 0;
         }

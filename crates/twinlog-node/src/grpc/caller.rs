@@ -1,112 +1,122 @@
-//! Admission of a client's calls and replies, by its role and its budget.
+//! What a client may do and occupy, by its role and its budget.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use tokio::sync::OwnedSemaphorePermit;
-use twinlog_net::{ConnectionInfo, Permission, Role};
-use twinlog_proto::limits::MAX_WRITER_BYTES;
-use twinlog_proto::v1::{AppendRequest, Call, Error, ErrorCode, call::Request, call_reply};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use twinlog_net::{ConnectionInfo, MAX_STREAMS_PER_CONNECTION, Permission};
+use twinlog_proto::v1::{Error, ErrorCode};
 
-use super::origin::Origin;
+use super::writer::{MessageWriter, StreamClosed};
 use crate::{
-    budget::{Budget, Charge, MAX_LONG_CALLS_PER_CONNECTION, Priority},
+    budget::{Budget, Charge, Priority},
     context::NodeContext,
-    metrics::CallKind,
 };
 
 /// The charge for the state of one open HTTP/2 stream. It limits the streams of a client address.
-const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
+const STREAM_OVERHEAD_BYTES: usize = 4 << 10;
+/// A gRPC library queues a call without any error while its connection is at the limit of streams. So half of them
+/// are kept for calls that end by themselves.
+const MAX_LONG_CALLS_PER_CONNECTION: usize = MAX_STREAMS_PER_CONNECTION as usize / 2;
+
+/// The state that the streams of one connection share.
+pub(super) struct ClientConnection {
+    context: Arc<NodeContext>,
+    info: ConnectionInfo,
+    address_budget: Arc<Budget>,
+    long_call_permits: Semaphore,
+}
+
+impl ClientConnection {
+    pub fn new(context: Arc<NodeContext>, info: ConnectionInfo) -> Self {
+        let address_budget = context.budgets.get_address_budget(info.remote_address.ip());
+        Self { context, info, address_budget, long_call_permits: Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION) }
+    }
+
+    pub fn get_info(&self) -> &ConnectionInfo {
+        &self.info
+    }
+}
 
 /// The client of one gRPC stream.
-#[derive(Clone)]
 pub(super) struct Caller {
-    pub connection: ConnectionInfo,
-    pub origin: Origin,
-    pub budget: Arc<Budget>,
-    pub stalled_reader_timeout: Duration,
-    _stream_charge: Arc<Charge>,
-    long_call_permit: Option<Arc<OwnedSemaphorePermit>>,
+    connection: Arc<ClientConnection>,
+    budget: Arc<Budget>,
+    _stream_charge: Charge,
+}
+
+/// What became of the unsent bytes of a response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SendOutcome {
+    Sent,
+    /// The client reads nothing, and others need the memory.
+    Stalled,
 }
 
 impl Caller {
     /// Admits a new stream of `connection`.
-    pub fn admit_stream(context: &NodeContext, connection: ConnectionInfo) -> Result<Self, Error> {
-        let budget = context.budgets.create_stream_budget(connection.remote_address.ip());
-        let caller = Self {
-            connection,
-            origin: Origin::Client,
-            _stream_charge: Arc::new(budget.force_charge(STREAM_OVERHEAD_BYTES)),
-            budget,
-            stalled_reader_timeout: context.budgets.get_stalled_reader_timeout(),
-            long_call_permit: None,
-        };
+    pub fn admit_stream(connection: Arc<ClientConnection>) -> Result<Self, Error> {
+        let budget = connection.address_budget.create_stream_budget();
+        let caller = Self { connection, _stream_charge: budget.force_charge(STREAM_OVERHEAD_BYTES), budget };
         caller.check_permission(Permission::Read)?;
         caller.check_budget(Priority::Call, 0)?;
         Ok(caller)
     }
 
+    pub fn get_context(&self) -> &NodeContext {
+        &self.connection.context
+    }
+
+    pub fn get_connection_info(&self) -> &ConnectionInfo {
+        &self.connection.info
+    }
+
+    pub fn get_budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
     /// Admits the stream as one that stays open: a subscription, a `Batch` stream or a read that waits.
-    pub fn admit_long_call(&mut self, context: &NodeContext) -> Result<(), Error> {
-        let permit = context.budgets.acquire_long_call_permit(self.connection.remote_address).ok_or_else(|| {
+    pub fn admit_long_call(&self) -> Result<SemaphorePermit<'_>, Error> {
+        self.connection.long_call_permits.try_acquire().map_err(|_| {
             let message = format!(
                 "the connection has its limit of {MAX_LONG_CALLS_PER_CONNECTION} subscriptions, Batch streams and \
                  waiting reads; open another connection"
             );
             Error::not_applied(ErrorCode::Overloaded, message)
-        })?;
-        self.long_call_permit = Some(Arc::new(permit));
-        Ok(())
+        })
     }
 
     /// Checks that the caller's role has `permission`.
     pub fn check_permission(&self, permission: Permission) -> Result<(), Error> {
-        let result = self.connection.check_permission(permission);
+        let result = self.connection.info.check_permission(permission);
         result.map_err(|error| Error::not_applied(ErrorCode::PermissionDenied, error.to_string()))
     }
 
     /// Checks that the budget admits `byte_count` more bytes of `priority`.
     pub fn check_budget(&self, priority: Priority, byte_count: usize) -> Result<(), Error> {
-        let result = self.budget.check_capacity_for(priority, byte_count);
-        result.map_err(|error| Error::not_applied(ErrorCode::Overloaded, error.to_string()))
+        Ok(self.budget.check_capacity_for(priority, byte_count)?)
     }
 
-    /// Checks that `call`, which occupies `call_bytes`, may go to the shard, and returns its kind. Sets the writer of
-    /// an append.
-    pub fn admit_call(&self, context: &NodeContext, call: &mut Call, call_bytes: usize) -> Result<CallKind, Error> {
-        if let Some(Request::Append(append)) = &mut call.request {
-            self.set_writer(append);
-        }
-        let request = call.request.as_ref().ok_or_else(|| Error::invalid_argument("the call has no request"))?;
-        let kind = CallKind::from_request(request);
-        if self.origin != Origin::Client {
-            let result = self.origin.check_request(request, &*context.get_metadata()?);
-            result.inspect_err(|error| context.metrics.record_error(kind, error))?;
-        }
-        let permission = match kind {
-            CallKind::Append => Permission::Append,
-            CallKind::Get | CallKind::Read | CallKind::Scan => Permission::Read,
-            CallKind::Trim => Permission::Trim,
-        };
-        let result = self.check_permission(permission).and_then(|()| self.check_budget(Priority::Call, call_bytes));
-        result.inspect_err(|error| context.metrics.record_error(kind, error)).map(|()| kind)
-    }
-
-    /// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
-    fn set_writer(&self, append: &mut AppendRequest) {
-        if self.connection.role != Some(Role::Node) {
-            let name = self.connection.certificate_name.as_deref().unwrap_or_default();
-            name[..name.floor_char_boundary(MAX_WRITER_BYTES)].clone_into(&mut append.writer);
+    /// Sends one chunk of `writer`, unless the client reads nothing for `stalled_reader_timeout` while the budget is
+    /// short. Cancellation safe.
+    pub async fn send_chunk(&self, writer: &mut MessageWriter) -> Result<SendOutcome, StreamClosed> {
+        let timeout = self.get_context().budgets.get_stalled_reader_timeout();
+        loop {
+            if let Ok(result) = tokio::time::timeout(timeout, writer.send_chunk()).await {
+                return result.map(|()| SendOutcome::Sent);
+            }
+            if let Err(shortage) = self.budget.check_capacity_for(Priority::NewSubscription, 0) {
+                let client = self.connection.info.remote_address;
+                tracing::debug!(%client, ?timeout, %shortage, "dropping the replies of a client that reads nothing");
+                return Ok(SendOutcome::Stalled);
+            }
         }
     }
 
-    /// Replaces the result of a read with a refusal if the budget has no room for it. The result of a write is
-    /// never replaced: it is smaller than the charge of its call.
-    pub fn admit_reply(&self, result: call_reply::Result) -> call_reply::Result {
-        if let call_reply::Result::Get(_) | call_reply::Result::Read(_) | call_reply::Result::Scan(_) = result
-            && let Err(error) = self.check_budget(Priority::ReadReply, result.encoded_len())
-        {
-            return call_reply::Result::Error(error);
+    /// Like [`Self::send_chunk`], and ends the call of a stalled client. Its outcome is then unknown.
+    pub async fn send_chunk_or_reset(&self, writer: &mut MessageWriter) -> Result<(), StreamClosed> {
+        match self.send_chunk(writer).await? {
+            SendOutcome::Sent => Ok(()),
+            SendOutcome::Stalled => Err(writer.reset_stream()),
         }
-        result
     }
 }

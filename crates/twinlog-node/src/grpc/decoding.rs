@@ -2,17 +2,12 @@
 
 use bytes::Bytes;
 use prost::Message;
-use twinlog_proto::{
-    limits::MAX_BATCH_CALLS,
-    v1::{Call, Condition, Error, Header, NewRecord, call::Request},
-};
+use twinlog_proto::{limits::MAX_BATCH_CALLS, v1::Error};
 
-use super::schema::{CALL_SCHEMA, Schema, create_decode_error, create_unknown_field_error, read_field};
+use super::schema::{HasSchema, create_decode_error, create_unknown_field_error, read_field};
 
-/// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
-const CALL_OVERHEAD_BYTES: usize = 512;
 /// The field `BatchRequest.calls`.
-const CALLS_FIELD: u32 = 1;
+pub(super) const CALLS_FIELD: u32 = 1;
 
 /// What the refusal of a `Call` needs of it.
 #[derive(Message)]
@@ -41,51 +36,30 @@ pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
     Ok(calls)
 }
 
-/// Decodes one call of a batch.
-pub(super) fn decode_call(message: Bytes) -> Result<Call, Error> {
-    decode_request(&CALL_SCHEMA, message)
-}
-
 /// Returns the ID of one call of a batch, without decoding its request.
 pub(super) fn decode_call_id(message: &[u8]) -> Result<u64, Error> {
     Ok(CallId::decode(message).map_err(create_decode_error)?.id)
 }
 
-/// Decodes a request whose type has `schema`.
-pub(super) fn decode_request<T: Message + Default>(schema: &Schema, message: Bytes) -> Result<T, Error> {
-    schema.check_message(&message)?;
+pub(super) fn decode_request<T: HasSchema>(message: Bytes) -> Result<T, Error> {
+    T::get_schema().check_message(&message)?;
     T::decode(message).map_err(create_decode_error)
-}
-
-/// Estimates the memory that a pending call occupies, given the size of its encoding.
-pub(super) fn estimate_call_bytes(request: Option<&Request>, encoded_bytes: usize) -> usize {
-    let element_bytes = match request {
-        Some(Request::Append(append)) => {
-            let header_count: usize = append.records.iter().map(|record| record.headers.len()).sum();
-            append.records.len() * size_of::<NewRecord>()
-                + header_count * size_of::<Header>()
-                + append.conditions.len() * size_of::<Condition>()
-        }
-        Some(Request::Get(get)) => get.keys.len() * size_of::<Bytes>(),
-        _ => 0,
-    };
-    CALL_OVERHEAD_BYTES + encoded_bytes + element_bytes
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
     use twinlog_proto::limits::MAX_APPEND_RECORDS;
-    use twinlog_proto::v1::{AppendRequest, BatchRequest, GetRequest};
+    use twinlog_proto::v1::{AppendRequest, BatchRequest, Call, GetRequest, Header, NewRecord, call::Request};
 
     use super::*;
 
     fn decode_batch(calls: Vec<Call>) -> Result<Vec<Call>, Error> {
-        split_batch(&BatchRequest { calls }.encode_to_vec().into())?.into_iter().map(decode_call).collect()
+        split_batch(&BatchRequest { calls }.encode_to_vec().into())?.into_iter().map(decode_request::<Call>).collect()
     }
 
     fn decode_append(append: &AppendRequest) -> Result<AppendRequest, Error> {
-        decode_request(CALL_SCHEMA.get_field_schema(3).unwrap(), append.encode_to_vec().into())
+        decode_request(append.encode_to_vec().into())
     }
 
     fn create_call(request: impl Into<Request>) -> Call {
@@ -127,7 +101,7 @@ mod tests {
         #[test]
         fn arbitrary_bytes_decode_like_the_generated_code(bytes in proptest::collection::vec(0..40u8, 0..12)) {
             let bytes = Bytes::from(bytes);
-            let actual = split_batch(&bytes).and_then(|calls| calls.into_iter().map(decode_call).collect());
+            let actual = split_batch(&bytes).and_then(|calls| calls.into_iter().map(decode_request::<Call>).collect());
             match (BatchRequest::decode(&bytes[..]), actual) {
                 (Ok(expected), Ok::<Vec<_>, _>(actual)) => prop_assert_eq!(actual, expected.calls),
                 // The generated code has dropped a field.

@@ -3,13 +3,18 @@
 //! The `Log` service does not use tonic's codec, which reserves the announced size of each message unchecked and
 //! keeps its largest buffer for the life of a stream (journal/client-limits.md).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use h2::RecvStream;
 use http::HeaderMap;
-use http_body_util::BodyExt;
 use prost::Message;
-use tonic::{Status, body::Body, metadata::MetadataValue};
+use tonic::{Status, metadata::MetadataValue};
 use twinlog_proto::{
     limits::{MAX_CALL_TIMEOUT_MS, MAX_MESSAGE_BYTES},
     v1::{Error, ErrorCode},
@@ -18,7 +23,7 @@ use twinlog_proto::{
 use crate::budget::{Budget, Charge};
 
 /// A compression flag and a big-endian length.
-const PREFIX_BYTES: usize = 5;
+pub(super) const PREFIX_BYTES: usize = 5;
 /// The memory of a queued message apart from its bytes. It bounds the number of empty messages.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// How often a reader checks whether its budget has room again.
@@ -26,22 +31,74 @@ const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
 /// The shard expires calls every 50 ms.
 const DEADLINE_MARGIN_MS: u64 = 70;
+/// The time in which a client must send the request of a unary call or a subscription.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
 
-/// Splits a request body into messages.
-pub(super) struct MessageReader {
-    body: Body,
+/// The chunks of an HTTP/2 body.
+pub(super) trait ChunkSource {
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>>;
+}
+
+impl ChunkSource for RecvStream {
+    /// Also reopens the sender's window.
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        let chunk = ready!(self.poll_data(context));
+        let release_chunk = |chunk: Bytes| self.flow_control().release_capacity(chunk.len()).map(|()| chunk);
+        Poll::Ready(chunk.map(|chunk| chunk.and_then(release_chunk)))
+    }
+}
+
+/// Splits a body into messages.
+pub(super) struct MessageReader<B = RecvStream> {
+    body: B,
     unread_bytes: Bytes,
     budget: Arc<Budget>,
 }
 
 impl MessageReader {
-    pub fn new(body: Body, budget: Arc<Budget>) -> Self {
+    /// Returns the status that follows the last message of a response.
+    pub async fn read_status(&mut self) -> Option<Status> {
+        Status::from_header_map(&self.body.trailers().await.ok()??)
+    }
+}
+
+impl<B: ChunkSource> MessageReader<B> {
+    pub fn new(body: B, budget: Arc<Budget>) -> Self {
         Self { body, unread_bytes: Bytes::new(), budget }
     }
 
-    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no room for the message,
-    /// this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
+    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
+    /// the message, this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
     pub async fn read_message(&mut self) -> Result<Option<(Bytes, Charge)>, Error> {
+        let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
+        let charge = loop {
+            match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
+                Ok(charge) => break charge,
+                Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
+            }
+        };
+        self.read_bytes(message_bytes).await.map(|message| Some((message, charge)))
+    }
+
+    /// Returns the request of a unary call or a subscription. Refuses it if the budget has no capacity, because HTTP/2
+    /// would keep the received part of each waiting request.
+    pub async fn read_only_message(&mut self) -> Result<Bytes, Error> {
+        let read_message = async {
+            let message_bytes = self.read_prefix().await?;
+            let message_bytes =
+                message_bytes.ok_or_else(|| Error::invalid_argument("the call has no request message"))?;
+            let is_received = self.unread_bytes.len() >= message_bytes;
+            let _charge = (!is_received).then(|| self.budget.try_charge(message_bytes)).transpose()?;
+            self.read_bytes(message_bytes).await
+        };
+        tokio::time::timeout(REQUEST_TIMEOUT, read_message).await.unwrap_or_else(|_| {
+            let message = format!("the request was incomplete after {REQUEST_TIMEOUT:?}");
+            Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+        })
+    }
+
+    /// Returns the size of the next message, or `None` at the end of the body.
+    async fn read_prefix(&mut self) -> Result<Option<usize>, Error> {
         if !self.fill_buffer().await? {
             return Ok(None);
         }
@@ -54,13 +111,7 @@ impl MessageReader {
             let message = format!("the message has {message_bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}");
             return Err(Error::invalid_argument(message));
         }
-        let charge = loop {
-            match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
-                Ok(charge) => break charge,
-                Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
-            }
-        };
-        self.read_bytes(message_bytes).await.map(|message| Some((message, charge)))
+        Ok(Some(message_bytes))
     }
 
     async fn read_bytes(&mut self, byte_count: usize) -> Result<Bytes, Error> {
@@ -81,9 +132,8 @@ impl MessageReader {
     /// Waits until `unread_bytes` is not empty. Returns false at the end of the body.
     async fn fill_buffer(&mut self) -> Result<bool, Error> {
         while self.unread_bytes.is_empty() {
-            let Some(frame) = self.body.frame().await else { return Ok(false) };
-            let frame = frame.map_err(|status| Error::not_applied(ErrorCode::Unavailable, status.message()))?;
-            self.unread_bytes = frame.into_data().unwrap_or_default();
+            let Some(chunk) = poll_fn(|context| self.body.poll_chunk(context)).await else { return Ok(false) };
+            self.unread_bytes = chunk.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error.to_string()))?;
         }
         Ok(true)
     }
@@ -102,12 +152,17 @@ impl AsRef<[u8]> for ChargedBuffer {
 
 /// Encodes `message` with its prefix. The bytes count toward `budget` until they are written to the socket.
 pub(super) fn encode_message(message: &impl Message, budget: &Arc<Budget>) -> Bytes {
-    let message_bytes = message.encoded_len();
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + message_bytes);
-    bytes.put_u8(0);
-    bytes.put_u32(message_bytes as u32);
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + message.encoded_len());
+    bytes.resize(PREFIX_BYTES, 0);
     message.encode_raw(&mut bytes);
+    write_prefix(&mut bytes);
     charge_bytes(bytes, budget)
+}
+
+/// Fills in the prefix of `bytes`, which hold [`PREFIX_BYTES`] zeros and then a message.
+pub(super) fn write_prefix(bytes: &mut [u8]) {
+    let message_bytes = (bytes.len() - PREFIX_BYTES) as u32;
+    bytes[1..PREFIX_BYTES].copy_from_slice(&message_bytes.to_be_bytes());
 }
 
 /// Returns `bytes`, which count toward `budget` until they are dropped.
@@ -148,18 +203,18 @@ pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use std::convert::Infallible;
-
     use http::HeaderValue;
-    use http_body::Frame;
-    use http_body_util::StreamBody;
 
     use super::*;
 
-    fn create_reader(chunks: &[&'static [u8]], budget_bytes: usize) -> MessageReader {
-        let frames = chunks.iter().map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from_static(chunk))));
-        let body = Body::new(StreamBody::new(futures::stream::iter(frames.collect::<Vec<_>>())));
-        MessageReader::new(body, Budget::new("test", budget_bytes, None))
+    impl ChunkSource for std::slice::Iter<'_, &'static [u8]> {
+        fn poll_chunk(&mut self, _context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
+            Poll::Ready(self.next().map(|chunk| Ok(Bytes::from_static(chunk))))
+        }
+    }
+
+    fn create_reader(chunks: &[&'static [u8]], budget_bytes: usize) -> MessageReader<impl ChunkSource> {
+        MessageReader::new(chunks.iter(), Budget::new("test", budget_bytes, None))
     }
 
     #[tokio::test]

@@ -1,160 +1,122 @@
 //! The `Log` service.
 
 use std::{
-    convert::Infallible,
+    future::poll_fn,
     sync::Arc,
-    task::{Context, Poll},
-    time::{Duration, Instant},
+    task::{Context, Waker},
+    time::Instant,
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
-use http::{Request, Response};
+use h2::{RecvStream, server::SendResponse};
+use http::Request;
 use prost::Message;
-use tokio::{sync::mpsc, time::timeout};
-use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::{Status, body::Body, codegen::Service, server::NamedService};
-use twinlog_net::ConnectionInfo;
-use twinlog_proto::{
-    limits::MAX_CALL_TIMEOUT_MS,
-    v1::{self as api, Call, Error, ErrorCode, call, call_reply, log_server},
-};
+use tonic::Status;
+use twinlog_proto::v1::{self as api, Call, Error, ErrorCode, call, call_reply};
 
 use super::{
     Caller,
-    batch::BatchSession,
-    decoding::{decode_request, estimate_call_bytes},
+    batch::serve_batch,
+    call::{execute_call, finish_call, submit_call},
+    caller::ClientConnection,
+    decoding::decode_request,
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
     origin::Origin,
-    response::{create_streaming_response, create_unary_response},
-    schema::{CALL_SCHEMA, GET_METADATA_SCHEMA, SUBSCRIBE_SCHEMA},
-    subscription::create_subscription,
+    schema::HasSchema,
+    subscription::serve_subscription,
+    writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{
-    budget::Priority,
-    context::NodeContext,
-    forwarding::{copy_for_forwarding, is_forwardable},
-};
+use crate::{budget::Priority, metrics::CallKind};
 
-/// The time in which a client must send the request of a unary call or a subscription.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
+pub(super) const LOG_PATH_PREFIX: &str = "/twinlog.v1.Log/";
 
-/// Serves `twinlog.v1.Log`.
-#[derive(Clone)]
-pub(crate) struct LogService {
-    pub context: Arc<NodeContext>,
+/// One gRPC call.
+pub(super) struct CallStream {
+    pub caller: Caller,
+    pub reader: MessageReader,
+    pub response: SendResponse<Bytes>,
 }
 
-impl NamedService for LogService {
-    const NAME: &'static str = log_server::SERVICE_NAME;
-}
-
-impl Service<Request<Body>> for LogService {
-    type Response = Response<Body>;
-    type Error = Infallible;
-    type Future = BoxFuture<'static, Result<Response<Body>, Infallible>>;
-
-    fn poll_ready(&mut self, _context: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: Request<Body>) -> Self::Future {
-        self.clone().handle_request(request).map(|result| Ok(result.unwrap_or_else(Status::into_http))).boxed()
-    }
-}
-
-impl LogService {
-    async fn handle_request(self, request: Request<Body>) -> Result<Response<Body>, Status> {
-        let (mut head, body) = request.into_parts();
-        let connection = head.extensions.remove::<ConnectionInfo>();
-        let connection = connection.ok_or_else(|| Status::unauthenticated("not applied: unknown connection"))?;
-        let mut caller = Caller::admit_stream(&self.context, connection)?;
-        check_encoding(&head.headers)?;
-        let metadata = self.context.get_metadata()?;
-        let reader = MessageReader::new(body, caller.budget.clone());
-        let timeout_ms = parse_timeout_ms(&head.headers);
-
-        let response = match head.uri.path().rsplit('/').next().unwrap_or_default() {
-            "Append" => self.serve_unary::<api::AppendRequest, api::AppendReply>(3, caller, reader, timeout_ms).await?,
-            "Get" => self.serve_unary::<api::GetRequest, api::GetReply>(4, caller, reader, timeout_ms).await?,
-            "Read" => self.serve_unary::<api::ReadRequest, api::ReadReply>(5, caller, reader, timeout_ms).await?,
-            "Scan" => self.serve_unary::<api::ScanRequest, api::ScanReply>(7, caller, reader, timeout_ms).await?,
-            "Trim" => self.serve_unary::<api::TrimRequest, api::TrimReply>(6, caller, reader, timeout_ms).await?,
-            "Subscribe" => {
-                caller.check_budget(Priority::NewSubscription, 0)?;
-                caller.admit_long_call(&self.context)?;
-                let request = decode_request(&SUBSCRIBE_SCHEMA, read_only_message(reader).await?)?;
-                create_streaming_response(create_subscription(self.context, caller.clone(), request).boxed(), caller)
-            }
-            "Batch" => {
-                caller.admit_long_call(&self.context)?;
-                caller.origin = Origin::from_request(&head.headers, caller.connection.role);
-                let (output, messages) = mpsc::unbounded_channel();
-                tokio::spawn(BatchSession::new(self.context, caller.clone(), output).run(reader));
-                create_streaming_response(UnboundedReceiverStream::new(messages).map_ok(Into::into).boxed(), caller)
-            }
-            "GetMetadata" => {
-                decode_request::<api::GetMetadataRequest>(&GET_METADATA_SCHEMA, read_only_message(reader).await?)?;
-                // A client needs the metadata in order to write.
-                caller.check_budget(Priority::Call, metadata.encoded_len())?;
-                create_unary_response(encode_message(&*metadata, &caller.budget), caller)
-            }
-            method => return Err(Status::unimplemented(format!("not applied: Log has no method {method:?}"))),
-        };
-        Ok(response)
-    }
-
-    async fn serve_unary<T, R>(
-        &self,
-        call_field: u32,
-        mut caller: Caller,
-        reader: MessageReader,
-        timeout_ms: u32,
-    ) -> Result<Response<Body>, Error>
-    where
-        T: Message + Default + Into<call::Request>,
-        R: Message + TryFrom<call_reply::Result, Error = Error>,
-    {
-        let message = read_only_message(reader).await?;
-        let encoded_bytes = message.len();
-        let request =
-            decode_request::<T>(CALL_SCHEMA.get_field_schema(call_field).expect("a request"), message)?.into();
-        if matches!(&request, call::Request::Read(read) if read.wait_ms > 0) {
-            caller.admit_long_call(&self.context)?;
-        }
-        let call = Call { id: 0, timeout_ms, request: Some(request) };
-        let reply = R::try_from(execute_call(&self.context, &caller, call, encoded_bytes).await)?;
-        Ok(create_unary_response(encode_message(&reply, &caller.budget), caller))
-    }
-}
-
-/// Admits `call`, whose encoding has `encoded_bytes`, and executes it here or at its group's leader.
-pub(super) async fn execute_call(
-    context: &NodeContext,
-    caller: &Caller,
-    mut call: Call,
-    encoded_bytes: usize,
-) -> call_reply::Result {
-    let arrival_time = Instant::now();
-    let call_bytes = estimate_call_bytes(call.request.as_ref(), encoded_bytes);
-    let kind = match caller.admit_call(context, &mut call, call_bytes) {
-        Ok(kind) => kind,
-        Err(error) => return call_reply::Result::Error(error),
+/// Refuses `request`, or starts the task that serves it.
+pub(super) fn serve_log_request(
+    connection: Arc<ClientConnection>,
+    request: Request<RecvStream>,
+    mut response: SendResponse<Bytes>,
+) {
+    let (head, body) = request.into_parts();
+    let caller = match check_encoding(&head.headers).and_then(|()| Ok(Caller::admit_stream(connection)?)) {
+        Ok(caller) => caller,
+        Err(status) => return refuse_request(&mut response, status),
     };
-    let forwardable_copy = copy_for_forwarding(&call);
-    let mut result = context.execute_locally(call, caller.budget.force_charge(call_bytes)).await;
-    if let Some(call) = forwardable_copy.filter(|_| is_forwardable(&result)) {
-        let _charge = caller.budget.force_charge(call_bytes);
-        result = context.forwarder.forward_call(call, arrival_time).await;
-    }
-    let result = caller.admit_reply(result);
-    context.metrics.record_call(kind, arrival_time.elapsed(), &result);
-    result
+    let (timeout_ms, role) = (parse_timeout_ms(&head.headers), caller.get_connection_info().role);
+    let mut stream = CallStream { reader: MessageReader::new(body, caller.get_budget().clone()), caller, response };
+    match head.uri.path().trim_start_matches(LOG_PATH_PREFIX) {
+        "Append" => drop(tokio::spawn(serve_unary::<api::AppendRequest, api::AppendReply>(stream, timeout_ms))),
+        "Get" => drop(tokio::spawn(serve_unary::<api::GetRequest, api::GetReply>(stream, timeout_ms))),
+        "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms))),
+        "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms))),
+        "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms))),
+        "Subscribe" => drop(tokio::spawn(serve_subscription(stream))),
+        "Batch" => drop(tokio::spawn(serve_batch(stream, Origin::from_request(&head.headers, role)))),
+        "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
+        method => {
+            let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));
+            refuse_request(&mut stream.response, status);
+        }
+    };
 }
 
-async fn read_only_message(mut reader: MessageReader) -> Result<Bytes, Error> {
-    let message = timeout(REQUEST_TIMEOUT, reader.read_message()).await.map_err(|_| {
-        Error::not_applied(ErrorCode::DeadlineExceeded, format!("the request was incomplete after {REQUEST_TIMEOUT:?}"))
-    })?;
-    message?.map(|(message, _charge)| message).ok_or_else(|| Error::invalid_argument("the call has no request message"))
+async fn serve_unary<T, R>(mut stream: CallStream, timeout_ms: u32) -> Result<(), StreamClosed>
+where
+    T: HasSchema + Into<call::Request>,
+    R: Message + TryFrom<call_reply::Result, Error = Error>,
+{
+    let CallStream { caller, reader, response } = &mut stream;
+    let create_cancellation_error = || Error::not_applied(ErrorCode::DeadlineExceeded, "the client cancelled the call");
+    let reply = async {
+        let request = Some(decode_request::<T>(reader.read_only_message().await?)?.into());
+        // After a pause or under overload, many calls arrive together with their cancellation.
+        if response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return Err(create_cancellation_error());
+        }
+        let (call, arrival_time) = (Call { id: 0, timeout_ms, request }, Instant::now());
+        let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, arrival_time)?;
+        let is_long_call = matches!(&call.request, call::Request::Read(read) if read.wait_ms > 0);
+        let _permit = is_long_call.then(|| caller.admit_long_call()).transpose()?;
+        let _charge = caller.get_budget().force_charge(call.memory_bytes);
+        let (kind, is_write) = (CallKind::from_request(&call.request), call.request.is_write());
+        let result = tokio::select! {
+            biased;
+            result = execute_call(caller, Origin::Client, call) => result,
+            // A write stays charged to its client for as long as a shard holds it.
+            _ = poll_fn(|context| response.poll_reset(context)), if !is_write => return Err(create_cancellation_error()),
+        };
+        let reply = R::try_from(finish_call(caller, kind, arrival_time.elapsed(), result))?;
+        Ok(encode_message(&reply, caller.get_budget()))
+    };
+    let reply = reply.await;
+    stream.send_only_reply(reply).await
+}
+
+async fn serve_metadata(mut stream: CallStream) -> Result<(), StreamClosed> {
+    let reply = stream.reader.read_only_message().await.and_then(|message| {
+        decode_request::<api::GetMetadataRequest>(message)?;
+        let metadata = stream.caller.get_context().get_metadata()?;
+        // A client needs the metadata in order to write.
+        stream.caller.check_budget(Priority::Call, metadata.encoded_len())?;
+        Ok(encode_message(&*metadata, stream.caller.get_budget()))
+    });
+    stream.send_only_reply(reply).await
+}
+
+impl CallStream {
+    async fn send_only_reply(&mut self, reply: Result<Bytes, Error>) -> Result<(), StreamClosed> {
+        let Ok(message) = reply.map_err(|error| refuse_request(&mut self.response, error)) else { return Ok(()) };
+        let mut writer = MessageWriter::start_response(&mut self.response, self.caller.get_budget().clone())?;
+        writer.queue_bytes(message);
+        while writer.has_unsent_bytes() {
+            self.caller.send_chunk_or_reset(&mut writer).await?;
+        }
+        writer.send_status(Ok(()))
+    }
 }

@@ -2,29 +2,39 @@
 
 mod admin_service;
 mod batch;
+mod call;
 mod call_batches;
 mod caller;
+mod connection;
 mod decoding;
+mod forwarding;
 mod framing;
 mod log_service;
 mod origin;
-mod response;
+mod other_services;
+mod reads;
 mod schema;
 mod subscription;
+mod writer;
 
 use std::sync::Arc;
 
-use tonic::{server::NamedService, service::interceptor::InterceptedService};
+use futures::StreamExt;
+use tokio::task::JoinSet;
+use tonic::service::{Routes, interceptor::InterceptedService};
 use tonic_health::{
     ServingStatus,
     pb::health_server::HealthServer,
     server::{HealthReporter, HealthService},
 };
-use twinlog_net::{Listener, Permission, create_grpc_server, require_permission};
-use twinlog_proto::{FILE_DESCRIPTOR_SET, v1::admin_server::AdminServer};
+use twinlog_net::{Listener, Permission, require_permission};
+use twinlog_proto::{
+    FILE_DESCRIPTOR_SET,
+    v1::{admin_server::AdminServer, log_server},
+};
 
-pub(crate) use self::origin::create_node_product;
-use self::{admin_service::AdminService, caller::Caller, log_service::LogService};
+use self::{admin_service::AdminService, caller::Caller, connection::serve_connection};
+pub(crate) use self::{forwarding::Forwarder, reads::PagePermits};
 use crate::{NodeError, context::NodeContext};
 
 /// The largest request of the health and reflection services, which no budget covers.
@@ -50,30 +60,48 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
     let admin = InterceptedService::new(admin.max_decoding_message_size(MAX_ADMIN_MESSAGE_BYTES), |request| {
         require_permission(&request, Permission::Inspect).map(|()| request)
     });
-    let server = create_grpc_server()
-        .add_service(LogService { context: context.clone() })
-        .add_service(admin)
+    let other_services = Routes::new(admin)
         .add_service(health.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
-        .serve_with_incoming_shutdown(listener, context.draining.cancelled());
-    let (result, ()) = tokio::join!(server, report_health(&health_reporter, &context));
-    result.map_err(|error| create_error(&error))
+        .prepare();
+    tokio::join!(serve_connections(&context, other_services, listener), report_health(&health_reporter, &context));
+    Ok(())
+}
+
+async fn serve_connections(context: &Arc<NodeContext>, other_services: Routes, mut listener: Listener) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(Ok(socket)) = listener.next() => {
+                connections.spawn(serve_connection(context.clone(), other_services.clone(), socket));
+            }
+            Some(_) = connections.join_next() => {}
+            () = context.draining.cancelled() => break,
+        }
+    }
+    drop(listener);
+    while connections.join_next().await.is_some() {}
 }
 
 /// Keeps the health status current until the node stops.
 async fn report_health(reporter: &HealthReporter, context: &NodeContext) {
     let mut metadata = context.metadata.subscribe();
+    let mut unready_reason = context.unready_reason.subscribe();
     while !context.stopping.is_cancelled() {
         set_health_status(reporter, context).await;
-        context.stopping.run_until_cancelled(metadata.changed()).await;
+        tokio::select! {
+            _ = metadata.changed() => {}
+            _ = unready_reason.changed() => {}
+            () = context.stopping.cancelled() => {}
+        }
     }
     set_health_status(reporter, context).await;
 }
 
 async fn set_health_status(reporter: &HealthReporter, context: &NodeContext) {
     let status = if context.check_readiness().is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
-    for service_name in ["", LogService::NAME] {
+    for service_name in ["", log_server::SERVICE_NAME] {
         reporter.set_service_status(service_name, status).await;
     }
 }

@@ -4,7 +4,7 @@
 //! forwards them without the fields that it does not know, such as an idempotency key.
 
 use http::{HeaderMap, header::USER_AGENT};
-use twinlog_net::{Role, USER_AGENT_PRODUCT};
+use twinlog_net::Role;
 use twinlog_proto::{
     format::FormatVersion,
     v1::{ClusterMetadata, Error, ErrorCode, call::Request},
@@ -25,9 +25,9 @@ pub(super) enum Origin {
     UnidentifiedNode,
 }
 
-/// Returns what a node adds to the user agent of the streams on which it forwards.
-pub(crate) fn create_node_product(node_id: u32) -> String {
-    format!("{NODE_PRODUCT_PREFIX}{node_id}.{}", FormatVersion::NEWEST)
+/// Returns the user agent of the streams on which a node forwards.
+pub(super) fn create_node_user_agent(node_id: u32) -> String {
+    format!("{} {NODE_PRODUCT_PREFIX}{node_id}.{}", twinlog_net::USER_AGENT, FormatVersion::NEWEST)
 }
 
 impl Origin {
@@ -39,7 +39,7 @@ impl Origin {
         });
         match node {
             Some(node) => node,
-            None if role == Some(Role::Node) && !user_agent.starts_with(USER_AGENT_PRODUCT) => Self::UnidentifiedNode,
+            None if role == Some(Role::Node) && !user_agent.starts_with("twinlog/") => Self::UnidentifiedNode,
             None => Self::Client,
         }
     }

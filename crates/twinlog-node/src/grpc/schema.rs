@@ -19,9 +19,24 @@ use twinlog_proto::{
 /// A request with more elements is refused undecoded. Below it, validation names the limit that is exceeded.
 const MAX_REQUEST_ELEMENTS: usize = 16_384;
 
-pub(super) static CALL_SCHEMA: LazyLock<Schema> = LazyLock::new(|| Schema::load("Call"));
-pub(super) static SUBSCRIBE_SCHEMA: LazyLock<Schema> = LazyLock::new(|| Schema::load("SubscribeRequest"));
-pub(super) static GET_METADATA_SCHEMA: LazyLock<Schema> = LazyLock::new(|| Schema::load("GetMetadataRequest"));
+/// A message that a client sends.
+pub(super) trait HasSchema: Message + Default {
+    fn get_schema() -> &'static Schema;
+}
+
+macro_rules! implement_has_schema {
+    ($($name:ident),*) => {$(
+        impl HasSchema for twinlog_proto::v1::$name {
+            fn get_schema() -> &'static Schema {
+                static SCHEMA: LazyLock<Schema> = LazyLock::new(|| Schema::load(stringify!($name)));
+                &SCHEMA
+            }
+        }
+    )*};
+}
+
+implement_has_schema!(Call, AppendRequest, GetRequest, ReadRequest, ScanRequest, TrimRequest);
+implement_has_schema!(SubscribeRequest, GetMetadataRequest);
 
 /// The fields of one message type.
 pub(super) struct Schema {
@@ -60,11 +75,6 @@ impl Schema {
             });
         }
         Some(Self { name: name.into(), fields })
-    }
-
-    /// Returns the schema of the field `number`, if that is a message.
-    pub fn get_field_schema(&self, number: u32) -> Option<&Self> {
-        self.fields.get(number as usize)?.as_ref()?.message.as_ref()
     }
 
     /// Fails if `message` is malformed, has an unknown field at any depth, or has too many elements.

@@ -1,138 +1,177 @@
 //! `Subscribe`, as a loop of waiting reads.
 //!
-//! The next read starts only when HTTP/2 flow control asks for the next message, so a slow subscriber holds one reply.
-//! One that stops reading gives that up when memory is short, and the reply is read again when it continues.
+//! The next read starts only when the subscriber's HTTP/2 window is open, so a slow subscriber holds one reply. One
+//! that stops reading gives that up when memory is short, and the reply is read again when it continues.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream};
 use prost::Message;
 use twinlog_proto::{
-    limits::{MAX_MESSAGE_BYTES, MAX_READ_RECORDS},
+    limits::{MAX_APPEND_RECORDS, MAX_MESSAGE_BYTES},
     v1::{Call, Error, ErrorCode, ReadReply, ReadRequest, SubscribeRequest},
 };
 
-use super::{Caller, framing::encode_message, log_service::execute_call, response::OutgoingMessage};
-use crate::{
-    budget::Priority,
-    context::{NodeContext, create_stopping_error},
+use super::{
+    Caller,
+    call::{execute_call, finish_call, submit_call},
+    caller::SendOutcome,
+    decoding::decode_request,
+    framing::encode_message,
+    log_service::CallStream,
+    origin::Origin,
+    writer::{MessageWriter, StreamClosed, refuse_request},
 };
+use crate::{budget::Priority, context::create_stopping_error, metrics::CallKind};
 
-/// How long one read waits for a record. It bounds the time that a subscription stays with a deposed leader.
+/// How long one read waits for a record, and so the interval between the replies of an idle subscription.
 const READ_WAIT_MS: u32 = 1000;
-const READ_TIMEOUT_MS: u32 = 3000;
+const READ_TIMEOUT_MS: u32 = 5000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Reads for one subscriber, through outages and within its budget.
-struct Reader {
-    context: Arc<NodeContext>,
-    caller: Caller,
+struct Subscription<'a> {
+    caller: &'a Caller,
+    writer: MessageWriter,
 }
 
-/// What is needed to encode a reply again, byte for byte.
-struct SentReply {
-    /// The read that returns its records.
-    read: ReadRequest,
-    /// The reply without its records.
-    other_fields: ReadReply,
-    encoded_bytes: usize,
+/// Why a subscription ends.
+enum End {
+    Closed,
+    Failed(Error),
 }
 
-/// Returns the encoded replies of a subscription. The first is sent at once, even if it has no records.
-pub(super) fn create_subscription(
-    context: Arc<NodeContext>,
-    caller: Caller,
-    request: SubscribeRequest,
-) -> impl Stream<Item = Result<OutgoingMessage, Error>> {
-    let SubscribeRequest { group, from_offset, generation, no_forward } = request;
-    let max_records = MAX_READ_RECORDS as u32;
-    let first_read = ReadRequest { group, from_offset, max_records, max_bytes: 0, generation, wait_ms: 0, no_forward };
-    futures::stream::try_unfold((Arc::new(Reader { context, caller }), first_read), |(reader, read)| async move {
-        let reply = reader.read_reply(read).await?;
-        let read = ReadRequest { generation: reply.header.map_or(0, |header| header.generation), ..read };
-        let from_offset = read.from_offset + reply.records.len() as u64;
-        let message = reader.create_message(read, reply);
-        Ok(Some((message, (reader, ReadRequest { from_offset, wait_ms: READ_WAIT_MS, ..read }))))
-    })
+impl From<StreamClosed> for End {
+    fn from(StreamClosed: StreamClosed) -> Self {
+        Self::Closed
+    }
 }
 
-impl Reader {
-    fn create_message(self: &Arc<Self>, read: ReadRequest, reply: ReadReply) -> OutgoingMessage {
-        let bytes = encode_message(&reply, &self.caller.budget);
-        let sent = Arc::new(SentReply {
-            read: ReadRequest { max_records: reply.records.len() as u32, ..read },
-            other_fields: ReadReply { records: Vec::new(), ..reply },
-            encoded_bytes: bytes.len(),
-        });
-        let reader = self.clone();
-        let reload = move || {
-            let (reader, sent) = (reader.clone(), sent.clone());
-            async move { reader.reload_reply(&sent).await }.boxed()
-        };
-        OutgoingMessage { bytes, reload: Some(Arc::new(reload)) }
+pub(super) async fn serve_subscription(stream: CallStream) -> Result<(), StreamClosed> {
+    let CallStream { caller, mut reader, mut response } = stream;
+    let admission = async {
+        caller.get_context().get_metadata()?;
+        caller.check_budget(Priority::NewSubscription, 0)?;
+        let permit = caller.admit_long_call()?;
+        Ok::<_, Error>((permit, decode_request(reader.read_only_message().await?)?))
+    };
+    let admission = admission.await.map_err(|error| refuse_request(&mut response, error));
+    let Ok((_permit, request)) = admission else { return Ok(()) };
+    let writer = MessageWriter::start_response(&mut response, caller.get_budget().clone())?;
+    let mut subscription = Subscription { caller: &caller, writer };
+    match subscription.send_replies(request).await {
+        Err(End::Closed) => Err(StreamClosed),
+        Err(End::Failed(error)) => subscription.writer.send_status(Err(error)),
+    }
+}
+
+impl Subscription<'_> {
+    /// The first reply is sent at once, even if it has no records.
+    async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, End> {
+        let SubscribeRequest { group, from_offset, generation, no_forward } = request;
+        let max_records = MAX_APPEND_RECORDS as u32;
+        let mut read = ReadRequest { group, from_offset, max_records, generation, no_forward, ..Default::default() };
+        loop {
+            let reply = self.read_reply(read).await?;
+            read.generation = reply.header.map_or(0, |header| header.generation);
+            let next_read = ReadRequest {
+                from_offset: read.from_offset + reply.records.len() as u64,
+                wait_ms: READ_WAIT_MS,
+                known_two_copy_offset: Some(reply.two_copy_offset),
+                ..read
+            };
+            self.send_reply(read, reply).await?;
+            read = next_read;
+        }
     }
 
-    /// Encodes a reply again. Its records are committed, so within their generation they cannot have changed.
-    async fn reload_reply(&self, sent: &SentReply) -> Result<Bytes, Error> {
-        let (mut reply, mut read) = (sent.other_fields.clone(), sent.read);
+    async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), End> {
+        let bytes = encode_message(&reply, self.caller.get_budget());
+        let encoded_bytes = bytes.len();
+        let read = ReadRequest { max_records: std::mem::take(&mut reply.records).len() as u32, ..read };
+        self.writer.queue_bytes(bytes);
+        while self.writer.has_unsent_bytes() {
+            if self.caller.send_chunk(&mut self.writer).await? == SendOutcome::Stalled {
+                let unsent_bytes = self.writer.discard_unsent_bytes();
+                let bytes = self.reload_reply(read, reply.clone(), encoded_bytes).await?;
+                self.writer.queue_bytes(bytes.slice(encoded_bytes - unsent_bytes..));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the records of `read` to `reply`, and encodes it again. They are committed, so within their generation
+    /// they cannot have changed.
+    async fn reload_reply(
+        &mut self,
+        mut read: ReadRequest,
+        mut reply: ReadReply,
+        encoded_bytes: usize,
+    ) -> Result<Bytes, End> {
+        let from_offset = read.from_offset;
         while read.max_records > 0 {
             let records = self.read_reply(read).await?.records;
             read.from_offset += records.len() as u64;
             read.max_records -= records.len() as u32;
             reply.records.extend(records);
         }
-        let bytes = encode_message(&reply, &self.caller.budget);
-        if bytes.len() != sent.encoded_bytes {
+        let bytes = encode_message(&reply, self.caller.get_budget());
+        if bytes.len() != encoded_bytes {
             // A leader of another release fills other fields of a record.
-            let message =
-                format!("the records from offset {} changed their encoding; subscribe again", sent.read.from_offset);
-            return Err(Error::not_applied(ErrorCode::Unavailable, message));
+            let message = format!("the records from offset {from_offset} changed their encoding; subscribe again");
+            return Err(End::Failed(Error::not_applied(ErrorCode::Unavailable, message)));
         }
         Ok(bytes)
     }
 
-    /// Returns the reply to `read`. If it waits for records, the reply has some.
-    async fn read_reply(&self, read: ReadRequest) -> Result<ReadReply, Error> {
-        let reply = self.context.draining.run_until_cancelled(self.repeat_read(read)).await;
-        reply.unwrap_or_else(|| Err(create_stopping_error()))
+    /// Returns the reply to `read`, which starts once the subscriber can receive some of it.
+    async fn read_reply(&mut self, read: ReadRequest) -> Result<ReadReply, End> {
+        self.writer.wait_for_window(1).await?;
+        let reply = self.caller.get_context().draining.run_until_cancelled(Box::pin(repeat_read(self.caller, read)));
+        let reply = self.writer.run_until_closed(reply).await?;
+        reply.unwrap_or_else(|| Err(create_stopping_error())).map_err(End::Failed)
     }
+}
 
-    async fn repeat_read(&self, read: ReadRequest) -> Result<ReadReply, Error> {
-        loop {
-            self.wait_for_budget().await?;
-            let call = Call { id: 0, timeout_ms: READ_TIMEOUT_MS, request: Some(read.into()) };
-            match ReadReply::try_from(execute_call(&self.context, &self.caller, call, 0).await) {
-                Ok(reply) if reply.records.is_empty() && read.wait_ms > 0 => {}
-                // Other subscriptions have taken the capacity during the read.
-                Ok(reply) if self.caller.check_budget(Priority::SubscriptionReply, reply.encoded_len()).is_err() => {}
-                Err(error) if is_transient(&error, read) => tokio::time::sleep(RETRY_DELAY).await,
-                result => return result,
-            }
-        }
-    }
-
-    /// Waits until the budget admits the largest reply. A stalled reader frees its replies within two of its timeouts,
-    /// and those that waited behind it can stall next, so only a far longer shortage ends the subscription.
-    async fn wait_for_budget(&self) -> Result<(), Error> {
-        let deadline = Instant::now() + self.caller.stalled_reader_timeout * 30;
-        loop {
-            let result = self.caller.check_budget(Priority::SubscriptionReply, MAX_MESSAGE_BYTES);
-            if result.is_ok() || Instant::now() >= deadline {
-                return result;
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+/// Executes `read` through outages, and within the budget of `caller`.
+async fn repeat_read(caller: &Caller, read: ReadRequest) -> Result<ReadReply, Error> {
+    loop {
+        wait_for_budget(caller).await?;
+        let (call, now) = (Call { id: 0, timeout_ms: READ_TIMEOUT_MS, request: Some(read.into()) }, Instant::now());
+        let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, now)?;
+        let result = execute_call(caller, Origin::Client, call).await;
+        match ReadReply::try_from(finish_call(caller, CallKind::Read, now.elapsed(), result)) {
+            // Other subscriptions have taken the capacity during the read.
+            Ok(reply) if caller.check_budget(Priority::SubscriptionReply, reply.encoded_len()).is_err() => {}
+            Err(error) if is_transient(&error, read) => sleep_before_retry().await,
+            result => return result,
         }
     }
 }
 
+/// Waits until the budget admits the largest reply. A stalled reader frees its replies within two of its timeouts,
+/// and those that waited behind it can stall next, so only a far longer shortage ends the subscription.
+async fn wait_for_budget(caller: &Caller) -> Result<(), Error> {
+    let deadline = Instant::now() + caller.get_context().budgets.get_stalled_reader_timeout() * 30;
+    loop {
+        let result = caller.check_budget(Priority::SubscriptionReply, MAX_MESSAGE_BYTES);
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
+        }
+        sleep_before_retry().await;
+    }
+}
+
+async fn sleep_before_retry() {
+    tokio::time::sleep(RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
+}
+
+/// A node that cannot reach the leader ends the subscription, so that the subscriber continues at another one.
 fn is_transient(error: &Error, read: ReadRequest) -> bool {
     match error.code() {
         ErrorCode::Overloaded => true,
-        ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::DeadlineExceeded => !read.no_forward,
+        ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::DeadlineExceeded => {
+            !read.no_forward && !error.leader_unreachable
+        }
         _ => false,
     }
 }

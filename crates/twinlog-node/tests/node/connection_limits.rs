@@ -181,3 +181,21 @@ async fn compressed_request_is_unimplemented_and_names_the_accepted_encoding() {
     assert_eq!(status.code(), Code::Unimplemented, "{status}");
     assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
 }
+
+#[tokio::test]
+async fn silent_connections_are_closed_and_free_the_limit_of_their_address() {
+    const CONNECTION_LIMIT: usize = 32;
+    let limits = ClientLimits { max_connections_per_address: CONNECTION_LIMIT, ..Default::default() };
+    let cluster = TestCluster::start_with_limits(limits).await;
+    let mut sockets = Vec::new();
+    for index in 0..CONNECTION_LIMIT {
+        sockets.push(TcpStream::connect(&cluster.nodes[0].info.client_address).await.unwrap());
+        // Every other one sends the first byte of the HTTP/2 preface.
+        sockets[index].write_all(&b"P"[..index % 2]).await.unwrap();
+    }
+    cluster.nodes[0].create_client().append(create_append("v")).await.unwrap_err();
+    for mut socket in sockets {
+        let _reset = timeout(CALL_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.expect("the node closes it");
+    }
+    cluster.nodes[0].create_client().append(create_append("v")).await.unwrap();
+}

@@ -7,30 +7,6 @@ use super::{Call, Caller};
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{ClientId, Shard};
 
-/// The memory of a waiting call, apart from its keys and values.
-const CALL_OVERHEAD_BYTES: usize = 512;
-
-/// Returns the memory that `request` holds while it waits.
-fn estimate_call_bytes(request: &Request) -> usize {
-    CALL_OVERHEAD_BYTES
-        + match request {
-            Request::Append(append) => {
-                let record_bytes = append.records.iter().map(|record| {
-                    let header_bytes = size_of_val(&record.headers[..]) + record.get_header_bytes();
-                    size_of_val(record) + record.key.len() + record.value.len() + header_bytes
-                });
-                let condition_bytes = append
-                    .conditions
-                    .iter()
-                    .map(|condition| size_of_val(condition) + condition.get_key().map_or(0, |key| key.len()));
-                record_bytes.chain(condition_bytes).sum()
-            }
-            Request::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
-            Request::Scan(scan) => scan.prefix.len(),
-            Request::Read(_) | Request::Trim(_) => 0,
-        }
-}
-
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
         self.context.counters.calls += calls.len() as u64;
@@ -57,7 +33,8 @@ impl Shard {
             let message = format!("the unanswered calls of the node have reached the limit of {limit} bytes");
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
-        caller.charged_bytes = estimate_call_bytes(&request);
+        caller.charged_bytes = request.estimate_memory_bytes();
+        caller.is_redirectable = !request.get_no_forward();
         context.calls.pending_bytes += caller.charged_bytes;
         group.accept_call(context, Call { caller, request });
         Ok(())

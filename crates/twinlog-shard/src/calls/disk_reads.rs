@@ -32,18 +32,36 @@ impl DiskRead {
 }
 
 impl Shard {
+    /// Refuses the calls whose read has not started within half of their timeout, and those that have expired. So an
+    /// overloaded disk works only for calls that can still succeed.
+    pub(super) fn expire_disk_reads(&mut self) {
+        let now = self.context.now.monotonic;
+        let is_late = |caller: Caller| now.duration_since(caller.arrived_at) >= caller.deadline.duration_since(now);
+        let reads = &self.context.calls.disk_reads;
+        let is_cancelled = |read_id| reads.get(&read_id).is_some_and(|(_, read)| is_late(read.get_caller()));
+        for read_id in self.context.storage.cancel_waiting_reads(is_cancelled) {
+            self.refuse_disk_read(read_id, ErrorCode::Overloaded);
+        }
+        self.refuse_disk_reads(|_, deadline| deadline <= now);
+    }
+
     /// Refuses the calls that wait for a disk read and meet `is_selected`. The late results are ignored.
     pub(crate) fn refuse_disk_reads(&mut self, is_selected: impl Fn(GroupId, MonotonicTime) -> bool) {
-        let reads = &mut self.context.calls.disk_reads;
-        let selected = reads.extract_if(.., |_, (group_id, read)| is_selected(*group_id, read.get_caller().deadline));
-        for (_, (group_id, read)) in selected.collect::<Vec<_>>() {
-            let message =
-                format!("node {} could not read group {group_id} from its disk in time", self.context.get_node_id());
-            let error = api::Error::not_applied(ErrorCode::Unavailable, message);
-            match read {
-                DiskRead::Append(append) => self.resume_append(group_id, append, Err(error)),
-                read => self.context.refuse_call(read.get_caller(), error),
-            }
+        let reads = self.context.calls.disk_reads.iter();
+        let selected = reads.filter(|(_, (group_id, read))| is_selected(*group_id, read.get_caller().deadline));
+        for read_id in selected.map(|(read_id, _)| *read_id).collect::<Vec<_>>() {
+            self.refuse_disk_read(read_id, ErrorCode::Unavailable);
+        }
+    }
+
+    fn refuse_disk_read(&mut self, read_id: ReadId, code: ErrorCode) {
+        let Some((group_id, read)) = self.context.calls.disk_reads.remove(&read_id) else { return };
+        let message =
+            format!("node {} could not read group {group_id} from its disk in time", self.context.get_node_id());
+        let error = api::Error::not_applied(code, message);
+        match read {
+            DiskRead::Append(append) => self.resume_append(group_id, append, Err(error)),
+            read => self.context.refuse_call(read.get_caller(), error),
         }
     }
 

@@ -5,15 +5,16 @@ use std::mem;
 use twinlog_consensus::{BlockedReason, CommitMode};
 use twinlog_proto::v1::{ErrorCode, call::Request};
 
-use super::Call;
+use super::{Call, Expiry};
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::peers::Suspicion;
 
 impl Shard {
-    /// Answers the calls whose deadline has passed.
+    /// Answers the calls whose deadline has passed, and those that a replica that is cut off must not hold.
     pub(crate) fn expire_calls(&mut self) {
+        self.update_unready_reason();
         let mut group_ids = mem::take(&mut self.context.calls.waiting_groups);
         group_ids.retain(|&group_id| {
             self.groups.get_mut(group_id).is_some_and(|group| {
@@ -24,8 +25,7 @@ impl Shard {
         });
         self.context.calls.waiting_groups = group_ids;
         // This resumes the successors of an append, so it follows the removal of those that have expired.
-        let now = self.context.now.monotonic;
-        self.refuse_disk_reads(|_, deadline| deadline <= now);
+        self.expire_disk_reads();
         self.cancel_unneeded_probes();
     }
 }
@@ -76,6 +76,9 @@ impl Group {
         if !self.calls.parked.is_empty() && !self.is_leadership_undecided(context) {
             self.refuse_parked_calls(context);
         }
+        if self.calls.parked.back().is_some_and(|call| call.caller.is_redirectable) && self.is_cut_off(context) {
+            self.expire_calls(context);
+        }
         self.serve_confirmed_reads(context);
         if self.calls.has_new_proof {
             self.release_proven_replies(context);
@@ -117,19 +120,24 @@ impl Group {
 
     fn expire_calls(&mut self, context: &mut ShardContext) {
         let now = context.now.monotonic;
-        let mut callers = self.take_expired_reads(context);
+        let expiry = Expiry { now, is_cut_off: self.is_cut_off(context) };
+        let mut callers = self.take_expired_reads(context, expiry);
         for queue in [&mut self.calls.parked, &mut self.calls.awaiting_predecessor] {
-            callers.extend(queue.iter().map(|call| call.caller).filter(|caller| caller.deadline <= now));
-            queue.retain(|call| call.caller.deadline > now);
+            callers.extend(queue.iter().map(|call| call.caller).filter(|caller| expiry.ends_call(caller)));
+            queue.retain(|call| !expiry.ends_call(&call.caller));
         }
         if !callers.is_empty() {
-            let error =
-                self.create_leader_error(context, ErrorCode::Unavailable, "could not serve the call in time for");
+            let cause = if expiry.is_cut_off {
+                "reaches neither its peer nor the witness store for"
+            } else {
+                "could not serve the call in time for"
+            };
+            let error = self.create_leader_error(context, ErrorCode::Unavailable, cause);
             for caller in callers {
                 context.refuse_call(caller, error.clone());
             }
         }
-        self.expire_pending_replies(context);
+        self.expire_pending_replies(context, expiry);
         // A frame without the acknowledgement may have ended the wait that the last request started.
         if (!self.calls.awaiting_commit.is_empty() || !self.calls.unconfirmed_reads.is_empty())
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)

@@ -6,6 +6,7 @@ use twinlog_storage::StorageError;
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::peers::Suspicion;
 
 impl ShardContext {
     /// Returns the refusal of a call for a group of which this node has no replica.
@@ -34,7 +35,10 @@ impl Group {
         let other_replica = status.leader.filter(|_| !self.replica.is_leader()).or(self.replica.get_peer());
         let hint =
             other_replica.map(|replica| replica.node_id.0).or(context.create_no_replica_error(self.id).leader_node_id);
-        api::Error::not_applied(code, message).with_header(self.create_header(context)).with_leader_hint(hint)
+        let leader_unreachable =
+            other_replica.is_some_and(|other| context.peers.get_suspicion(other) != Suspicion::None);
+        let error = api::Error { leader_unreachable, ..api::Error::not_applied(code, message) };
+        error.with_header(self.create_header(context)).with_leader_hint(hint)
     }
 
     /// Returns an error unless the group is in `expected_generation`.
@@ -56,7 +60,9 @@ pub(super) fn convert_storage_error(error: StorageError) -> api::Error {
     let code = match error {
         StorageError::OffsetOutOfRange { .. } | StorageError::ScanTrimmed { .. } => ErrorCode::OffsetOutOfRange,
         StorageError::ValuesTooLarge { .. } => ErrorCode::InvalidArgument,
-        StorageError::TooManyReads(_) | StorageError::TooManyScans(_) => ErrorCode::Overloaded,
+        StorageError::TooManyReads(_) | StorageError::SlowLookups(_) | StorageError::TooManyScans(_) => {
+            ErrorCode::Overloaded
+        }
         StorageError::Damaged { .. } | StorageError::Lost { .. } => ErrorCode::DataDamaged,
         _ => ErrorCode::Unavailable,
     };

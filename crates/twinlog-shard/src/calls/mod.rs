@@ -14,6 +14,7 @@ mod errors;
 mod log_tail;
 mod producer_memory;
 mod read;
+mod readiness;
 mod release;
 mod scan;
 
@@ -29,6 +30,7 @@ use twinlog_witness::ProbeSequence;
 
 use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};
+pub use self::readiness::UnreadyReason;
 use self::release::PendingReply;
 use crate::context::ShardContext;
 use crate::{AdminReply, ClientId, Output};
@@ -47,6 +49,22 @@ pub(crate) struct Caller {
     probe_sequence: ProbeSequence,
     /// True once the keys of an append that waits for its predecessor have been requested from the disk.
     has_prefetched_keys: bool,
+    /// True unless the request has `no_forward`. Such a caller does not watch the other replica, so a replica that is
+    /// cut off must not hold its call.
+    is_redirectable: bool,
+}
+
+/// Selects the calls that have waited long enough.
+#[derive(Clone, Copy)]
+struct Expiry {
+    now: MonotonicTime,
+    is_cut_off: bool,
+}
+
+impl Expiry {
+    fn ends_call(self, caller: &Caller) -> bool {
+        caller.deadline <= self.now || (self.is_cut_off && caller.is_redirectable)
+    }
 }
 
 /// A validated call that has not been answered or logged.
@@ -68,6 +86,8 @@ pub(crate) struct NodeCalls {
     /// The groups in which a write waits for a probe (R9).
     probe_groups: BTreeSet<GroupId>,
     proven_sequence: Option<ProbeSequence>,
+    /// As of the last tick.
+    unready_reason: Option<UnreadyReason>,
 }
 
 impl NodeCalls {
@@ -136,6 +156,7 @@ impl ShardContext {
             charged_bytes: 0,
             probe_sequence: self.probes.take_sequence(),
             has_prefetched_keys: false,
+            is_redirectable: false,
         }
     }
 

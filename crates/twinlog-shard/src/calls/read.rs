@@ -7,11 +7,11 @@ use twinlog_consensus::{GroupId, MonotonicTime, ReadRound, ReadStatus};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
 use twinlog_state_machine::ReplySize;
-use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, StorageError};
+use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, RecordLimits, StorageError};
 
 use super::disk_reads::KeyLookupResult;
 use super::errors::convert_storage_error;
-use super::{Call, Caller, DiskRead};
+use super::{Call, Caller, DiskRead, Expiry};
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -117,7 +117,11 @@ impl Group {
         }
         if !self.calls.long_polls.is_empty() {
             let next_offset = context.get_log(self.id).get_state().get_next_offset();
-            self.serve_long_polls(context, |poll| poll.call.request.from_offset != next_offset);
+            let two_copy_offset = self.get_two_copy_offset(context);
+            self.serve_long_polls(context, |LongPoll { call: Call { request, .. }, .. }| {
+                request.from_offset != next_offset
+                    || request.known_two_copy_offset.is_some_and(|known_offset| known_offset < two_copy_offset)
+            });
         }
     }
 
@@ -130,12 +134,12 @@ impl Group {
     }
 
     /// Ends the long polls whose time is over, and removes the reads that have reached their deadline unconfirmed.
-    pub(super) fn take_expired_reads(&mut self, context: &mut ShardContext) -> Vec<Caller> {
+    pub(super) fn take_expired_reads(&mut self, context: &mut ShardContext, expiry: Expiry) -> Vec<Caller> {
         let (now, is_serving) = (context.now.monotonic, context.lifecycle.is_serving());
         self.serve_long_polls(context, |poll| poll.end_time <= now || !is_serving);
         let reads = &mut self.calls.unconfirmed_reads;
-        let callers = reads.iter().map(|read| read.call.caller).filter(|caller| caller.deadline <= now).collect();
-        reads.retain(|read| read.call.caller.deadline > now);
+        let callers = reads.iter().map(|read| read.call.caller).filter(|caller| expiry.ends_call(caller)).collect();
+        reads.retain(|read| !expiry.ends_call(&read.call.caller));
         callers
     }
 
@@ -178,6 +182,8 @@ impl Group {
         let reply =
             api::ReadReply { header: Some(header), end_offset, two_copy_offset, start_offset, ..Default::default() };
         let limits = create_read_limits(request.max_records, request.max_bytes);
+        // A reply is cut at the request's own limit, so storage need not build the rest of a large append.
+        let limits = RecordLimits { limits, may_cut_append: request.max_records != 0 };
         match context.storage.read_records(self.id, request.from_offset, limits) {
             Ok(Lookup::Pending(read_id)) => {
                 context

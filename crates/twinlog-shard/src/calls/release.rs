@@ -6,7 +6,7 @@ use std::mem;
 use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 
-use super::Caller;
+use super::{Caller, Expiry};
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -191,9 +191,8 @@ impl Group {
         self.fail_replies(context, abandoned, ErrorCode::Unavailable, "lost the leadership before it could answer for");
     }
 
-    pub(super) fn expire_pending_replies(&mut self, context: &mut ShardContext) {
-        let now = context.now.monotonic;
-        let is_expired = |pending: &PendingReply| pending.caller.deadline <= now;
+    pub(super) fn expire_pending_replies(&mut self, context: &mut ShardContext, expiry: Expiry) {
+        let is_expired = |pending: &PendingReply| expiry.ends_call(&pending.caller);
         let mut expired: Vec<_> = self.calls.awaiting_proof.extract_if(.., |pending| is_expired(pending)).collect();
         if self.calls.awaiting_commit.iter().any(is_expired) {
             let mut awaiting_commit = Vec::from(mem::take(&mut self.calls.awaiting_commit));
@@ -201,7 +200,8 @@ impl Group {
             self.calls.awaiting_commit = awaiting_commit.into();
         }
         let cause = "got no confirmation from the peer or the witness in time for";
-        self.fail_replies(context, expired, ErrorCode::DeadlineExceeded, cause);
+        let code = if expiry.is_cut_off { ErrorCode::Unavailable } else { ErrorCode::DeadlineExceeded };
+        self.fail_replies(context, expired, code, cause);
     }
 
     fn fail_replies(&self, context: &mut ShardContext, replies: Vec<PendingReply>, code: ErrorCode, cause: &str) {

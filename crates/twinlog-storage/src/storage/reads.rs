@@ -5,17 +5,19 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use twinlog_consensus::{Entry, GroupId, LogIndex};
+use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
 
 use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
 use crate::{
-    Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, ReadLimits, Record, StorageError, WriteSequence,
+    Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, Record, RecordLimits, StorageError, WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
+/// New lookups are refused while one has waited this long, so latency is normal soon after an overload.
+const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the memory of results that wait for the shard.
 const MAX_RUNNING_READ_COUNT: usize = 32;
 /// Leaves read threads to the reads of records and entries, and bounds the memory of scans.
@@ -27,7 +29,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) enum Request {
     Keys(KeyRead),
     Scan(ScanRead),
-    Records { from_offset: u64, limits: ReadLimits, result: Option<RecordCollector> },
+    Records { from_offset: u64, limits: RecordLimits, result: Option<RecordCollector> },
     Entries { first_index: LogIndex, max_bytes: usize, result: Option<Vec<Entry>> },
 }
 
@@ -35,6 +37,7 @@ struct PendingRead {
     read_id: ReadId,
     group_id: GroupId,
     request: Request,
+    created_at: MonotonicTime,
     /// The replica that the latest job read.
     incarnation: WriteSequence,
     is_repeated: bool,
@@ -110,18 +113,36 @@ impl Storage {
         self.defer_read(group_id, Request::Entries { first_index, max_bytes, result: None })
     }
 
-    /// Returns applied records from `from_offset`, which must be between the start offset and the next offset. They end
-    /// at the end of an append, and those of the first append are returned even if they exceed `limits`.
+    /// Returns applied records from `from_offset`, which must be between the start offset and the next offset.
     pub fn read_records(
         &mut self,
         group_id: GroupId,
         from_offset: u64,
-        limits: ReadLimits,
+        limits: impl Into<RecordLimits>,
     ) -> Result<Lookup<Vec<Record>>, StorageError> {
+        let limits = limits.into();
         match self.read_memory_records(group_id, from_offset, limits)? {
             Some(records) => Ok(Lookup::Ready(records)),
             None => self.defer_read(group_id, Request::Records { from_offset, limits, result: None }),
         }
+    }
+
+    /// Drops the reads that wait for a thread and meet `is_cancelled`, and returns their IDs. They get no event.
+    pub fn cancel_waiting_reads(&mut self, is_cancelled: impl Fn(ReadId) -> bool) -> Vec<ReadId> {
+        let mut read_ids = Vec::new();
+        let mut keep_read = |read: &PendingRead| {
+            let is_kept = !is_cancelled(read.read_id);
+            read_ids.extend((!is_kept).then_some(read.read_id));
+            is_kept
+        };
+        let reads = &mut self.reads;
+        reads.waiting_scans.retain(&mut keep_read);
+        for queue in [&mut reads.lookups, &mut reads.other_reads] {
+            // A scan in this queue is active, and runs to the end of its page.
+            queue.waiting.retain(|(read, _)| matches!(read.request, Request::Scan(_)) || keep_read(read));
+        }
+        reads.pending_count -= read_ids.len();
+        read_ids
     }
 
     fn read_memory_entries(
@@ -148,7 +169,7 @@ impl Storage {
         &self,
         group_id: GroupId,
         offset: u64,
-        limits: ReadLimits,
+        limits: RecordLimits,
     ) -> Result<Option<Vec<Record>>, StorageError> {
         let log = self.replicas.get_log(group_id)?;
         let (start_offset, end_offset) = (log.get_readable_offset(offset), log.get_state().get_next_offset());
@@ -181,12 +202,17 @@ impl Storage {
         if self.reads.pending_count >= MAX_PENDING_READ_COUNT {
             return Err(StorageError::TooManyReads(MAX_PENDING_READ_COUNT));
         }
+        let oldest_lookup = self.reads.lookups.waiting.front().filter(|_| matches!(request, Request::Keys(_)));
+        if oldest_lookup.is_some_and(|(read, _)| self.now.duration_since(read.created_at) > MAX_LOOKUP_DELAY) {
+            return Err(StorageError::SlowLookups(MAX_LOOKUP_DELAY));
+        }
         self.reads.pending_count += 1;
         self.reads.last_read_id += 1;
         Ok(PendingRead {
             read_id: ReadId(self.reads.last_read_id),
             group_id,
             request,
+            created_at: self.now,
             incarnation: WriteSequence(0),
             is_repeated: false,
             retry_count: 0,

@@ -72,7 +72,7 @@ async fn subscriber_never_sees_a_record_that_does_not_commit() {
     let cluster = TestCluster::start(2, 2).await;
     let client = cluster.connect_client().await;
     let leader_node_id = find_leader(&client).await;
-    let mut replies = subscribe_on_node(&cluster, leader_node_id).await;
+    let mut replies = subscribe_on_node(&cluster, leader_node_id).await.boxed();
     client.append(create_put("key", "first")).await.unwrap();
     cluster.inject(&format!("cut --from node:{leader_node_id} --to witness")).await;
     cluster.inject("cut --from rack-a --to rack-b").await;
@@ -80,7 +80,17 @@ async fn subscriber_never_sees_a_record_that_does_not_commit() {
     client.append(create_put("key", "second")).await.unwrap();
     cluster.heal_faults().await.unwrap();
     let mut records = Vec::new();
-    receive_records(&mut replies, &mut records, 2).await;
+    while records.len() < 2 {
+        match replies.next().await.unwrap() {
+            // The node ends the subscription if the cut lasts for longer than one of its reads.
+            Err(error) if error.leader_unreachable => {
+                let request = SubscribeRequest { from_offset: records.len() as u64, ..Default::default() };
+                let response = connect_stub(&cluster, leader_node_id).subscribe(request).await.unwrap();
+                replies = response.into_inner().map_err(Error::from).boxed();
+            }
+            reply => records.extend(reply.unwrap().records),
+        }
+    }
     assert_eq!(list_values(&records), ["first", "second"]);
 }
 

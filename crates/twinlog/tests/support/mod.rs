@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use twinlog_client::{Client, ClientConfig};
 use twinlog_cluster::ClusterStatus;
@@ -113,6 +115,16 @@ impl TestCluster {
         });
         result.await.unwrap_or_else(|error| panic!("{error}: {last_status:?}"));
         last_status.unwrap()
+    }
+
+    /// Returns whether `/readyz` of a node succeeds.
+    pub async fn is_node_ready(&self, node_id: usize) -> bool {
+        let address = self.get_layout().processes[node_id].metrics_address.clone().unwrap();
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(b"GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").await.unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        response.starts_with("HTTP/1.1 200")
     }
 
     /// Runs the binary with `arguments` and this cluster's `--dir`.

@@ -25,6 +25,7 @@ impl Load {
                 _ => hints.end_offset.saturating_sub(rng.random_range(0..5)),
             };
             ReadRequest {
+                known_two_copy_offset: None,
                 group: group.id,
                 from_offset,
                 max_records: rng.random_range(1..8),

@@ -1,0 +1,156 @@
+//! The path of one call through the node, whichever method has carried it.
+//!
+//! [`submit_call`] admits it and selects its route, [`execute_call`] takes it to the leader, and [`finish_call`] admits
+//! and records its result.
+
+use std::time::{Duration, Instant};
+
+use twinlog_net::{Permission, Role};
+use twinlog_proto::{
+    limits::MAX_WRITER_BYTES,
+    v1::{Call, ClusterMetadata, Error, ErrorCode, call::Request, call_reply::Result as CallResult},
+};
+
+use super::{Caller, forwarding::route_call, origin::Origin, reads::execute_read};
+use crate::{budget::Priority, context::NodeContext, metrics::CallKind, shard_queue::estimate_work_units};
+
+/// An admitted call.
+pub(super) struct ClientCall {
+    pub request: Request,
+    pub times: CallTimes,
+    pub route: Route,
+    /// The memory that the call occupies until it has its result. Its stream charges this.
+    pub memory_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct CallTimes {
+    pub arrival_time: Instant,
+    pub deadline: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Route {
+    /// The request has `no_forward`, so this node's shard answers.
+    OwnShard,
+    /// The leader of `group` answers, which is probably `node_id`.
+    Leader { group: u32, node_id: u32 },
+}
+
+impl CallTimes {
+    /// Returns the `timeout_ms` that is left at `now`, or the refusal of a call that has expired in a queue.
+    pub fn get_remaining_ms(self, now: Instant) -> Result<u32, Error> {
+        match self.deadline.saturating_duration_since(now).as_micros().div_ceil(1000) {
+            0 => {
+                let message = format!("the timeout of {:?} ended in a queue", self.deadline - self.arrival_time);
+                Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+            }
+            remaining_ms => Ok(remaining_ms as u32),
+        }
+    }
+}
+
+/// Checks that `caller` may make `call`, and routes it by `metadata` before any shard sees it.
+pub(super) fn submit_call(
+    caller: &Caller,
+    origin: Origin,
+    metadata: &ClusterMetadata,
+    call: Call,
+    arrival_time: Instant,
+) -> Result<ClientCall, Error> {
+    let deadline = arrival_time + Duration::from_millis(call.get_effective_timeout_ms().into());
+    let mut request = call.request.ok_or_else(|| Error::invalid_argument("the call has no request"))?;
+    let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
+    let permission = match kind {
+        CallKind::Append => Permission::Append,
+        CallKind::Get | CallKind::Read | CallKind::Scan => Permission::Read,
+        CallKind::Trim => Permission::Trim,
+    };
+    let mut admit_request = || {
+        caller.check_permission(permission)?;
+        caller.check_budget(Priority::Call, memory_bytes)?;
+        origin.check_request(&request, metadata)?;
+        set_writer(caller, &mut request);
+        select_route(caller.get_context(), origin, metadata, &mut request)
+    };
+    let route = admit_request().inspect_err(|error| caller.get_context().metrics.record_error(kind, error))?;
+    Ok(ClientCall { request, times: CallTimes { arrival_time, deadline }, route, memory_bytes })
+}
+
+/// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
+fn set_writer(caller: &Caller, request: &mut Request) {
+    let connection = caller.get_connection_info();
+    if let Request::Append(append) = request
+        && connection.role != Some(Role::Node)
+    {
+        let name = connection.certificate_name.as_deref().unwrap_or_default();
+        name[..name.floor_char_boundary(MAX_WRITER_BYTES)].clone_into(&mut append.writer);
+    }
+}
+
+fn select_route(
+    context: &NodeContext,
+    origin: Origin,
+    metadata: &ClusterMetadata,
+    request: &mut Request,
+) -> Result<Route, Error> {
+    if request.get_no_forward() {
+        // The shard holds a call with `no_forward` even while it is cut off, since such a caller watches the other
+        // replica. A forwarding node may be cut off from that one as well.
+        request.set_no_forward(!matches!(origin, Origin::Node { .. }));
+        return Ok(Route::OwnShard);
+    }
+    let group = request.validate_and_resolve_group(metadata)?;
+    // This spares the shard the hashing of the keys.
+    match request {
+        Request::Append(append) => append.group = Some(group),
+        Request::Get(get) => get.group = Some(group),
+        Request::Read(_) | Request::Scan(_) | Request::Trim(_) => {}
+    }
+    Ok(Route::Leader { group, node_id: context.forwarder.get_leader(metadata, group) })
+}
+
+/// Executes `call` here or at its group's leader.
+pub(super) async fn execute_call(caller: &Caller, origin: Origin, call: ClientCall) -> CallResult {
+    match call.route {
+        Route::OwnShard => execute_locally(caller, call.request, call.times).await,
+        Route::Leader { group, node_id } => route_call(caller, origin, call.request, call.times, group, node_id).await,
+    }
+}
+
+/// Executes `request` on this node.
+pub(super) async fn execute_locally(caller: &Caller, request: Request, times: CallTimes) -> CallResult {
+    match request {
+        Request::Read(read) => {
+            Box::pin(execute_read(caller, read, times)).await.map_or_else(CallResult::Error, CallResult::Read)
+        }
+        request => execute_on_shard(caller.get_context(), request, times).await,
+    }
+}
+
+pub(super) async fn execute_on_shard(context: &NodeContext, request: Request, times: CallTimes) -> CallResult {
+    let queue = &context.shard_queue;
+    let permit = queue.acquire_single_permit(estimate_work_units(request.estimate_memory_bytes())).await;
+    let submission = permit.and_then(|permit| {
+        let timeout_ms = times.get_remaining_ms(Instant::now())?;
+        Ok(queue.submit_call(Call { id: 0, timeout_ms, request: Some(request) }, permit))
+    });
+    let mut result = match submission {
+        Ok(result) => result.await,
+        Err(error) => return CallResult::Error(error),
+    };
+    context.complete_result(&mut result, times.arrival_time.elapsed());
+    result
+}
+
+/// Records a call that took `duration`. Replaces the result of a read by a refusal if the budget has no capacity for
+/// it. The result of a write is never replaced: it is smaller than the charge of its call.
+pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, mut result: CallResult) -> CallResult {
+    if let CallResult::Get(_) | CallResult::Read(_) | CallResult::Scan(_) = result
+        && let Err(error) = caller.check_budget(Priority::ReadReply, result.encoded_len())
+    {
+        result = CallResult::Error(error);
+    }
+    caller.get_context().metrics.record_call(kind, duration, &result);
+    result
+}

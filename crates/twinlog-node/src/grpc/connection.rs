@@ -1,0 +1,57 @@
+//! One HTTP/2 connection of a client.
+//!
+//! The node drives `h2` itself. That spares each call the layers of a general server, and shows each response the
+//! window of its client (journal/front-end.md).
+
+use std::{pin::pin, sync::Arc};
+
+use h2::{Ping, PingPong};
+use tokio::time::{sleep, timeout};
+use tonic::service::Routes;
+use twinlog_net::{Connection, HANDSHAKE_TIMEOUT, SERVER_KEEPALIVE_INTERVAL, create_http2_server};
+
+use super::{
+    caller::ClientConnection,
+    log_service::{LOG_PATH_PREFIX, serve_log_request},
+    other_services::serve_other_request,
+};
+use crate::context::NodeContext;
+
+/// Serves `socket` until its client closes it or is silent, or until the node drains and the calls are complete.
+pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: Routes, socket: Connection) {
+    let client = Arc::new(ClientConnection::new(context.clone(), socket.get_info().clone()));
+    let handshake = timeout(HANDSHAKE_TIMEOUT, create_http2_server().handshake(socket));
+    let Some(Ok(Ok(mut connection))) = Box::pin(context.draining.run_until_cancelled(handshake)).await else { return };
+    let mut silence = pin!(wait_for_silence(connection.ping_pong().expect("nothing else sends pings")));
+    let mut draining = pin!(context.draining.child_token().cancelled_owned());
+    let mut is_draining = false;
+    loop {
+        tokio::select! {
+            biased;
+            stream = connection.accept() => {
+                let Some(Ok((mut request, response))) = stream else { return };
+                if request.uri().path().starts_with(LOG_PATH_PREFIX) {
+                    serve_log_request(client.clone(), request, response);
+                } else {
+                    request.extensions_mut().insert(client.get_info().clone());
+                    tokio::spawn(serve_other_request(other_services.clone(), request, response));
+                }
+            }
+            () = &mut draining, if !is_draining => {
+                is_draining = true;
+                connection.graceful_shutdown();
+            }
+            () = &mut silence => return,
+        }
+    }
+}
+
+/// Returns once the client has left a ping unanswered.
+async fn wait_for_silence(mut pings: PingPong) {
+    loop {
+        sleep(SERVER_KEEPALIVE_INTERVAL).await;
+        if !matches!(timeout(SERVER_KEEPALIVE_INTERVAL, pings.ping(Ping::opaque())).await, Ok(Ok(_))) {
+            return;
+        }
+    }
+}

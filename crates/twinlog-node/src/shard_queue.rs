@@ -1,0 +1,172 @@
+//! Carries calls to the event loop, and its replies back.
+//!
+//! The waiting calls are limited, and thereby the work of one loop iteration. Short iterations keep heartbeats and
+//! acknowledgements flowing under overload, and keep a call's data in the CPU's cache. Streams wait in FIFO order, so
+//! each gets an equal share (journal/node-speed.md). All replies return through one channel, so an iteration wakes the
+//! clients' thread once.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use slab::Slab;
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::timeout_at,
+};
+use twinlog_proto::v1::{Call, CallReply, Error, ErrorCode, call_reply};
+use twinlog_shard::ClientId;
+
+use crate::{
+    context::create_stopped_error,
+    event::{Event, EventSender},
+};
+
+/// The work that may wait. A call counts 1, and 1 more for each [`BYTES_PER_UNIT`] of its encoding.
+const CAPACITY_UNITS: usize = 256;
+const BYTES_PER_UNIT: usize = 2048;
+/// A stream submits about this much work before the next stream does.
+pub(crate) const CALL_BATCH_UNITS: usize = 64;
+/// Far above the time that a burst waits, and below the delay after which a client asks the other replica.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// The receiver of the replies to all calls outside streams. The ID of a stream is its index in `Receivers::streams`.
+const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(u64::MAX);
+
+/// Held by calls until the event loop takes them.
+pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
+
+#[derive(Default)]
+struct Receivers {
+    streams: Slab<mpsc::UnboundedSender<Vec<CallReply>>>,
+    /// By call ID.
+    single_calls: Slab<oneshot::Sender<call_reply::Result>>,
+}
+
+pub(crate) struct ShardQueue {
+    events: EventSender,
+    capacity: Arc<Semaphore>,
+    receivers: Arc<Mutex<Receivers>>,
+    replies: mpsc::UnboundedSender<(ClientId, Vec<CallReply>)>,
+}
+
+/// Returns the work of a call whose encoding has `encoded_bytes`.
+pub(crate) fn estimate_work_units(encoded_bytes: usize) -> usize {
+    1 + encoded_bytes / BYTES_PER_UNIT
+}
+
+impl ShardQueue {
+    /// Starts a task on `client_runtime` that delivers replies until the event loop ends.
+    pub fn start(events: EventSender, client_runtime: &Handle) -> Self {
+        let (replies, reply_receiver) = mpsc::unbounded_channel();
+        let receivers = Arc::<Mutex<Receivers>>::default();
+        client_runtime.spawn(deliver_replies(reply_receiver, receivers.clone(), events.clone()));
+        Self { events, capacity: Arc::new(Semaphore::new(CAPACITY_UNITS)), receivers, replies }
+    }
+
+    /// Waits until the event loop's queue has capacity for `unit_count`, or is empty. Refuses calls that have waited
+    /// too long since `queue_time`, which keeps the latency of the others low and makes their clients slow down.
+    pub async fn acquire_permit(&self, unit_count: usize, queue_time: Instant) -> Result<AdmissionPermit, Error> {
+        if queue_time.elapsed() > MAX_QUEUE_DELAY {
+            // Refusals need no permit, so this is what lets other tasks run between them.
+            tokio::task::coop::consume_budget().await;
+            return Err(create_overload_error());
+        }
+        let permit = self.capacity.clone().acquire_many_owned(unit_count.min(CAPACITY_UNITS) as u32).await;
+        Ok(permit.expect("the semaphore is never closed"))
+    }
+
+    /// Like [`Self::acquire_permit`], for a call that waits by itself and not behind the others of a stream.
+    pub async fn acquire_single_permit(&self, unit_count: usize) -> Result<AdmissionPermit, Error> {
+        let now = Instant::now();
+        let permit = timeout_at((now + MAX_QUEUE_DELAY).into(), self.acquire_permit(unit_count, now)).await;
+        permit.unwrap_or_else(|_| Err(create_overload_error()))
+    }
+
+    /// Submits one call at once, and returns its future result.
+    pub fn submit_call(&self, mut call: Call, _permit: AdmissionPermit) -> impl Future<Output = call_reply::Result> {
+        let (sender, result) = oneshot::channel();
+        call.id = lock_receivers(&self.receivers).single_calls.insert(sender) as u64;
+        self.events.send_event(Event::Calls { client_id: SINGLE_CALL_CLIENT_ID, calls: vec![call], _permit });
+        async { result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error())) }
+    }
+
+    /// Opens a stream for batches of calls. Drop it only after every call has its reply, because its ID is reused.
+    pub fn open_stream(&self) -> ShardStream<'_> {
+        let (sender, replies) = mpsc::unbounded_channel();
+        ShardStream { queue: self, index: lock_receivers(&self.receivers).streams.insert(sender), replies }
+    }
+
+    /// Passes the replies of the shard to their callers.
+    pub fn send_replies(&self, client_id: ClientId, replies: Vec<CallReply>) {
+        let _stopped = self.replies.send((client_id, replies));
+    }
+}
+
+/// The calls and replies of one `Batch` stream.
+pub(crate) struct ShardStream<'a> {
+    queue: &'a ShardQueue,
+    index: usize,
+    replies: mpsc::UnboundedReceiver<Vec<CallReply>>,
+}
+
+impl ShardStream<'_> {
+    pub fn submit_calls(&self, calls: Vec<Call>, _permit: AdmissionPermit) {
+        if !calls.is_empty() {
+            self.queue.events.send_event(Event::Calls { client_id: ClientId(self.index as u64), calls, _permit });
+        }
+    }
+
+    /// Fails if the event loop has ended.
+    pub async fn receive_replies(&mut self) -> Result<Vec<CallReply>, Error> {
+        self.replies.recv().await.ok_or_else(create_stopped_error)
+    }
+}
+
+impl Drop for ShardStream<'_> {
+    fn drop(&mut self) {
+        lock_receivers(&self.queue.receivers).streams.try_remove(self.index);
+    }
+}
+
+async fn deliver_replies(
+    mut batches: mpsc::UnboundedReceiver<(ClientId, Vec<CallReply>)>,
+    receivers: Arc<Mutex<Receivers>>,
+    events: EventSender,
+) {
+    let deliver_batches = async {
+        while let Some((client_id, replies)) = batches.recv().await {
+            lock_receivers(&receivers).deliver_batch(client_id, replies);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = deliver_batches => {}
+        () = events.wait_until_closed() => {}
+    }
+    *lock_receivers(&receivers) = Receivers::default();
+}
+
+impl Receivers {
+    fn deliver_batch(&mut self, client_id: ClientId, replies: Vec<CallReply>) {
+        if client_id == SINGLE_CALL_CLIENT_ID {
+            for CallReply { id, result } in replies {
+                if let (Some(sender), Some(result)) = (self.single_calls.try_remove(id as usize), result) {
+                    let _cancelled = sender.send(result);
+                }
+            }
+        } else if let Some(sender) = self.streams.get(client_id.0 as usize) {
+            let _ended = sender.send(replies);
+        }
+    }
+}
+
+fn lock_receivers(receivers: &Mutex<Receivers>) -> MutexGuard<'_, Receivers> {
+    receivers.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn create_overload_error() -> Error {
+    let message = format!("the call waited for more than {MAX_QUEUE_DELAY:?} for the node's CPU");
+    Error::not_applied(ErrorCode::Overloaded, message)
+}
