@@ -5,7 +5,9 @@ the client keeps no state: it repeats the request until it has that result.
 """
 
 import argparse
+import itertools
 import os
+import random
 import sys
 import time
 import uuid
@@ -17,11 +19,13 @@ import grpc
 
 from twinlog.v1 import log_pb2, log_pb2_grpc
 
-ATTEMPT_TIMEOUT_S = 2.0
-RETRY_INTERVAL_S = 0.1
+# The timeouts of successive attempts. The first is short, because a node without power sends no error.
+ATTEMPT_TIMEOUTS_S = (0.25, 0.5, 1.0, 2.0)
+MAX_BACKOFF_S = 0.5
 MAX_AMOUNT = 2**63 - 1
 TRANSIENT_CODES = {
     log_pb2.ERROR_CODE_UNAVAILABLE,
+    log_pb2.ERROR_CODE_FORWARDING_REFUSED,
     log_pb2.ERROR_CODE_OVERLOADED,
     log_pb2.ERROR_CODE_DEADLINE_EXCEEDED,
     log_pb2.ERROR_CODE_INSUFFICIENT_COPIES,
@@ -64,22 +68,34 @@ class GroupClient:
     def __init__(self, endpoints: list[str], group: int, timeout_s: float) -> None:
         self.group = group
         self.timeout_s = timeout_s
-        self.stubs = [log_pb2_grpc.LogStub(grpc.insecure_channel(address)) for address in endpoints]
-        self.stub_index = 0
+        self.endpoints = endpoints
+        # Selects the node for first attempts. A random start spreads the processes over the nodes.
+        self.endpoint_index = random.randrange(len(endpoints))
+        self.stubs: dict[str, log_pb2_grpc.LogStub] = {}
 
-    def call_with_retries(self, send_attempt: Callable[[log_pb2_grpc.LogStub], Reply]) -> Reply:
-        """Repeats `send_attempt` on the next node after each transient error, for `timeout_s`."""
+    def get_stub(self, address: str) -> log_pb2_grpc.LogStub:
+        if address not in self.stubs:
+            self.stubs[address] = log_pb2_grpc.LogStub(grpc.insecure_channel(address))
+        return self.stubs[address]
+
+    def call_with_retries(self, send_attempt: Callable[[log_pb2_grpc.LogStub, float], Reply]) -> Reply:
+        """Repeats `send_attempt(stub, timeout_s)` after each transient error, at the hinted node or the next one."""
         deadline = time.monotonic() + self.timeout_s
-        while True:
-            stub_index = self.stub_index
+        error = log_pb2.Error()
+        for attempt_index in itertools.count():
+            endpoint_index = self.endpoint_index
+            address = error.leader_address or self.endpoints[endpoint_index]
+            timeout_s = ATTEMPT_TIMEOUTS_S[min(attempt_index, len(ATTEMPT_TIMEOUTS_S) - 1)]
             try:
-                return send_attempt(self.stubs[stub_index])
+                return send_attempt(self.get_stub(address), timeout_s)
             except grpc.RpcError as failure:
                 error = decode_error(failure)
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
-                raise CallError(error)
-            self.stub_index = (stub_index + 1) % len(self.stubs)
-            time.sleep(RETRY_INTERVAL_S)
+                break
+            if not error.leader_address and address == self.endpoints[endpoint_index]:
+                self.endpoint_index = (endpoint_index + 1) % len(self.endpoints)
+            time.sleep(random.uniform(0, min(0.01 * attempt_index**2, MAX_BACKOFF_S)))
+        raise CallError(error)
 
 
 def append_payment(client: GroupClient, payment_id: bytes, *records: log_pb2.NewRecord) -> Applied | Declined:
@@ -89,7 +105,7 @@ def append_payment(client: GroupClient, payment_id: bytes, *records: log_pb2.New
         raise ValueError("payment_id is empty")
     request = log_pb2.AppendRequest(group=client.group, idempotency_key=payment_id, records=records)
     try:
-        reply = client.call_with_retries(lambda stub: stub.Append(request, timeout=ATTEMPT_TIMEOUT_S))
+        reply = client.call_with_retries(lambda stub, timeout_s: stub.Append(request, timeout=timeout_s))
     except CallError as failure:
         if failure.error.code == log_pb2.ERROR_CODE_IDEMPOTENCY_MISMATCH:
             raise ValueError(f"payment_id {payment_id!r} was used for another payment") from failure
@@ -122,7 +138,7 @@ def transfer_money(
 def get_balances(client: GroupClient, *accounts: bytes) -> list[int]:
     """Returns the balances at one point in time. An account that was never used has 0."""
     request = log_pb2.GetRequest(group=client.group, keys=accounts)
-    reply = client.call_with_retries(lambda stub: stub.Get(request, timeout=ATTEMPT_TIMEOUT_S))
+    reply = client.call_with_retries(lambda stub, timeout_s: stub.Get(request, timeout=timeout_s))
     return [int(result.record.value) if result.HasField("record") else 0 for result in reply.results]
 
 
@@ -131,7 +147,7 @@ def receive_records(client: GroupClient, from_offset: int, record_count: int) ->
     records: list[log_pb2.Record] = []
     request = log_pb2.SubscribeRequest(group=client.group, from_offset=from_offset)
 
-    def subscribe(stub: log_pb2_grpc.LogStub) -> None:
+    def subscribe(stub: log_pb2_grpc.LogStub, _attempt_timeout_s: float) -> None:
         replies = stub.Subscribe(request, timeout=client.timeout_s)
         for reply in replies:
             records.extend(reply.records)

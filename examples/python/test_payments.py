@@ -1,10 +1,16 @@
-"""Tests payments.py on the cluster at TWINLOG_ENDPOINTS, which needs a short shard.producer_idle_timeout."""
+"""Tests payments.py on the cluster at TWINLOG_ENDPOINTS, which needs a short shard.producer_idle_timeout.
 
+It must be a local cluster of four nodes in TWINLOG_LOCAL_DIRECTORY, in which the binary TWINLOG injects faults.
+"""
+
+import json
 import os
+import subprocess
 import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import cast
 from unittest import mock
 
@@ -18,6 +24,7 @@ from payments import (
     GroupClient,
     deposit_money,
     get_balances,
+    receive_records,
     transfer_money,
 )
 from twinlog.v1 import log_pb2
@@ -31,6 +38,11 @@ def create_client(timeout_s: float = CONDITION_TIMEOUT_S) -> GroupClient:
 
 def create_unique_name() -> bytes:
     return str(uuid.uuid4()).encode()
+
+
+def run_twinlog(*arguments: str) -> None:
+    command = [os.environ["TWINLOG"], *arguments, "--dir", os.environ["TWINLOG_LOCAL_DIRECTORY"]]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
 class ConnectionReset(grpc.RpcError):
@@ -99,11 +111,11 @@ class PaymentTest(unittest.TestCase):
 
     def test_payment_whose_replies_are_lost_applies_once(self) -> None:
         def lose_reply(request: log_pb2.AppendRequest, timeout: float) -> None:
-            self.client.call_with_retries(lambda stub: stub.Append(request, timeout=timeout))
+            self.client.call_with_retries(lambda stub, _: stub.Append(request))
             raise ConnectionReset
 
         failing_client = create_client(timeout_s=0.3)
-        failing_client.stubs = [mock.Mock(Append=lose_reply)]
+        failing_client.stubs = dict.fromkeys(failing_client.endpoints, mock.Mock(Append=lose_reply))
         deposit_id = create_unique_name()
         with self.assertRaises(CallError):
             self.pay_bob(30, failing_client)
@@ -113,6 +125,20 @@ class PaymentTest(unittest.TestCase):
         self.assertIsInstance(self.pay_bob(30), Applied)
         deposit_money(self.client, deposit_id, self.carol, 5)
         self.assert_balances(70, 30, 5)
+
+    def test_client_of_any_one_node_pays_and_subscribes_in_a_rack_cut(self) -> None:
+        endpoints = json.loads(Path(os.environ["TWINLOG_LOCAL_DIRECTORY"], "cluster.json").read_text())["endpoints"]
+        clients = [GroupClient([address], self.client.group, CONDITION_TIMEOUT_S) for address in endpoints]
+        run_twinlog("local", "fault", "cut", "--from", "rack-a", "--to", "rack-b")
+        self.addCleanup(run_twinlog, "cluster", "status", "--wait-paired", "2m")
+        self.addCleanup(run_twinlog, "local", "heal")
+        for client in clients:
+            result = transfer_money(client, create_unique_name(), self.alice, self.bob, 10)
+            assert isinstance(result, Applied)
+            self.assertEqual([record.delta for record in receive_records(client, result.first_offset, 2)], [-10, 10])
+        self.assert_balances(60, 40, 0)
+        # The two clients on the wrong side have learned the leader's address from an error.
+        self.assertGreaterEqual(sum(len(client.stubs) > 1 for client in clients), 2)
 
     def test_client_works_after_the_idle_time_that_expires_producers(self) -> None:
         first_result = self.pay_bob(30)
@@ -128,7 +154,7 @@ class PaymentTest(unittest.TestCase):
         deadline = time.monotonic() + CONDITION_TIMEOUT_S
         with self.assertRaises(CallError) as context:
             while time.monotonic() < deadline:
-                self.client.call_with_retries(lambda stub: stub.Append(request))
+                self.client.call_with_retries(lambda stub, _: stub.Append(request))
                 time.sleep(0.1)
         self.assertEqual(context.exception.error.code, log_pb2.ERROR_CODE_PRODUCER_EXPIRED)
 
