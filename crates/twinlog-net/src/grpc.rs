@@ -37,28 +37,12 @@ impl Network {
     /// Returns a channel to `address` (`HOST:PORT`) that connects at its first call, and again after an error.
     /// It sends no keepalive, so replace a channel whose calls time out. Needs a Tokio runtime.
     pub fn create_channel(&self, address: &str, identity: ServerIdentity) -> Result<Channel, NetError> {
-        Ok(self.connect_lazily(create_endpoint(address)?, address, identity))
-    }
-
-    /// Like [`Self::create_channel`]. While a call is open, a connection that is silent for `interval` sends a
-    /// ping, and fails its calls if no answer arrives within `timeout`.
-    pub fn create_channel_with_keepalive(
-        &self,
-        address: &str,
-        identity: ServerIdentity,
-        interval: Duration,
-        timeout: Duration,
-    ) -> Result<Channel, NetError> {
-        let endpoint = create_endpoint(address)?.http2_keep_alive_interval(interval).keep_alive_timeout(timeout);
-        Ok(self.connect_lazily(endpoint, address, identity))
-    }
-
-    fn connect_lazily(&self, endpoint: Endpoint, address: &str, identity: ServerIdentity) -> Channel {
+        let endpoint = create_endpoint(address)?;
         let (network, address) = (self.clone(), address.to_owned());
-        endpoint.connect_with_connector_lazy(tower::service_fn(move |_uri| {
+        Ok(endpoint.connect_with_connector_lazy(tower::service_fn(move |_uri| {
             let (network, address) = (network.clone(), address.clone());
             async move { network.connect(&address, identity).await.map(TokioIo::new) }
-        }))
+        })))
     }
 }
 

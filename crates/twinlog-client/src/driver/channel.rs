@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use h2::client::{Builder, Connection, SendRequest};
+use h2::client::{Connection, SendRequest};
 use h2::{RecvStream, SendStream};
 use http::HeaderMap;
 use prost::Message;
 use tonic::{Code, Status};
-use twinlog_net::{Network, ServerIdentity, parse_address};
+use twinlog_net::{Network, ServerIdentity, create_http2_client, parse_address};
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
 use crate::{Error, ErrorCode};
@@ -20,8 +20,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Allows for the metadata of a large cluster.
 const MAX_RECEIVED_MESSAGE_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
-const WINDOW_BYTES: u32 = 4 << 20;
-const MAX_FRAME_BYTES: u32 = 256 << 10;
 /// The compression flag and the length of a gRPC message.
 const PREFIX_BYTES: usize = 5;
 
@@ -71,10 +69,7 @@ impl Channel {
         let handshake = async {
             let stream =
                 network.start_tls(socket, address, ServerIdentity::Node).await.map_err(create_transport_error)?;
-            let mut builder = Builder::new();
-            builder.initial_window_size(WINDOW_BYTES).max_frame_size(MAX_FRAME_BYTES).enable_push(false);
-            builder.initial_connection_window_size(i32::MAX as u32);
-            builder.handshake(stream).await.map_err(create_transport_error)
+            create_http2_client().handshake(stream).await.map_err(create_transport_error)
         };
         let (sender, connection) = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
         Ok((Self { sender, address: address.to_owned() }, connection))

@@ -50,7 +50,7 @@ pub(super) fn serve_log_request(
     };
     let (timeout_ms, role) = (parse_timeout_ms(&head.headers), caller.get_connection_info().role);
     let mut stream = CallStream { reader: MessageReader::new(body, caller.get_budget().clone()), caller, response };
-    match head.uri.path().trim_start_matches(LOG_PATH_PREFIX) {
+    match head.uri.path().strip_prefix(LOG_PATH_PREFIX).unwrap_or_default() {
         "Append" => drop(tokio::spawn(serve_unary::<api::AppendRequest, api::AppendReply>(stream, timeout_ms))),
         "Get" => drop(tokio::spawn(serve_unary::<api::GetRequest, api::GetReply>(stream, timeout_ms))),
         "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms))),

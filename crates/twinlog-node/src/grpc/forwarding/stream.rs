@@ -23,7 +23,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use twinlog_net::{Network, ServerIdentity, create_http2_client};
+use twinlog_net::{HANDSHAKE_TIMEOUT, Network, ServerIdentity, create_http2_client};
 use twinlog_proto::{
     limits::MAX_BATCH_CALLS,
     v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, call_reply::Result as CallResult},
@@ -45,10 +45,11 @@ use crate::{
 const PING_TICK_COUNT: u32 = 2;
 const SILENCE_TICK_COUNT: u32 = 4;
 const FAILURE_TICK_COUNT: u32 = 40;
-/// The timeout of a connection attempt doubles from the first value to the second, so a busy node still gets through.
-const CONNECT_TIMEOUTS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
+/// The kernel repeats a lost SYN after 1 s, and ever more rarely, so a new attempt finds a healed link sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The delay between connection attempts doubles from the first value to the second.
-const RECONNECT_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(200)];
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
 
@@ -68,10 +69,10 @@ struct OpenStream {
     _connection_task: AbortOnDropHandle<Result<(), h2::Error>>,
 }
 
-struct LinkTask {
+struct LinkTask<'a> {
+    settings: &'a StreamSettings,
     attempts: mpsc::UnboundedReceiver<QueuedAttempt>,
     state: watch::Sender<LinkState>,
-    tick_interval: Duration,
     /// The attempts that have been sent and not answered, by call ID.
     sent_attempts: Slab<oneshot::Sender<CallResult>>,
 }
@@ -82,26 +83,22 @@ pub(super) async fn keep_stream_open(
     attempts: mpsc::UnboundedReceiver<QueuedAttempt>,
     state: watch::Sender<LinkState>,
 ) {
-    let mut task = LinkTask { attempts, state, tick_interval: settings.tick_interval, sent_attempts: Slab::new() };
-    let double_up_to = |[first, last]: [Duration; 2], count: u32| (first * (1 << count.min(16))).min(last);
-    let mut failure_count = 0;
+    let mut task = LinkTask { settings: &settings, attempts, state, sent_attempts: Slab::new() };
+    let mut delay = MIN_RECONNECT_DELAY;
     loop {
-        let connect_timeout = double_up_to(CONNECT_TIMEOUTS, failure_count);
-        let cause = match task.run_disconnected(timeout(connect_timeout, Box::pin(open_stream(&settings)))).await {
+        // An abandoned handshake would only add to the work of a busy node.
+        let cause = match task.run_disconnected(timeout(2 * HANDSHAKE_TIMEOUT, Box::pin(open_stream(&settings)))).await
+        {
             Ok(Ok(stream)) => {
-                failure_count = 0;
+                delay = MIN_RECONNECT_DELAY;
                 task.exchange_messages(stream).await
             }
             Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no connection within {connect_timeout:?}"),
+            Err(_) => "the handshake has timed out".into(),
         };
-        let cause = format!("node {} at {}: {cause}", settings.node.node_id, settings.node.client_address);
-        tracing::debug!(cause, "cannot forward calls");
-        task.set_state(LinkState::Failed(cause.into()));
-        task.sent_attempts.clear();
-        let delay = double_up_to(RECONNECT_DELAYS, failure_count).mul_f64(rand::random_range(0.5..1.0));
-        task.run_disconnected(sleep(delay)).await;
-        failure_count = failure_count.saturating_add(1);
+        task.record_failure(&cause);
+        task.run_disconnected(sleep(delay.mul_f64(rand::random_range(0.5..1.0)))).await;
+        delay = (delay * 2).min(MAX_RECONNECT_DELAY);
     }
 }
 
@@ -109,7 +106,9 @@ pub(super) async fn keep_stream_open(
 /// never answers remain not applied.
 async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectError> {
     let address = &settings.node.client_address;
-    let socket = settings.network.connect(address, ServerIdentity::Node).await?;
+    let socket = timeout(CONNECT_TIMEOUT, settings.network.connect_without_tls(address)).await;
+    let socket = socket.map_err(|_| format!("no connection within {CONNECT_TIMEOUT:?}"))??;
+    let socket = settings.network.start_tls(socket, address, ServerIdentity::Node).await?;
     let (client, mut connection) = create_http2_client().handshake(socket).await?;
     let pings = connection.ping_pong().expect("nothing else sends pings");
     let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
@@ -127,9 +126,16 @@ async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectErr
     Ok(OpenStream { writer, reader: MessageReader::new(body, Budget::new_unlimited()), pings, _connection_task })
 }
 
-impl LinkTask {
+impl LinkTask<'_> {
     fn set_state(&self, state: LinkState) {
         self.state.send_if_modified(|current| std::mem::replace(current, state) != *current);
+    }
+
+    fn record_failure(&mut self, cause: &str) {
+        let cause = format!("node {} at {}: {cause}", self.settings.node.node_id, self.settings.node.client_address);
+        tracing::debug!(cause, "cannot forward calls");
+        self.set_state(LinkState::Failed(cause.into()));
+        self.sent_attempts.clear();
     }
 
     /// Runs `future`. Meanwhile the attempts of a failed link are dropped, and those of a new link wait.
@@ -141,8 +147,11 @@ impl LinkTask {
                 biased;
                 output = &mut future => return output,
                 Some(_) = self.attempts.recv(), if matches!(state, LinkState::Failed(_)) => {}
-                () = sleep(self.tick_interval * SILENCE_TICK_COUNT), if state == LinkState::Responsive => {
+                () = sleep(self.settings.tick_interval * SILENCE_TICK_COUNT), if state == LinkState::Responsive => {
                     self.set_state(LinkState::Silent);
+                }
+                () = sleep(self.settings.tick_interval * FAILURE_TICK_COUNT), if state == LinkState::Silent => {
+                    self.record_failure("no connection yet");
                 }
             }
         }
@@ -153,7 +162,7 @@ impl LinkTask {
         let OpenStream { mut writer, reader, mut pings, _connection_task } = stream;
         let mut batches =
             pin!(stream::unfold(reader, async |mut reader| Some((read_batch(&mut reader).await, reader))));
-        let mut ticks = interval(self.tick_interval);
+        let mut ticks = interval(self.settings.tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_tick_count, mut is_ping_pending) = (0, false);
         self.set_state(LinkState::Responsive);
@@ -184,7 +193,7 @@ impl LinkTask {
                         // A node that reads no further call is of no use, even if it answers pings.
                         PING_TICK_COUNT if !writer.has_unsent_bytes() => is_ping_pending |= pings.send_ping(Ping::opaque()).is_ok(),
                         SILENCE_TICK_COUNT => self.set_state(LinkState::Silent),
-                        FAILURE_TICK_COUNT => return format!("no answer for {:?}", self.tick_interval * FAILURE_TICK_COUNT),
+                        FAILURE_TICK_COUNT => return format!("no answer for {:?}", self.settings.tick_interval * FAILURE_TICK_COUNT),
                         _ => {}
                     }
                 }
