@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
+use super::Suspicion;
 use super::flapping::FailureHistory;
 use super::jitter::JitterEstimate;
 use super::ping::PingTimer;
@@ -16,33 +17,6 @@ const RACK_CUT_CAUSE: &str = "every peer in the other rack is silent";
 /// An unanswered ping is checked this many times per ping delay, which also measures this node's own jitter.
 const CHECKS_PER_PING_DELAY: u32 = 4;
 
-/// What the duration of a peer's failure allows. Each level includes the lower ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Suspicion {
-    None,
-    /// Leaders with waiting clients fence the peer.
-    FenceBusy,
-    /// Followers with waiting clients campaign if the store is fast, because a live leader would have fenced by now.
-    CampaignEarly,
-    /// Followers with waiting clients campaign.
-    CampaignBusy,
-    FenceIdle,
-    CampaignIdle,
-}
-
-impl Suspicion {
-    /// Returns each level that needs no ping with the silence from which it holds, in ascending order.
-    fn list_thresholds(config: &ShardConfig, idle_delay: Duration) -> [(Self, Duration); 4] {
-        let idle_timeout = config.campaign_timeout.saturating_add(idle_delay);
-        [
-            (Self::FenceBusy, config.fence_timeout),
-            (Self::CampaignBusy, config.campaign_timeout),
-            (Self::FenceIdle, idle_timeout.saturating_add(config.fence_timeout)),
-            (Self::CampaignIdle, idle_timeout.saturating_add(config.campaign_timeout)),
-        ]
-    }
-}
-
 /// The recent faults of this node, for which it must not suspect a peer.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct OwnHealth {
@@ -50,7 +24,7 @@ pub(crate) struct OwnHealth {
     pub resumed_at: MonotonicTime,
     /// The last time at which this node's own flush was slow. Nodes that share a disk stall together.
     pub flush_slow_at: MonotonicTime,
-    /// How late this node's event loop has run. Peers on the same context or under the same load are late too.
+    /// How late this node's event loop has run. Peers on the same host or under the same load are late too.
     pub jitter: JitterEstimate,
 }
 
@@ -69,10 +43,8 @@ pub(crate) struct FailureDetector {
     jitter: JitterEstimate,
     /// The result of [`Self::get_jitter`] when the last frame arrived.
     jitter_at_last_frame: Duration,
-    /// When the current ping timed out, and the cause to report.
+    /// Set once the current ping has timed out: from when followers may campaign, and the cause to report.
     ping_timeout: Option<(MonotonicTime, &'static str)>,
-    /// The highest level since the last frame. Jitter that is measured meanwhile does not lower it.
-    silence_suspicion: Suspicion,
     /// When continued silence reaches the next level, as of the last update.
     silence_deadline: Option<MonotonicTime>,
     /// Set while a sign of failure has lasted for `fence_timeout`, even if jitter postpones the suspicion.
@@ -94,7 +66,6 @@ impl FailureDetector {
             jitter: JitterEstimate::default(),
             jitter_at_last_frame: Duration::ZERO,
             ping_timeout: None,
-            silence_suspicion: Suspicion::None,
             silence_deadline: None,
             has_failed: false,
             history: FailureHistory::default(),
@@ -171,7 +142,6 @@ impl FailureDetector {
             self.jitter.record_delay(now, ping_age.min(get_max_jitter(config)));
         }
         self.ping_timeout = None;
-        self.silence_suspicion = Suspicion::None;
         self.last_frame_at = now;
         self.report = report;
     }
@@ -183,8 +153,9 @@ impl FailureDetector {
     }
 
     /// Records that the peer's whole rack is silent.
-    pub fn record_rack_cut(&mut self, now: MonotonicTime) {
-        self.ping_timeout.get_or_insert((now, RACK_CUT_CAUSE));
+    pub fn record_rack_cut(&mut self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) {
+        let campaign_time = now + self.get_ping_timeouts(now, config, own_health).campaign_delay;
+        self.ping_timeout.get_or_insert((campaign_time, RACK_CUT_CAUSE));
     }
 
     /// Records that the peer's port is closed. A peer that has never connected may still be starting.
@@ -208,29 +179,26 @@ impl FailureDetector {
         if self.get_silence(now).is_zero() {
             self.jitter_at_last_frame = self.get_jitter(now, own_health);
         }
-        let (failure_duration, _) = self.find_worst_failure(now, config, own_health, Duration::ZERO);
-        self.update_history(now, config, failure_duration >= config.fence_timeout);
+        let (duration, cause) = self.find_worst_failure(now, config, own_health);
+        self.update_history(now, config, duration >= config.fence_timeout);
         let timeouts = self.get_ping_timeouts(now, config, own_health);
-        let jitter_delay = timeouts.peer_timeout.saturating_sub(config.fence_timeout);
+        if self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeouts.peer_timeout) {
+            self.ping_timeout.get_or_insert((now + timeouts.campaign_delay, SILENCE_CAUSE));
+        }
 
-        // A group without clients gains nothing from following each flap.
-        let idle_delay = if self.is_flapping(now, config) { config.max_rejoin_delay } else { Duration::ZERO };
-        let thresholds = Suspicion::list_thresholds(config, idle_delay);
-        let find_level = |duration: Duration| {
-            thresholds.iter().rfind(|level| duration >= level.1).map_or(Suspicion::None, |level| level.0)
-        };
-        let silence_level = find_level(self.get_silence(now).saturating_sub(jitter_delay));
-        let ping_level = self.check_ping(now, config, timeouts);
-        self.silence_suspicion = self.silence_suspicion.max(silence_level).max(ping_level);
-        let (failure_duration, failure_cause) = self.find_worst_failure(now, config, own_health, jitter_delay);
-        let failure_level = find_level(failure_duration);
-        let suspicion = failure_level.max(self.silence_suspicion);
+        let jitter_delay = self.get_max_timeout(now, config) - config.fence_timeout;
+        let (level, remaining_time) =
+            Suspicion::find_level(config, duration.saturating_sub(jitter_delay), self.is_flapping(now, config));
+        self.silence_deadline = remaining_time.map(|remaining_time| now + remaining_time);
+        let suspicion = level.max(match self.ping_timeout {
+            None => Suspicion::None,
+            Some((campaign_time, _)) if now < campaign_time => Suspicion::FenceBusy,
+            Some(_) => Suspicion::CampaignEarly,
+        });
         self.failure_cause = match self.ping_timeout {
-            Some((_, cause)) if failure_level == Suspicion::None || failure_cause == SILENCE_CAUSE => cause,
-            _ => failure_cause,
+            Some((_, ping_cause)) if level == Suspicion::None || cause == SILENCE_CAUSE => ping_cause,
+            _ => cause,
         };
-        let next_level = thresholds.iter().find(|level| level.0 > suspicion);
-        self.silence_deadline = next_level.map(|level| self.last_frame_at + jitter_delay + level.1);
 
         let previous = std::mem::replace(&mut self.suspicion, suspicion);
         if suspicion == previous {
@@ -257,27 +225,18 @@ impl FailureDetector {
     }
 
     fn get_ping_timeouts(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> PingTimeouts {
-        // One fence costs less than a stall in every flap.
-        let max_timeout = if self.is_flapping(now, config) {
-            config.fence_timeout
-        } else {
-            // Jitter since the last frame can come from the failover itself, as on a context with many nodes.
-            let timeouts = PingTimeouts::new(config, self.jitter_at_last_frame, config.fence_timeout.saturating_mul(2));
-            timeouts.peer_timeout.max(config.fence_timeout)
-        };
-        PingTimeouts::new(config, self.get_jitter(now, own_health), max_timeout)
+        PingTimeouts::new(config, self.get_jitter(now, own_health), self.get_max_timeout(now, config))
     }
 
-    /// Returns the level that the unanswered ping allows.
-    fn check_ping(&mut self, now: MonotonicTime, config: &ShardConfig, timeouts: PingTimeouts) -> Suspicion {
-        if self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeouts.peer_timeout) {
-            self.ping_timeout.get_or_insert((now, SILENCE_CAUSE));
+    /// Returns the longest wait for a fence. It does not grow during a silence, because jitter since the last frame can
+    /// come from the failover itself, as on a host with many nodes.
+    fn get_max_timeout(&self, now: MonotonicTime, config: &ShardConfig) -> Duration {
+        // One fence costs less than a stall in every flap.
+        if self.is_flapping(now, config) {
+            return config.fence_timeout;
         }
-        match self.ping_timeout {
-            None => Suspicion::None,
-            Some((time, _)) if now < time + timeouts.campaign_delay => Suspicion::FenceBusy,
-            Some(_) => Suspicion::CampaignEarly,
-        }
+        let timeouts = PingTimeouts::new(config, self.jitter_at_last_frame, config.fence_timeout.saturating_mul(2));
+        timeouts.peer_timeout.max(config.fence_timeout)
     }
 
     /// A suspicion that ends before `fence_timeout` is no failure, so a wrong one delays no rejoin.
@@ -289,14 +248,12 @@ impl FailureDetector {
         }
     }
 
-    /// Returns the silence that is equivalent to the worst sign of failure, and that sign. `jitter_delay` of a silence
-    /// does not count.
+    /// Returns the silence that is equivalent to the worst sign of failure, and that sign.
     fn find_worst_failure(
         &self,
         now: MonotonicTime,
         config: &ShardConfig,
         own_health: OwnHealth,
-        jitter_delay: Duration,
     ) -> (Duration, &'static str) {
         if self.report.is_stopped {
             return (Duration::MAX, "the peer has stopped gracefully");
@@ -307,10 +264,12 @@ impl FailureDetector {
 
         // The peer's own silence reveals a link that works in one direction only.
         let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
-        let flush_duration = self.report.flush_duration.min(now.duration_since(own_health.flush_slow_at));
+        // A pause of the whole host is part of any flush that was in progress.
+        let own_fault_time = own_health.flush_slow_at.max(own_health.resumed_at);
+        let flush_duration = self.report.flush_duration.min(now.duration_since(own_fault_time));
         let disk_silence = (flush_duration + config.fence_timeout).saturating_sub(config.disk_stall_timeout);
-        (self.get_silence(now).saturating_sub(jitter_delay), SILENCE_CAUSE)
-            .max((remote_silence.saturating_sub(jitter_delay), "the peer does not hear this node"))
+        (self.get_silence(now), SILENCE_CAUSE)
+            .max((remote_silence, "the peer does not hear this node"))
             .max((disk_silence, "the peer's flush does not finish"))
     }
 }
@@ -376,6 +335,17 @@ mod tests {
         let own_health = OwnHealth { flush_slow_at: create_time(490), ..OwnHealth::default() };
         assert_eq!(get_suspicion_at(&mut detector, 500, own_health), Suspicion::None);
         assert_eq!(get_suspicion_at(&mut detector, 500, OwnHealth::default()), Suspicion::FenceBusy);
+    }
+
+    #[test]
+    fn flush_that_spans_a_pause_of_both_nodes_counts_from_its_end() {
+        let mut detector = create_connected_detector();
+        let own_health = OwnHealth { resumed_at: create_time(1000), ..OwnHealth::default() };
+        for (time, expected) in [(1001, Suspicion::None), (1499, Suspicion::None), (1500, Suspicion::FenceBusy)] {
+            let report = LinkReport { flush_duration: Duration::from_millis(time), ..LinkReport::default() };
+            detector.record_frame(create_time(time), &ShardConfig::default(), report);
+            assert_eq!(get_suspicion_at(&mut detector, time, own_health), expected);
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod monitor;
 mod ping;
 mod rack_cut;
 pub(crate) mod report;
+mod suspicion;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,11 +18,11 @@ use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
 
-pub(crate) use self::detector::Suspicion;
 use self::detector::{FailureDetector, OwnHealth};
 use self::frame::Item;
 use self::link::Link;
 use self::rack_cut::RackCutDetector;
+pub(crate) use self::suspicion::Suspicion;
 use crate::replication::PeerCatchUp;
 use crate::{ConnectionKind, LinkId, ShardConfig};
 

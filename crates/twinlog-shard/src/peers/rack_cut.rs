@@ -52,7 +52,7 @@ impl ShardContext {
         if self.probes.get_proven_sequence(now) < probe_sequence {
             self.probes.request_contact(probe_sequence);
         } else if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
-            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now));
+            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, own_health));
         }
     }
 }

@@ -104,6 +104,15 @@ fn short_silence_is_no_cut_without_complete_evidence() -> TestResult {
 }
 
 #[test]
+fn pause_of_all_nodes_during_a_flush_is_no_failure() -> TestResult {
+    let mut simulation = start_cluster(create_config(0))?;
+    // Node 1 is then nearly always in a flush, and its peers mostly are not.
+    simulation.start_fault(Fault::SlowDisk { node_id: 1, delay: Duration::from_millis(20) });
+    let pauses: Vec<_> = (0..8).map(|node_id| Fault::Pause { node_id }).collect();
+    (0..8).try_for_each(|_| assert_no_suspicion(&mut simulation, &pauses, 1000))
+}
+
+#[test]
 fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
     let faults = [1, 3, 5, 7].map(|node_id| Fault::SlowDisk { node_id, delay: Duration::from_millis(150) });
     assert_no_suspicion(&mut start_cluster(create_config(0))?, &faults, 1000)
