@@ -24,7 +24,7 @@ use twinlog_net::{ConnectionInfo, FaultInjector, Listener, Network};
 use twinlog_proto::v1::{
     WitnessReply, WitnessRequest, WitnessStatus, witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
-use twinlog_witness::{PROBE_WAIT_TIMEOUT, WitnessConfig};
+use twinlog_witness::WitnessConfig;
 
 use self::upstream::Upstream;
 use crate::{
@@ -38,8 +38,8 @@ use crate::{
 
 /// The time between the probes that keep the connections to the store open, and decide on readiness.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Longer than a client's wait for a connection, whose error names the cause.
-const STORE_CHECK_TIMEOUT: Duration = PROBE_WAIT_TIMEOUT.saturating_mul(3);
+/// Longer than two waits for a connection, whose error names the cause.
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One relay process.
 pub struct Relay {

@@ -30,7 +30,9 @@ impl FaultInjector {
         let task_injector = injector.clone();
         tokio::spawn(async move {
             while reload_signal.recv().await.is_some() {
-                if let Err(error) = task_injector.apply_file(&path) {
+                // The runtime may be that of a shard, which must not wait for the file system.
+                let (injector, path) = (task_injector.clone(), path.clone());
+                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || injector.apply_file(&path)).await {
                     tracing::error!(%error, "cannot apply the fault file");
                 }
             }

@@ -1,6 +1,11 @@
 //! The JSON fault file of one process.
 
-use std::{fs, io, path::Path, time::Duration};
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +113,12 @@ impl FaultFile {
 
     /// Replaces the file at `path` atomically. A running process rereads it on SIGUSR1.
     pub fn save(&self, path: &Path) -> Result<(), NetError> {
-        replace_json_file(path, self)
+        let temporary_path = path.with_added_extension("tmp");
+        serde_json::to_vec(self)
+            .map_err(io::Error::from)
+            .and_then(|bytes| fs::write(&temporary_path, bytes))
+            .and_then(|()| fs::rename(&temporary_path, path))
+            .map_err(|cause| NetError::WriteFile { path: path.into(), cause })
     }
 
     /// Returns the `sequence` of the last version of the file at `path` that a process has applied.
@@ -116,8 +126,15 @@ impl FaultFile {
         fs::read_to_string(path.with_added_extension(APPLIED_EXTENSION)).ok()?.parse().ok()
     }
 
+    /// Writes in place: hundreds of processes that replace a file in one directory hold its lock for half a second.
     pub(super) fn save_applied_sequence(path: &Path, sequence: u64) -> Result<(), NetError> {
-        replace_json_file(&path.with_added_extension(APPLIED_EXTENSION), &sequence)
+        let (path, text) = (path.with_added_extension(APPLIED_EXTENSION), sequence.to_string());
+        let write_text = || {
+            let mut file = fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+            file.write_all(text.as_bytes())?;
+            file.set_len(text.len() as u64)
+        };
+        write_text().map_err(|cause| NetError::WriteFile { path, cause })
     }
 
     fn validate_values(self) -> Result<Self, String> {
@@ -145,15 +162,6 @@ impl FaultFile {
             }
         })
     }
-}
-
-fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<(), NetError> {
-    let temporary_path = path.with_added_extension("tmp");
-    serde_json::to_vec(value)
-        .map_err(io::Error::from)
-        .and_then(|bytes| fs::write(&temporary_path, bytes))
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .map_err(|cause| NetError::WriteFile { path: path.into(), cause })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

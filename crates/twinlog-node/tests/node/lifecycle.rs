@@ -64,8 +64,10 @@ async fn metrics_count_calls_and_cover_the_alert_rules() {
         assert!(metrics.contains(expected), "{expected} is not in {metrics}");
     }
     let alert_words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
-    // The test of the CAS service covers the metrics of its processes.
-    for name in alert_words.filter(|word| word.starts_with("twinlog_") && !word.starts_with("twinlog_cas_")) {
+    // The tests of the CAS service and of the relays cover the metrics of those processes.
+    for name in alert_words.filter(|word| {
+        word.starts_with("twinlog_") && !word.starts_with("twinlog_cas_") && !word.starts_with("twinlog_relay_")
+    }) {
         assert!(
             metrics.contains(&format!("\n{name} ")) || metrics.contains(&format!("\n{name}{{")),
             "{name} is missing"

@@ -3,6 +3,8 @@
 mod history;
 mod random_faults;
 mod service;
+#[path = "../support/mod.rs"]
+mod support;
 
 use futures::future::join_all;
 use tokio::{
@@ -33,8 +35,12 @@ async fn exchange_bytes(address: &str, request: &str) -> String {
 }
 
 async fn wait_for_response(service: &Service, path: &str, expected_texts: &[&str]) {
+    wait_for_page(&service.get_metrics_address(0), path, expected_texts).await;
+}
+
+async fn wait_for_page(address: &str, path: &str, expected_texts: &[&str]) {
     let has_texts = async || {
-        let response = exchange_bytes(&service.get_metrics_address(0), &format!("GET {path} HTTP/1.0\r\n\r\n")).await;
+        let response = exchange_bytes(address, &format!("GET {path} HTTP/1.0\r\n\r\n")).await;
         expected_texts.iter().all(|text| response.contains(text))
     };
     wait_until(&format!("{expected_texts:?} at {path}"), CONDITION_TIMEOUT, has_texts).await.unwrap();
@@ -111,4 +117,17 @@ async fn snapshots_pass_between_the_releases() {
             assert_eq!(execute_operation("key", Operation::Read).await, expected);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_reports_its_probes_and_a_store_that_is_down() {
+    let setup = twinlog_harness::local::ClusterSetup { witness_relays: 1, ..Default::default() };
+    let cluster = support::TestCluster::start_with_options(&support::create_options(2, 1, setup)).await;
+    let address = cluster.get_layout().processes.last().unwrap().metrics_address.clone().unwrap();
+    let alert_words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let mut expected_texts: Vec<_> = alert_words.filter(|word| word.starts_with("twinlog_relay_")).collect();
+    expected_texts.extend(["twinlog_relay_ready 1", "twinlog_relay_probes_total", "twinlog_relay_store_probes_total"]);
+    wait_for_page(&address, "/metrics", &expected_texts).await;
+    cluster.inject("kill --target store").await;
+    wait_for_page(&address, "/readyz", &["503", "Connection refused"]).await;
 }

@@ -155,11 +155,10 @@ impl LocalCluster {
         let is_applied =
             |entry: &ProcessEntry, sequence| FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence);
         // The signals go out in a separate pass, so that a fault starts at nearly the same time in all processes.
-        for (entry, _) in
-            state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence))
-        {
-            entry.find_running_process().inspect(|handle| handle.send_signal(Signal::USR1));
-        }
+        let outdated =
+            state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence));
+        let handles: Vec<_> = outdated.filter_map(|(entry, _)| entry.find_running_process()).collect();
+        handles.iter().for_each(|handle| handle.send_signal(Signal::USR1));
         let started_indexes = self.start_processes(state).await;
         state.write_to(&self.directory)?;
         let started_indexes = started_indexes?;
