@@ -1,7 +1,5 @@
 //! The rows of the key index: the hash of a key, its latest version, and a small record itself.
 
-use std::cmp::Reverse;
-
 use bytes::BufMut;
 use siphasher::sip128::SipHasher13;
 use twinlog_consensus::{Entry, LogIndex};
@@ -157,6 +155,7 @@ pub(crate) struct RowRef<'a> {
     pub command: &'a [u8],
 }
 
+#[derive(Clone, Copy)]
 struct BatchRow {
     hash: KeyHash,
     version: Version,
@@ -190,14 +189,43 @@ impl RowBatch {
 
     /// Returns the latest row of each key, in ascending order of hash.
     pub fn sort_latest_rows(&mut self) -> impl Iterator<Item = RowRef<'_>> + Clone {
-        self.rows.sort_unstable_by_key(|row| (row.hash, Reverse(row.version)));
-        self.rows.dedup_by_key(|row| row.hash);
+        let distributed_rows = distribute_rows(&self.rows);
+        self.rows.clear();
+        for row in distributed_rows {
+            let position = self.rows.iter().rposition(|earlier| earlier.hash <= row.hash).map_or(0, |index| index + 1);
+            match self.rows[..position].last_mut() {
+                Some(earlier) if earlier.hash == row.hash => {
+                    if row.version > earlier.version {
+                        *earlier = row;
+                    }
+                }
+                _ => self.rows.insert(position, row),
+            }
+        }
         self.rows.iter().map(|row| RowRef {
             hash: row.hash,
             version: row.version,
             command: &self.commands[row.command_start as usize..][..row.command_bytes.into()],
         })
     }
+}
+
+/// Sorts `rows` into as many ranges of hashes. The hashes are uniform, so a range has only a few distinct ones.
+fn distribute_rows(rows: &[BatchRow]) -> Vec<BatchRow> {
+    let get_range_index = |row: &BatchRow| ((u128::from(row.hash.0) * rows.len() as u128) >> u64::BITS) as usize;
+    let mut positions = vec![0_u32; rows.len()];
+    rows.iter().for_each(|row| positions[get_range_index(row)] += 1);
+    let mut end_position = 0;
+    for position in &mut positions {
+        end_position += std::mem::replace(position, end_position);
+    }
+    let mut distributed_rows = rows.to_vec();
+    for row in rows {
+        let position = &mut positions[get_range_index(row)];
+        distributed_rows[*position as usize] = *row;
+        *position += 1;
+    }
+    distributed_rows
 }
 
 impl From<KeyRow> for BatchRow {
