@@ -102,7 +102,19 @@ impl SummaryBuilder {
 /// The summaries of the first partitions of a run. They are not stored in the manifest, and not part of a run's identity.
 #[derive(Clone, Default)]
 pub(crate) struct ResidentSummaries {
-    pub(super) partitions: Arc<[PartitionSummary]>,
+    partitions: Arc<[PartitionSummary]>,
+    /// The filter of a run with one partition. Most runs are such, and this saves each lookup a cache miss for them.
+    only_filter: Option<KeyFilter>,
+}
+
+impl ResidentSummaries {
+    pub(super) fn new(partitions: Vec<PartitionSummary>, geometry: &Geometry) -> Self {
+        let only_partition = partitions.first().filter(|_| geometry.get_partition_count() == 1);
+        Self {
+            only_filter: only_partition.and_then(|partition| partition.filter.clone()),
+            partitions: partitions.into(),
+        }
+    }
 }
 
 /// The numbers of partitions whose page index and whose filter are in memory. The first is at least the second.
@@ -129,12 +141,16 @@ impl KeyRun {
     /// Starts to load the summaries of a small run.
     #[inline]
     pub fn prefetch_summaries(&self) {
-        twinlog_consensus::prefetch_value(&*self.summaries.partitions);
+        if self.summaries.only_filter.is_none() {
+            twinlog_consensus::prefetch_value(&*self.summaries.partitions);
+        }
     }
 
     #[inline]
     pub fn prefetch_filter(&self, hash: KeyHash) {
-        if let Some(PartitionSummary { filter: Some(filter), .. }) = self.find_resident_partition(hash) {
+        if let Some(filter) = &self.summaries.only_filter {
+            filter.prefetch_block(hash);
+        } else if let Some(PartitionSummary { filter: Some(filter), .. }) = self.find_resident_partition(hash) {
             filter.prefetch_block(hash);
         }
     }
@@ -142,6 +158,9 @@ impl KeyRun {
     /// Returns false if memory shows that the run has no row with `hash`.
     #[inline]
     pub fn may_contain(&self, hash: KeyHash) -> bool {
+        if let Some(filter) = &self.summaries.only_filter {
+            return filter.may_contain(hash);
+        }
         match self.find_resident_partition(hash) {
             Some(partition) => partition.filter.as_ref().is_none_or(|filter| filter.may_contain(hash)),
             None => (self.summaries.partitions.len() as u64) < self.geometry.get_partition_count(),
@@ -263,7 +282,7 @@ impl<'a> SummaryLoader<'a> {
             }
         }
         partitions.iter_mut().skip(target.filter_count as usize).for_each(PartitionSummary::drop_filter);
-        ResidentSummaries { partitions: partitions.into() }
+        ResidentSummaries::new(partitions, &run.geometry)
     }
 
     fn load_summary(

@@ -157,7 +157,7 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
         if self.row_count > 0 {
             self.finish_page(true)?;
         }
-        let summaries = ResidentSummaries { partitions: self.partitions.into() };
+        let summaries = ResidentSummaries::new(self.partitions, &self.geometry);
         let run = self.file.finish_extent().map(|extent| KeyRun::new(extent, self.row_count, self.geometry));
         Ok(run.map(|run| KeyRun { summaries, ..run }))
     }
