@@ -115,6 +115,10 @@ impl File for WatchedFile {
         self.activity.run_operation(|| self.inner.truncate(size))
     }
 
+    fn prefetch_range(&self, position: u64, length: u64) {
+        self.activity.run_operation(|| self.inner.prefetch_range(position, length));
+    }
+
     fn evict_cache(&self, position: u64, length: u64) {
         self.activity.run_operation(|| self.inner.evict_cache(position, length));
     }

@@ -84,6 +84,11 @@ impl ExtentReader {
         result.map(|()| bytes.into()).map_err(|error| self.extent.describe_io_error(&error))
     }
 
+    /// Starts to read `range`, which is relative to the extent.
+    pub fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.file.prefetch_range(self.extent.position + range.start, range.end - range.start);
+    }
+
     pub fn evict_cache(&self) {
         self.file.evict_cache(self.extent.position, self.extent.length);
     }

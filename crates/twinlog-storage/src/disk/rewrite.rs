@@ -5,14 +5,14 @@ use std::{ops::Range, sync::Arc};
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
-use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions};
+use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
 use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
 use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::splice::Replacement;
-use super::{Disk, JobError, ReadError};
+use super::{JobError, ReadError, pacing::PacedDisk};
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
@@ -224,7 +224,7 @@ async fn compact_entries(
         entry.index > layout.compacted_index && (has_untrimmed_records || entry.index > last_trimmed_index)
     };
     let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
-    let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones)?;
+    let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones).await?;
 
     let mut encoder = CommandEncoder::default();
     let is_latest = |offset| latest_offsets.binary_search(&offset).is_ok();
@@ -240,8 +240,8 @@ async fn compact_entries(
 }
 
 /// Returns the sorted offsets of the records in `entries` that must outlive the trim.
-pub(super) fn find_latest_records(
-    disk: &Disk,
+pub(super) async fn find_latest_records(
+    disk: &PacedDisk,
     layout: &Layout,
     entries: &[Entry],
     tombstones: Tombstones,
@@ -250,18 +250,22 @@ pub(super) fn find_latest_records(
     for entry in entries.iter().filter(|entry| get_entry_offsets(entry).is_some()) {
         disk.key_hasher.visit_rows(entry, |row| rows.push(row));
     }
-    rows.retain(|(_, version)| version.get_target().get_offset().is_some());
+    rows.retain(|(_, version)| match version.get_target() {
+        RowTarget::Record { .. } => true,
+        RowTarget::ExpiringRecord { .. } | RowTarget::Tombstone { .. } => tombstones == Tombstones::Keep,
+        RowTarget::Result { .. } => false,
+    });
     rows.sort_unstable();
     let hashes: Vec<_> = rows.iter().map(|(hash, _)| *hash).collect();
     let is_retained = |version: Version, latest: Option<Version>| match version.get_target() {
         RowTarget::Record { .. } => latest == Some(version),
         // The index forgets deleted and expired keys before the segments do. It also keeps the row of an expiring
         // record that has become a tombstone.
-        _ => tombstones == Tombstones::Keep && latest.is_none_or(|latest| latest.get_offset() == version.get_offset()),
+        _ => latest.is_none_or(|latest| latest.get_offset() == version.get_offset()),
     };
     let retained = rows
         .iter()
-        .zip(find_versions(disk, &layout.runs, &hashes)?)
+        .zip(find_versions_paced(disk, &layout.runs, &hashes).await?)
         .filter(|((_, version), latest)| is_retained(*version, *latest));
     let mut offsets: Vec<_> = retained.map(|((_, version), _)| version.get_offset()).collect();
     offsets.sort_unstable();

@@ -83,7 +83,7 @@ impl Replacement {
                 entries.retain(|entry| indexes.contains(&entry.index));
                 if needs_filter {
                     let later_entries = entries.split_off(entries.partition_point(|e| e.index <= compacted_index));
-                    let latest_offsets = find_latest_records(disk, layout, &entries, Tombstones::Keep)?;
+                    let latest_offsets = find_latest_records(disk, layout, &entries, Tombstones::Keep).await?;
                     let is_latest = |offset| latest_offsets.binary_search(&offset).is_ok();
                     let filter_entry = |entry: &Entry| compact_entry(entry, trim_point, is_latest, &mut encoder);
                     entries = entries.iter().filter_map(filter_entry).chain(later_entries).collect();

@@ -173,6 +173,10 @@ impl File for FaultyFile {
         self.inner.get_size()
     }
 
+    fn prefetch_range(&self, position: u64, length: u64) {
+        self.inner.prefetch_range(position, length);
+    }
+
     fn evict_cache(&self, position: u64, length: u64) {
         self.inner.evict_cache(position, length);
     }

@@ -73,6 +73,8 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Drops a range from the page cache, so that the next read comes from the device.
     fn evict_cache(&self, _position: u64, _length: u64) {}
+    /// Starts to read a range into the page cache, and does not wait for it.
+    fn prefetch_range(&self, _position: u64, _length: u64) {}
 }
 
 /// The handle that jobs share.

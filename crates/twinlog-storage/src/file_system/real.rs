@@ -240,6 +240,12 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, position: u64, length: u64) {
+        // The call is advice, and a failure only makes the read wait.
+        let _ = rustix::fs::fadvise(&self.file, position, std::num::NonZero::new(length), rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
     fn evict_cache(&self, position: u64, length: u64) {
         // The call is advice, and a failure only leaves pages cached.
         let _ = rustix::fs::fadvise(&self.file, position, std::num::NonZero::new(length), rustix::fs::Advice::DontNeed);

@@ -2,6 +2,7 @@
 
 mod filter;
 mod format;
+mod page_reader;
 mod row;
 mod search;
 mod summary;
@@ -16,7 +17,7 @@ use bytes::Bytes;
 
 pub(crate) use self::format::Geometry;
 pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
-pub(crate) use self::search::{find_rows, find_versions};
+pub(crate) use self::search::{find_rows, find_versions, find_versions_paced};
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 pub(crate) use self::writer::{RunWriter, Tombstones};
 use super::ReadError;

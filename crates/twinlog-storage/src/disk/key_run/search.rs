@@ -2,9 +2,14 @@
 
 use bytes::Bytes;
 
+use super::page_reader::PageReader;
 use super::{KeyHash, KeyRun, Version};
-use crate::disk::data_file::ExtentReader;
-use crate::disk::{Disk, ReadError};
+use crate::disk::{Disk, ReadError, pacing::PacedDisk};
+
+/// The lookups between two points at which a paced job can be suspended.
+const PACED_BATCH_SIZE: usize = 512;
+/// A read of the index is often cached, and otherwise delays a flush far less than a write does.
+const READ_BYTES_PER_CHARGED_BYTE: u64 = 16;
 
 /// The latest row of a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,18 +20,44 @@ pub(crate) struct FoundRow {
 }
 
 /// Returns the latest row of each of `hashes` in `runs`, which are ordered from old to new.
-/// Hashes in ascending order share page reads.
 pub(crate) fn find_rows(disk: &Disk, runs: &[KeyRun], hashes: &[KeyHash]) -> Result<Vec<Option<FoundRow>>, ReadError> {
-    let mut rows = vec![None; hashes.len()];
+    search_runs(disk, runs, hashes).map(|(rows, _)| rows)
+}
+
+/// Also returns the number of bytes read.
+fn search_runs(disk: &Disk, runs: &[KeyRun], hashes: &[KeyHash]) -> Result<(Vec<Option<FoundRow>>, u64), ReadError> {
+    let mut sorted_indexes: Vec<usize> = (0..hashes.len()).collect();
+    sorted_indexes.sort_unstable_by_key(|index| hashes[*index]);
+    let (mut rows, mut read_bytes) = (vec![None; hashes.len()], 0);
     for run in runs.iter().rev() {
-        let mut search = RunSearch { disk, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
-        for (hash, row) in hashes.iter().zip(&mut rows) {
-            if row.is_none() && run.may_contain(*hash) {
-                *row = search.find_row(*hash)?;
-            }
+        let needs_search = |index: &usize| rows[*index].is_none() && run.may_contain(hashes[*index]);
+        let indexes: Vec<usize> = sorted_indexes.iter().copied().filter(needs_search).collect();
+        if indexes.is_empty() {
+            continue;
         }
+        let pages = PageReader::open(disk, run, indexes.iter().map(|index| hashes[*index]))?;
+        let mut search = RunSearch { pages, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
+        for index in indexes {
+            rows[index] = search.find_row(hashes[index])?;
+        }
+        read_bytes += search.pages.get_read_bytes();
     }
-    Ok(rows)
+    Ok((rows, read_bytes))
+}
+
+/// Like [`find_versions`], for a background job. `hashes` ascend, so that each batch reads other pages.
+pub(crate) async fn find_versions_paced(
+    disk: &PacedDisk,
+    runs: &[KeyRun],
+    hashes: &[KeyHash],
+) -> Result<Vec<Option<Version>>, ReadError> {
+    let mut versions = Vec::with_capacity(hashes.len());
+    for batch in hashes.chunks(PACED_BATCH_SIZE) {
+        let (rows, read_bytes) = search_runs(disk, runs, batch)?;
+        versions.extend(rows.into_iter().map(|row| row.map(|row| row.version)));
+        disk.pace_bytes(read_bytes / READ_BYTES_PER_CHARGED_BYTE).await;
+    }
+    Ok(versions)
 }
 
 /// Like [`find_rows`], without the inline records.
@@ -47,7 +78,7 @@ struct PageRow {
 
 /// A search in one run, which remembers the last page that it read.
 struct RunSearch<'a> {
-    disk: &'a Disk,
+    pages: PageReader<'a>,
     run: &'a KeyRun,
     page_number: Option<u64>,
     page: Bytes,
@@ -86,8 +117,7 @@ impl RunSearch<'_> {
         if self.page_number == Some(page_number) {
             return Ok(());
         }
-        let reader = ExtentReader::open_shared(self.disk, self.run.extent)?;
-        self.page = self.run.read_pages(&reader, page_number..page_number + 1)?;
+        self.page = self.pages.read_page(page_number)?;
         self.page_rows.clear();
         self.page_rows.reserve(self.page.len() / size_of::<KeyHash>());
         self.run.visit_page_rows(&self.page, |row| {
