@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, time::Duration};
 
-use twinlog_consensus::{BootId, Entry, GroupId, MonotonicTime};
+use twinlog_consensus::{BootId, Entry, GroupId, MonotonicTime, prefetch_value};
+use twinlog_state_machine::get_command_bytes;
 
 use super::scheduler::IoClass;
 use super::space::finish_data_files;
@@ -15,12 +16,13 @@ use super::{RETRY_DELAY, Storage};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::{Disk, manifest::WalStart, pacing::PacedDisk};
-use crate::memory::Capture;
+use crate::memory::{Capture, memtable::Slot};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
 use crate::{FormatVersion, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
+const PREFETCHED_ENTRY_COUNT: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time from a trim to the checkpoint that lets compaction act on it. Trims within it share one checkpoint.
 const TRIM_DELAY: Duration = Duration::from_secs(2);
@@ -254,6 +256,21 @@ fn check_manifest_space(disk: &Disk, growth_bytes: u64, other_bytes: u64) -> io:
     Ok(())
 }
 
+/// Iterates over the entries of `slots`, and adds their size to `written_bytes`.
+///
+/// The payloads of a group are scattered over the arena, so they are loaded into the CPU's cache a batch at a time.
+fn iterate_frozen_entries<'a>(
+    slots: &'a [Slot],
+    written_bytes: &'a AtomicU64,
+) -> impl Iterator<Item = &'a Entry> + Send {
+    slots.chunks(PREFETCHED_ENTRY_COUNT).flat_map(|batch| {
+        let entries = batch.iter().map(|slot| &slot.entry);
+        entries.clone().filter_map(get_command_bytes).for_each(|command| prefetch_value(&command[..]));
+        written_bytes.fetch_add(count_entry_bytes(entries.clone()), Relaxed);
+        entries
+    })
+}
+
 async fn write_captures(
     disk: &PacedDisk,
     metadata_bytes: u64,
@@ -266,9 +283,7 @@ async fn write_captures(
     let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
     let mut extensions = Vec::with_capacity(captures.len());
     for capture in &*captures {
-        let entries = capture.slots.iter().map(|slot| &slot.entry).inspect(|entry| {
-            written_bytes.fetch_add(get_payload_bytes(entry) as u64, Relaxed);
-        });
+        let entries = iterate_frozen_entries(&capture.slots, written_bytes);
         // Until the capture is released, lookups find these keys in the memtable and do not use the cache for them.
         let last_index = capture.checkpoint.summary.get_last_index();
         extensions.push(writer.write_extension(entries, capture.byte_count, last_index, Some(capture.cache_id)).await?);
