@@ -92,6 +92,7 @@ impl<'a> Decoder<'a> {
     }
 
     /// Reads what [`put_signed_varint`] wrote.
+    #[inline(always)]
     pub fn read_signed_varint(&mut self) -> Result<i64, DecodeError> {
         self.read_varint().map(|value| (value >> 1).cast_signed() ^ -(value & 1).cast_signed())
     }

@@ -8,7 +8,7 @@ use twinlog_consensus::{Entry, EntryPayload};
 use twinlog_format::FormatVersion;
 
 use crate::record::iterate_command_records;
-use crate::{Command, CommandEncoder, CommandHeader, Record, RecordRef, TrimPoint};
+use crate::{Command, CommandEncoder, CommandHeader, Record, RecordRef, TrimPoint, visit_inline_rows};
 
 /// What a segment records about one of its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,8 +60,13 @@ pub fn get_entry_offsets(entry: &Entry) -> Option<Range<u64>> {
 
 /// Returns what a segment records about `entry`.
 pub fn summarize_entry(entry: &Entry) -> EntrySummary {
-    let mut summary = EntrySummary::default();
-    let Some(command) = get_command(entry) else { return summary };
+    visit_inline_rows(entry, |_, _, _| {})
+}
+
+/// Returns the summary of `command`, which has `record_count` records.
+#[inline]
+pub(crate) fn summarize_command(command: Command<'_>, record_count: u64) -> EntrySummary {
+    let mut summary = EntrySummary { record_count, ..EntrySummary::default() };
     if let Some(header) = command.get_header().filter(|header| header.get_idempotency_key().is_some()) {
         summary.idempotency_timestamp_ms = Some(header.timestamp_ms);
     }
@@ -72,7 +77,6 @@ pub fn summarize_entry(entry: &Entry) -> EntrySummary {
     };
     if let Command::Append { header, records } = command {
         summary.offsets = Some(records.get_offsets());
-        summary.record_count = records.count() as u64;
         summary.timestamp_ms = Some(header.timestamp_ms);
     }
     summary

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
 
 use crate::command::{encode_standalone_append, put_standalone_append};
+use crate::entry::{EntrySummary, summarize_command};
 use crate::record::iterate_command_records;
 use crate::{
     Command, CommandHeader, LatestRecord, ProducerId, RecordAttributes, RecordRef, RequestResult, TrimPoint,
@@ -178,20 +179,26 @@ pub fn visit_index_rows<'a>(entry: &'a Entry, mut visit: impl FnMut(IndexKey<'a>
     visit_inline_rows(entry, |key, target, _| visit(key, target));
 }
 
-/// Like [`visit_index_rows`], with the record of each row if it is small and does not expire.
+/// Like [`visit_index_rows`], with the record of each row if it is small and does not expire. Returns the
+/// summary of the entry, so that a checkpoint parses it once.
 #[inline]
 pub fn visit_inline_rows<'a>(
     entry: &'a Entry,
     mut visit: impl FnMut(IndexKey<'a>, RowTarget, Option<InlineRecord<'a>>),
-) {
-    let Some(command) = get_command(entry) else { return };
+) -> EntrySummary {
+    let Some(command) = get_command(entry) else { return EntrySummary::default() };
+    let mut record_count = 0;
     if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
         visit(IndexKey::Idempotency(key), RowTarget::Result { index: entry.index }, None);
     }
     match command {
         Command::Append { header, records } => {
             let offsets = records.get_offsets();
-            for (offset, record) in records.filter(|(_, record)| !record.key.is_empty()) {
+            for (offset, record) in records {
+                record_count += 1;
+                if record.key.is_empty() {
+                    continue;
+                }
                 let target = RowTarget::from_record(offset, &record);
                 let is_inline =
                     matches!(target, RowTarget::Record { .. }) && record.value.len() <= MAX_INLINE_VALUE_BYTES;
@@ -207,4 +214,5 @@ pub fn visit_inline_rows<'a>(
         }
         _ => {}
     }
+    summarize_command(command, record_count)
 }

@@ -131,6 +131,7 @@ impl<'a> Records<'a> {
         Ok((offset, record))
     }
 
+    #[inline(always)]
     fn read_attributes(&mut self, offset: u64, record: &mut RecordRef<'a>) -> Result<(), DecodeError> {
         let attributes = self.decoder.read_u8()?;
         if attributes & !(ATTRIBUTE_EXPIRES | ATTRIBUTE_HAS_CHANGE | ATTRIBUTE_HAS_HEADERS) != 0 {
@@ -155,7 +156,7 @@ impl<'a> Records<'a> {
 impl<'a> Iterator for Records<'a> {
     type Item = (u64, RecordRef<'a>);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         self.read_record().ok()
     }

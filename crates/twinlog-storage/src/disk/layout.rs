@@ -215,6 +215,7 @@ impl Layout {
 pub(crate) struct LayoutWriter<'a> {
     pub segments: DataWriter<'a>,
     pub runs: RunWriter<'a>,
+    rows: RowBatch,
 }
 
 impl<'a> LayoutWriter<'a> {
@@ -223,6 +224,7 @@ impl<'a> LayoutWriter<'a> {
         Self {
             segments: DataWriter::new(disk, segment_mode),
             runs: RunWriter::new(DataWriter::new(disk, OpenMode::CreateCached), format_version),
+            rows: RowBatch::default(),
         }
     }
 
@@ -236,15 +238,15 @@ impl<'a> LayoutWriter<'a> {
         cache_id: Option<CacheId>,
     ) -> io::Result<LayoutExtension> {
         let disk = self.segments.disk;
-        let mut rows = RowBatch::default();
+        self.rows.clear_rows();
         let mut builder = SegmentBuilder::new(&mut self.segments, expected_bytes);
         for entry in entries {
-            builder.push_entry(entry.borrow())?;
-            rows.add_entry(&disk.key_hasher, entry.borrow());
+            let summary = self.rows.add_entry(&disk.key_hasher, entry.borrow());
+            builder.push_summarized_entry(entry.borrow(), summary)?;
             disk.yield_if_due().await;
         }
         let segments = builder.finish()?;
-        let rows = rows.sort_latest_rows();
+        let rows = self.rows.sort_latest_rows();
         if let Some(cache_id) = cache_id {
             disk.key_cache.update_rows(cache_id, rows.clone());
         }

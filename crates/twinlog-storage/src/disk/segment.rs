@@ -4,7 +4,7 @@ use std::{io, ops::ControlFlow, ops::Range};
 
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{TrimPoint, summarize_entry};
+use twinlog_state_machine::{EntrySummary, TrimPoint, summarize_entry};
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
 use super::pacing::PacedDisk;
@@ -88,6 +88,10 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
     }
 
     pub fn push_entry(&mut self, entry: &Entry) -> io::Result<()> {
+        self.push_summarized_entry(entry, summarize_entry(entry))
+    }
+
+    pub fn push_summarized_entry(&mut self, entry: &Entry, summary: EntrySummary) -> io::Result<()> {
         let config = &self.writer.disk.config;
         if self.current.is_none() {
             self.has_own_file = self.expected_bytes >= config.get_large_segment_bytes();
@@ -108,7 +112,6 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             index_checksum: 0,
         });
         segment.last_index = entry.index;
-        let summary = summarize_entry(entry);
         if let Some(timestamp_ms) = summary.timestamp_ms {
             let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
             segment.timestamps_ms = Some((first.min(timestamp_ms), last.max(timestamp_ms)));

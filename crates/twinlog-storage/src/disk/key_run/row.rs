@@ -3,7 +3,7 @@
 use bytes::BufMut;
 use siphasher::sip128::SipHasher13;
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{IndexKey, RowTarget, visit_index_rows, visit_inline_rows};
+use twinlog_state_machine::{EntrySummary, IndexKey, RowTarget, visit_index_rows, visit_inline_rows};
 
 pub(crate) const HASH_BYTES: usize = 16;
 /// The size of the output of [`put_row`].
@@ -171,7 +171,13 @@ pub(crate) struct RowBatch {
 }
 
 impl RowBatch {
-    pub fn add_entry(&mut self, key_hasher: &KeyHasher, entry: &Entry) {
+    pub fn clear_rows(&mut self) {
+        self.rows.clear();
+        self.commands.clear();
+    }
+
+    /// Adds the rows of `entry`, and returns its summary.
+    pub fn add_entry(&mut self, key_hasher: &KeyHasher, entry: &Entry) -> EntrySummary {
         visit_inline_rows(entry, |key, target, record| {
             let mut row = BatchRow::from((key_hasher.hash_index_key(key), Version::new(target)));
             if let (Some(record), Ok(start)) = (record, u32::try_from(self.commands.len())) {
@@ -184,7 +190,7 @@ impl RowBatch {
                 }
             }
             self.rows.push(row);
-        });
+        })
     }
 
     /// Returns the latest row of each key, in ascending order of hash.
