@@ -334,11 +334,12 @@ impl Group {
         let Some(peer) = self.replica.get_peer().and_then(|peer| context.peers.get_healthy_peer(peer)) else {
             return false;
         };
+        let is_peer_ready = peer.detector.get_healthy_duration(now) >= context.config.leader_return_delay
+            && !peer.detector.get_report().extension.has_fragmented_key_index;
         let is_due = is_stopping
             || (is_leaving_full_disk && now >= self.reconcile.next_transfer_at)
             || (is_peer_placed
-                && (is_less_damaged.is_some()
-                    || peer.detector.get_healthy_duration(now) >= context.config.leader_return_delay)
+                && (is_less_damaged.is_some() || is_peer_ready)
                 && now >= self.reconcile.next_transfer_at
                 && context.leadership_transfer_budget > 0);
         let is_possible = status.group_state == GroupState::Paired && !peer.detector.get_report().is_stopping;

@@ -26,6 +26,8 @@ pub struct StorageConfig {
     pub key_cache_bytes: Option<u64>,
     /// Small segments of similar size are merged once there are between this many and twice as many, by group.
     pub segment_merge_count: usize,
+    /// Key runs of one partition and similar size are merged once there are this many.
+    pub small_run_merge_count: usize,
     /// How long a file must stay mostly unused before its extents are moved. It should exceed one round of retention.
     pub move_delay: Duration,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
@@ -58,6 +60,7 @@ impl Default for StorageConfig {
             key_filter_bytes: None,
             key_cache_bytes: None,
             segment_merge_count: 32,
+            small_run_merge_count: 4,
             move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
             compaction_bytes_per_second: 32 << 20,
@@ -85,6 +88,7 @@ impl StorageConfig {
             key_filter_bytes: Some(2 << 10),
             key_cache_bytes: Some(2 << 10),
             segment_merge_count: 3,
+            small_run_merge_count: 4,
             move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
             step_bytes: 8 << 10,
@@ -124,6 +128,7 @@ impl StorageConfig {
             ("index_partition_page_count", self.index_partition_page_count, 1, 4096),
             ("key_cache_bytes", self.get_key_cache_bytes(u64::MAX), 256, u64::MAX),
             ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
+            ("small_run_merge_count", self.small_run_merge_count as u64, 2, 32),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
             ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),
             ("step_bytes", self.step_bytes, 256, 16 << 20),

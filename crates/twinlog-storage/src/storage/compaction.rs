@@ -46,6 +46,8 @@ pub(super) struct CompactionState {
     passes: BTreeMap<GroupId, CompactionPass>,
     /// The trim point at which each group last dropped its dead rows. Until it moves, a repeat would find no more.
     dead_row_trim_points: BTreeMap<GroupId, TrimPoint>,
+    /// The groups whose lookups are slow until their key runs are merged, as after a snapshot.
+    fragmented_group_ids: BTreeSet<GroupId>,
     pub sparse_files: SparseFiles,
     batch: Vec<PlannedTask>,
     batch_bytes: u64,
@@ -125,6 +127,20 @@ impl Storage {
         self.needs_poll = true;
     }
 
+    /// Returns whether a replica has so many key runs that the node should not lead until they are merged.
+    pub fn has_fragmented_key_index(&self) -> bool {
+        !self.compaction.fragmented_group_ids.is_empty()
+    }
+
+    /// Notes if a replica that was just installed or recovered has a fragmented key index.
+    pub(super) fn check_key_runs(&mut self, group_id: GroupId) {
+        let Some(runs) = self.get_log(group_id).map(|log| &log.stored.layout.runs) else { return };
+        if runs.len() > self.disk.config.small_run_merge_count && plan_run_merge(runs, &self.disk.config).is_some() {
+            self.compaction.fragmented_group_ids.insert(group_id);
+            self.compaction.add_candidates([group_id]);
+        }
+    }
+
     /// Returns whether a compaction up to `trim_offset` is running or due.
     pub(super) fn can_compact_group(&self, log: &GroupLog, trim_offset: u64) -> bool {
         let group_id = log.get_group_id();
@@ -157,6 +173,7 @@ impl Storage {
             // The group is examined again when its task ends.
             return;
         }
+        let was_fragmented = self.compaction.fragmented_group_ids.remove(&group_id);
         let damage_task = self.plan_damage_task(group_id);
         let Ok(log) = self.replicas.get_log(group_id) else { return self.compaction.cancel_pass(group_id) };
         if let Some(task) = damage_task {
@@ -173,7 +190,10 @@ impl Storage {
             !self.space.is_full() && self.space.has_spare_bytes(batch_bytes + task.get_input_bytes(layout))
         };
         let trim_point = log.get_checkpoint_trim_point();
-        let mut task = plan_run_merge(&layout.runs).filter(fits_on_disk);
+        let mut task = plan_run_merge(&layout.runs, config).filter(fits_on_disk);
+        if was_fragmented && task.is_some() {
+            state.fragmented_group_ids.insert(group_id);
+        }
         if task.is_none() && !self.damage.has_damaged_segments(group_id) {
             if !layout.is_indexed() {
                 task = Some(Task::IndexSegments(select_step(
@@ -199,7 +219,7 @@ impl Storage {
             if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
                 task = plan_dead_row_drop(layout);
             }
-            task = task.or_else(|| plan_run_rewrite(&layout.runs, self.format_version).filter(fits_on_disk));
+            task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(fits_on_disk));
             task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
         }
         if let Some(task) = task {
@@ -216,7 +236,7 @@ impl Storage {
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let is_disk_full = self.space.is_full();
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());
-        let class = if has_repair { IoClass::Transfer } else { IoClass::Compaction };
+        let class = if has_repair || self.has_fragmented_key_index() { IoClass::Transfer } else { IoClass::Compaction };
         let run = move |disk: PacedDisk| async move {
             let result = run_batch(&disk, metadata_bytes, format_version, &mut batch).await;
             (batch, result)

@@ -89,6 +89,7 @@ impl Storage {
             (Gauge, "storage_spare_bytes_per_second", self.scheduler.get_spare_bytes_per_second()),
             (Gauge, "storage_memtable_bytes", self.replicas.memtable_bytes),
             (Gauge, "storage_key_cache_bytes", self.disk.key_cache.get_allocated_bytes()),
+            (Gauge, "storage_key_runs", self.replicas.get_logs().map(|log| log.stored.layout.runs.len() as u64).sum()),
             (Gauge, "storage_key_filter_bytes", filter_bytes),
             (Gauge, "storage_key_filter_needed_bytes", needed_filter_bytes),
             (Gauge, "storage_producer_bytes", self.replicas.get_producer_bytes()),

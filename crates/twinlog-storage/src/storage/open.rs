@@ -93,6 +93,7 @@ impl Storage {
         }
         let group_ids = storage.replicas.list_group_ids();
         group_ids.iter().for_each(|group_id| storage.watch_replica(*group_id));
+        group_ids.iter().for_each(|group_id| storage.check_key_runs(*group_id));
         let replicas =
             group_ids.into_iter().filter_map(|group_id| storage.resume_replica(group_id, marker_status)).collect();
         let disk_status = if directory.has_gap { DiskStatus::RolledBack } else { marker_status };

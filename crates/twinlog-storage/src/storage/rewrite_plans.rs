@@ -9,7 +9,7 @@ use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::Layout;
 use crate::disk::rewrite::Task;
 use crate::disk::segment::Segment;
-use crate::{FormatVersion, StorageConfig, WriteSequence};
+use crate::{StorageConfig, WriteSequence};
 
 const MIN_MERGED_RUN_COUNT: usize = 4;
 const MAX_MERGED_RUN_COUNT: usize = 64;
@@ -31,18 +31,27 @@ pub(super) struct CompactionPass {
 }
 
 /// Merges the newest runs once they outweigh an older one, which keeps the number of runs logarithmic.
-pub(super) fn plan_run_merge(runs: &[KeyRun]) -> Option<Task> {
-    let mut later_row_count: u64 = runs.iter().map(|run| run.row_count).sum();
-    let start = runs[..(runs.len() + 1).saturating_sub(MIN_MERGED_RUN_COUNT)].iter().position(|run| {
+pub(super) fn plan_run_merge(runs: &[KeyRun], config: &StorageConfig) -> Option<Task> {
+    let count_rows = |positions: Range<usize>| runs[positions].iter().map(|run| run.row_count).sum::<u64>();
+    if runs.len() > MAX_MERGED_RUN_COUNT {
+        // Taking the smallest first rewrites each row of a rebuilt replica twice, and not once for every 64 runs.
+        let windows = (MAX_MERGED_RUN_COUNT..=runs.len()).map(|end| end - MAX_MERGED_RUN_COUNT..end);
+        return windows.min_by_key(|window| count_rows(window.clone()).ilog2()).map(Task::MergeRuns);
+    }
+    let mut later_row_count = count_rows(0..runs.len());
+    let start = runs.iter().enumerate().position(|(position, run)| {
         later_row_count -= run.row_count;
-        run.row_count <= later_row_count
+        // The filter of a small run has a tenth of the false positives, so more of them can wait for one merge.
+        let min_run_count = if run.is_small() { config.small_run_merge_count } else { MIN_MERGED_RUN_COUNT };
+        let size_ratio = (min_run_count as u64 / 2).saturating_sub(1).max(1);
+        runs.len() - position >= min_run_count && size_ratio * run.row_count <= later_row_count
     })?;
-    Some(Task::MergeRuns(start.max(runs.len().saturating_sub(MAX_MERGED_RUN_COUNT))..runs.len()))
+    Some(Task::MergeRuns(start..runs.len()))
 }
 
 /// Rewrites a run whose summaries are damaged or not stored, so that a start need not compute them from its pages.
-pub(super) fn plan_run_rewrite(runs: &[KeyRun], format_version: FormatVersion) -> Option<Task> {
-    let position = runs.iter().rposition(|run| run.needs_rewrite(format_version))?;
+pub(super) fn plan_run_rewrite(runs: &[KeyRun]) -> Option<Task> {
+    let position = runs.iter().rposition(KeyRun::needs_rewrite)?;
     Some(Task::MergeRuns(position..position + 1))
 }
 
@@ -172,4 +181,45 @@ pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config
     }
     let position = layout.runs.iter().position(|run| sparse_file_ids.contains(&run.extent.file_id))?;
     Some(Task::MergeRuns(position..position + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{data_file::Extent, key_run::Geometry};
+
+    fn create_run(row_count: u64) -> KeyRun {
+        KeyRun::new(Extent { file_id: 0, position: 0, length: 0 }, row_count, Geometry::new_v1(24 * row_count))
+    }
+
+    /// Performs the planned merges, and returns the number of rows written.
+    fn merge_runs(runs: &mut Vec<KeyRun>) -> u64 {
+        let mut written_row_count = 0;
+        while let Some(Task::MergeRuns(positions)) = plan_run_merge(runs, &StorageConfig::default()) {
+            let row_count = runs[positions.clone()].iter().map(|run| run.row_count).sum();
+            runs.splice(positions, [create_run(row_count)]);
+            written_row_count += row_count;
+        }
+        written_row_count
+    }
+
+    #[test]
+    fn runs_of_a_rebuilt_replica_are_merged_in_two_passes() {
+        let mut runs: Vec<_> = (0..2500).map(|number| create_run(70_000 + number * 7919 % 1000)).collect();
+        let written_row_count = merge_runs(&mut runs);
+        assert!(runs.len() == 1 && written_row_count <= 2 * runs[0].row_count, "{written_row_count} rows for {runs:?}");
+    }
+
+    #[test]
+    fn checkpoints_leave_few_runs() {
+        for row_count in [10, 300, 20_000, 100_000] {
+            let mut runs = Vec::new();
+            for _ in 0..5000 {
+                runs.push(create_run(row_count));
+                merge_runs(&mut runs);
+                let large_count = runs.iter().filter(|run| !run.is_small()).count();
+                assert!(runs.len() <= 32 && large_count <= 13, "{runs:?}");
+            }
+        }
+    }
 }

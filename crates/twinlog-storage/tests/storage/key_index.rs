@@ -7,6 +7,7 @@ use twinlog_storage::{DiskImage, NodeFile, OpenOptions, SimulatedFileSystem, Sto
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
+use crate::node_pair::NodePair;
 
 const KEY_COUNT: u64 = 10_000;
 const LOOKUP_COUNT: u64 = 1000;
@@ -142,4 +143,44 @@ fn checkpoint_caches_the_small_values_that_no_lookup_has_asked_for() {
         assert_eq!(record.value.len(), value_bytes);
         assert_eq!(disk.get_read_count() == previous_read_count, value_bytes < 100);
     }
+}
+
+#[test]
+fn compaction_shares_index_reads_among_its_records() {
+    let (disk, mut log) = create_disk(KEY_COUNT);
+    let mut node = open_node(&disk, create_config(1 << 20));
+    let (page_count, previous_read_count) = (node.get_metric("key_index_bytes") >> 10, disk.get_read_count());
+    node.trim_group(GROUP, &mut log, KEY_COUNT * 3 / 4);
+    assert_eq!(node.get_metric("rewrites"), 1);
+    // A partition has 8 pages.
+    let read_count = disk.get_read_count() - previous_read_count;
+    assert!(read_count < page_count / 4, "{read_count} reads for an index of {page_count} pages");
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn rebuilt_replica_reports_a_fragmented_index_until_a_lookup_takes_few_reads() {
+    const RECORD_COUNT: u64 = 2000;
+    let config = StorageConfig {
+        segment_bytes: 1 << 10,
+        key_filter_bytes: Some(0),
+        scrub_interval: Duration::from_secs(600),
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut pair = NodePair::new(RECORD_COUNT, config);
+    pair.start_transfer();
+    while pair.nodes[1].get_metric("installed_snapshots") == 0 {
+        assert_eq!(pair.outcomes, []);
+        pair.run_rounds(1);
+    }
+    let (node, disk) = (&mut pair.nodes[1], &pair.disks[1]);
+    let (run_count, index_bytes) = (node.get_metric("key_runs"), node.get_metric("key_index_bytes"));
+    assert!(run_count > 200 && node.storage.has_fragmented_key_index(), "run_count is {run_count}");
+
+    node.run_for(Duration::from_secs(1));
+    assert!(!node.storage.has_fragmented_key_index());
+    assert!(node.get_metric("key_runs") == 1 && node.get_metric("key_index_bytes") < index_bytes);
+    let read_count = count_lookup_reads(node, disk, KEY_COUNT);
+    assert!(read_count < 2 * LOOKUP_COUNT, "read_count is {read_count}");
+    node.verify_group(GROUP, &pair.log);
 }

@@ -23,7 +23,6 @@ pub(crate) use self::writer::{RunWriter, Tombstones};
 use super::ReadError;
 use super::data_file::{Extent, ExtentReader};
 use super::pacing::PacedDisk;
-use crate::FormatVersion;
 use crate::codec::Decoder;
 
 /// The number of pages in one read of a merge or a scrub.
@@ -59,9 +58,14 @@ impl KeyRun {
         Self { extent, row_count, geometry, summaries: ResidentSummaries::default(), has_damaged_summary: false }
     }
 
-    /// Returns whether a copy of the run in `format_version` would have stored summaries that this one lacks.
-    pub fn needs_rewrite(&self, format_version: FormatVersion) -> bool {
-        self.has_damaged_summary || self.geometry.format_version < format_version.min(FormatVersion::V2)
+    /// Returns whether a copy of the run would have stored summaries that this one lacks.
+    pub fn needs_rewrite(&self) -> bool {
+        self.has_damaged_summary || !self.geometry.has_stored_summaries()
+    }
+
+    /// Returns whether the run has one partition, and therefore a more exact filter.
+    pub fn is_small(&self) -> bool {
+        self.geometry.get_partition_count() == 1
     }
 
     pub fn drop_summaries(&mut self) {

@@ -137,6 +137,7 @@ impl Storage {
         self.transfers.receiver.confirm_when_durable(sequence, group_id, peer, transfer_id, last_index);
         self.cancel_transfer(group_id);
         self.counters.installed_snapshots += 1;
+        self.check_key_runs(group_id);
         self.watch_new_losses(group_id);
         self.publisher.is_dirty = true;
         Ok(sequence)
