@@ -38,7 +38,7 @@ use crate::{
     format::{decode_extended, encode_extended},
     key_value::{MAX_REQUEST_BYTES, validate_request},
     monitoring::register_probe_metrics,
-    probes::{ProbeConfirmer, create_acknowledgement},
+    probes::ProbeConfirmer,
     raft::{PeerMessage, Peers},
 };
 
@@ -190,7 +190,7 @@ impl Service for Frontend {
                 return;
             }
             Ok(Request::ProbeProcess(_)) => {
-                let acknowledge = |()| create_acknowledgement(Duration::ZERO, Some(self.index));
+                let acknowledge = |()| self.probe_confirmer.acknowledge_process_probe(self.index);
                 return send_reply(ReplyClass::Client, self.admit_probe().map_or_else(Reply::Unavailable, acknowledge));
             }
             Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),

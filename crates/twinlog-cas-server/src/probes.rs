@@ -72,6 +72,12 @@ impl ProbeConfirmer {
         self.upstream_probe_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the answer of the process `index` to a relay, which collects the second answer itself.
+    pub fn acknowledge_process_probe(&self, index: u64) -> Reply {
+        self.lock_queue().count_arrival(self.read_time());
+        create_acknowledgement(self.get_requested_spacing(), Some(index))
+    }
+
     /// Answers the probe `id` once an upstream probe that is sent after this call has succeeded.
     pub fn add_probe(&self, id: u64, replies: &ReplyQueue) -> Result<(), String> {
         let mut queue = self.lock_queue();
@@ -132,6 +138,6 @@ impl ProbeConfirmer {
     }
 }
 
-pub fn create_acknowledgement(spacing: Duration, process_index: Option<u64>) -> Reply {
+fn create_acknowledgement(spacing: Duration, process_index: Option<u64>) -> Reply {
     Reply::Acknowledgement(WitnessAcknowledgement { probe_spacing_us: Some(spacing.as_micros() as u32), process_index })
 }

@@ -15,6 +15,8 @@ pub struct Upstream {
     witness: Witness,
     /// One for each process of the CAS service, and none for another backend.
     process_sessions: Vec<Session>,
+    /// Set if `probe_budget` replaces the spacing that the store asks for.
+    has_fixed_budget: bool,
 }
 
 impl Upstream {
@@ -24,20 +26,24 @@ impl Upstream {
             config.endpoints.iter().filter(|_| config.backend == Backend::Cas && config.endpoints.len() > 1);
         let create_session =
             |address: &String| Session::new(network.clone(), vec![address.clone()], HealthCheck::Majority);
-        Ok(Self { witness, process_sessions: addresses.map(create_session).collect() })
+        Ok(Self {
+            witness,
+            process_sessions: addresses.map(create_session).collect(),
+            has_fixed_budget: config.probe_budget.is_some(),
+        })
     }
 
     /// Succeeds once the store has answered, and returns the spacing that it asks for.
     pub async fn send_probe(&self) -> Result<Option<Duration>, StoreError> {
-        if self.probe_two_processes().await {
-            return Ok(Some(Duration::ZERO));
+        if let Some(spacing) = self.probe_two_processes().await {
+            return Ok((!self.has_fixed_budget).then_some(spacing));
         }
         self.witness.send_probe(ProbeRoute::Store).await
     }
 
     /// Asks all processes at once, which saves the round trip of the ping that one of them would send, and hides a
-    /// slow one. Returns whether two have answered. A process of release 0.2.0 refuses this request.
-    async fn probe_two_processes(&self) -> bool {
+    /// slow one. Returns the spacing of the second answer. A process of release 0.2.0 refuses this request.
+    async fn probe_two_processes(&self) -> Option<Duration> {
         let sessions = self.process_sessions.iter();
         let mut replies: FuturesUnordered<_> =
             sessions.map(|session| session.send_request(Request::ProbeProcess(WitnessEmpty {}))).collect();
@@ -48,9 +54,9 @@ impl Upstream {
                 && let Some(index) = acknowledgement.process_index
                 && *first_index.get_or_insert(index) != index
             {
-                return true;
+                return Some(Duration::from_micros(acknowledgement.probe_spacing_us().into()));
             }
         }
-        false
+        None
     }
 }
