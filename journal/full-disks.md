@@ -92,12 +92,28 @@ nothing to wake it.
 With only the old rule for the window restored, the simulated deadlock still ends, because the commit notice lets the follower
 checkpoint. It returns when that notice, the bound on uncommitted entries and the report of an overdue checkpoint are removed too.
 
-## Open: a trim does not free records that are only in the WAL
+## A trim did not free records that were only in the WAL
 
-`trim_frees_disks_that_another_program_filled_while_the_nodes_were_down` fails in some runs, and the fault is the
-product's. In the failing run, one node was killed before its first checkpoint, and restarted on a full disk with a
-memtable of 120 MB. It stayed full for 120 s after the whole history was trimmed, 177 MB short. The other node, with a
-memtable of 35 MB, recovered 2 s after the trim. The inference: a checkpoint needs space for the whole memtable, trimmed
-records included, before it frees a WAL file, and the reserve has 20 MiB. A checkpoint that omits trimmed records would
-end that. Waiting for a checkpoint before the kill would hide the fault, so the test does not. An earlier version of it also
-failed in some runs, and was changed so that the other program keeps filling the disks for 5 s.
+`trim_frees_disks_that_another_program_filled_while_the_nodes_were_down` failed in some runs. One node was killed before its
+first checkpoint, and restarted on a full disk with a memtable of 120 MB. It stayed full for 120 s after the whole history
+was trimmed. There were three causes, and `trim_frees_records_that_are_only_in_the_wal` has all of them:
+
+- A checkpoint needed space for the whole memtable before it freed a WAL file. One that does not fit now compacts the trimmed
+  entries in memory first. The capture usually predates the trim, so it acts on the trim early, as a full follower does.
+- The reserve was sized by the data files, so such a node had 512 KiB, which is exactly what a checkpoint must leave free. It
+  now counts the WAL too, and has 1 MiB more.
+- A burst can grow one WAL file to any size, and the current file is never freed. A full node now leaves such a file.
+
+Not built: a reserve that follows the memtable. It would cost no capacity, since the spare bytes exclude the memtable anyway.
+But it lags a burst by one check, and puts an `fallocate` and a flush beside the WAL twice a second.
+
+## One rule for the reserve
+
+Eleven predicates and four rules for the reserve became `reserve_space`, with a threshold per class of job, and
+`release_reserve`. The file is no longer deleted when a trim arrives: a write that lacks space gets what it needs. Two
+attempts failed in the simulator:
+
+- "A manifest gets the reserve if it frees more than it writes" deadlocks. On a critical disk a rewrite waits for the manifest
+  of the previous one, which frees one segment. So a pending trim counts as worth any price.
+- "Every failed rewrite gets the reserve" left a node 12 of about 70 KB of it, after a program had taken all free space
+  four times before any trim existed. Without a trim or a repair, the job must now free more than the file holds.

@@ -6,8 +6,6 @@ Every known fault, failing seed and missed target, with its figure.
 
 - A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
   Both copies are kept, and the group waits for the operator (`damaged-only-copy.md`).
-- A node that restarts on a full disk can stay full after a trim (`full-disks.md`).
-- Seeds 113874, 129737, 136803, 138269, 200286 and 203602 do not pair again.
 
 ## Verdicts that need an operator
 

@@ -24,13 +24,13 @@ wrong: without that order the p99 is about as high, and the loss was there befor
 ## Simulation seeds that fail at `92513d4`
 
 Of the seeds 100000 to 139999, 136396 found that an idempotency key expired early: a segment whose last entries were lost
-looked trimmed, because its offsets omit them. That is fixed. These do not pair again, and are open:
+looked trimmed, because its offsets omit them. That is fixed. These did not pair again, the last two among the seeds 200000 to
+209999. Other changes shift what a seed does, so each cause is now a scripted test.
 
-| Seed | Symptom |
-|---|---|
-| 113874 | The survivor seems to return on a disk from before a forced recovery. |
-| 129737 | Both disks stay full, and retention trims nothing. |
-| 136803 | A node that is not full keeps 100 KB of a trimmed group, and refuses two snapshots. |
-| 138269 | A forced recovery stays in progress. |
-
-With the fix, 200286 and 203602 of the seeds 200000 to 209999 do not pair again either. They are not analysed.
+| Seed | Cause | Test |
+|---|---|---|
+| 113874 | The survivor returned on a disk from before its forced recovery, after its peer had become an empty learner of the new generation. The simulated operator did not repeat the recovery, and the command would have restarted the group empty. | `survivor_on_a_disk_from_before_its_forced_recovery_keeps_its_log_in_the_next` |
+| 129737 | With no free byte, the leader could not save the metadata with the new retention, and so did not adopt it. | `new_retention_reaches_nodes_whose_disks_are_filled_to_the_last_byte` |
+| 136803 | A hold for a finished catch-up kept one group's trimmed records for 30 s, while two others lacked that space. | `receiver_without_space_compacts_the_entries_that_it_holds_for_a_peer` |
+| 138269 | A fault of the simulator. A node yielded to its copy one second after the copy had stopped, and the operator had restarted only nodes that had yielded before. | `node_that_yields_after_its_copy_has_stopped_returns_with_a_restart` |
+| 200286, 203602 | Between an election and its fence, the leader sent a full follower its whole backlog, whose WAL took the reserve. | `election_does_not_send_a_full_follower_its_backlog` |

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
-use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, RetireReplicaRequest};
+use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, ReplicaRole, RetireReplicaRequest};
 
 use crate::{
     AdminClient, ClusterError, NodeReports,
@@ -111,11 +111,15 @@ fn plan_group_recovery(
         return Err(ClusterError::GroupAvailable { group, leader_node_id });
     }
     let mut node_ids: BTreeSet<u32> = metadata.groups[group as usize].list_node_ids().collect();
-    // A replica of an older generation never serves again.
     let generation = replicas.values().map(|replica| replica.generation).max().unwrap_or(1);
+    let log_generation =
+        replicas.values().filter(|replica| replica.last_index > 0).map(|replica| replica.generation).max();
     let holds_entries = |node_id: &u32| {
         replicas.get(node_id).is_some_and(|replica| {
-            replica.generation == generation && replica.superseding_generation == 0 && replica.last_index > 0
+            // The replica that a recovery has kept can return on an earlier disk, before its new peer has any entry.
+            let is_excluded = replica.superseding_generation > 0
+                || (replica.generation < generation && replica.role() == ReplicaRole::Stopped);
+            Some(replica.generation) == log_generation && replica.last_index > 0 && !is_excluded
         })
     };
     // An empty log is the last resort, so a mistyped node ID must not select one.
@@ -139,12 +143,14 @@ fn plan_group_recovery(
     // A kept log may be completing the very recovery that superseded its peer. An empty log must follow it.
     let superseding_generations = replicas.values().map(|replica| replica.superseding_generation);
     let last_generation = superseding_generations.filter(|_| !holds_entries(&keep_node_id)).fold(generation, u64::max);
+    let kept_replica = extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id));
     Ok(RecoveryPlan {
         group,
         // The metadata remembers a generation whose replicas and register are lost.
         new_generation: last_generation.max(metadata.get_generation(group)) + 1,
-        kept_replica: extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id)),
+        kept_replica,
         retired_replicas: extents
+            .filter(|extent| Some(*extent) != kept_replica)
             .filter(|extent| extent.node_id != keep_node_id || extent.generation < last_generation)
             .collect(),
         stopped_node_ids,

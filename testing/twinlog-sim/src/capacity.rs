@@ -93,7 +93,7 @@ impl Simulation {
     }
 
     /// Returns the use of each limited disk, for the message of a violation.
-    pub(crate) fn describe_limited_disks(&mut self) -> String {
+    pub fn describe_limited_disks(&mut self) -> String {
         let reports = self.collect_reports().unwrap_or_default();
         let mut description = String::new();
         for (node_id, node) in (0..).zip(&self.nodes) {

@@ -78,6 +78,7 @@ impl Simulation {
         };
         let mut has_freed_disks = false;
         while !self.try_run_until(RECOVERY_DELAY, is_converged)? {
+            (0..self.config.node_count).for_each(|node_id| self.restart_yielded_node(node_id));
             if self.free_full_disks()? && !std::mem::replace(&mut has_freed_disks, true) {
                 deadline = self.now + timeout;
             }

@@ -33,6 +33,7 @@ impl Simulation {
 
     pub(crate) fn start_copy(&mut self, fault_id: FaultId, node_id: u32) {
         let Some(backup) = self.nodes[node_id as usize].backup.clone() else { return };
+        self.nodes[node_id as usize].has_had_copy = true;
         let file_system = Arc::new(SimulatedFileSystem::default());
         file_system.restore_image(backup.image);
         let boot_id = BootId(self.random.random());
@@ -60,8 +61,14 @@ impl Simulation {
     /// The operator stops the copy, and restarts the node if it was the one that yielded.
     pub(crate) fn end_copy(&mut self, fault_id: FaultId, node_id: u32) {
         self.copies.remove(&fault_id);
+        self.restart_yielded_node(node_id);
+    }
+
+    /// A node that starts just before its copy stops yields up to one period of its record later.
+    pub(crate) fn restart_yielded_node(&mut self, node_id: u32) {
+        let has_had_copy = self.nodes[node_id as usize].has_had_copy;
         let reason = self.get_counter_writer(node_id).and_then(|writer| writer.get_inactive_reason());
-        if matches!(reason, Some(InactiveReason::Duplicate)) {
+        if has_had_copy && matches!(reason, Some(InactiveReason::Duplicate)) {
             self.exit_process(node_id);
         }
     }

@@ -1,7 +1,8 @@
 //! The documented cases in which a group cannot pair again without an operator, and the operator's choice then.
 
 use twinlog_consensus::{
-    BlockedReason, Generation, GroupState, Replica, ReplicaId, ReplicationSet, Role, StopReason, Verification,
+    BlockedReason, Generation, GroupState, RegisterError, Replica, ReplicaId, ReplicationSet, Role, StopReason,
+    Verification,
 };
 
 use crate::Simulation;
@@ -53,6 +54,14 @@ fn is_committing(replica: &Replica) -> bool {
 
 fn is_superseded(replica: &Replica) -> bool {
     get_superseding_generation(replica).is_some()
+}
+
+/// Returns whether a forced recovery has kept the replica, and its disk does not show that.
+fn has_missed_own_recovery(replica: &Replica) -> bool {
+    matches!(
+        replica.get_status().blocked_reason,
+        Some(BlockedReason::InvalidRegister(RegisterError::RecoveryInterrupted { .. }))
+    )
 }
 
 fn get_superseding_generation(replica: &Replica) -> Option<Generation> {
@@ -122,6 +131,7 @@ impl Simulation {
         };
         let get_rank = |&(node_id, replica): &(u32, &Replica)| {
             (
+                replica.get_generation(),
                 is_recovering(node_id, replica),
                 is_committing(replica),
                 !self.nodes[node_id as usize].is_corrupted,
@@ -132,7 +142,7 @@ impl Simulation {
         let generation = self.find_newest_generation(group);
         let is_usable = |(_, replica): &(u32, &Replica)| {
             !is_superseded(replica)
-                && Some(replica.get_generation()) == generation
+                && (Some(replica.get_generation()) == generation || has_missed_own_recovery(replica))
                 && replica.get_log().get_last_index().0 > 0
         };
         self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
@@ -147,7 +157,8 @@ impl Simulation {
         let has_retired_replica = self.list_replicas(group).any(|(_, replica)| {
             Some(replica.get_generation()) == generation && replica.get_status().role == Role::Stopped
         });
-        let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation;
+        let is_register_ahead = self.get_register(group).map(|register| register.generation) > generation
+            || self.list_replicas(group).any(|(_, replica)| has_missed_own_recovery(replica));
         self.operator.recovering_groups.contains(&group) && (has_retired_replica || is_register_ahead)
     }
 

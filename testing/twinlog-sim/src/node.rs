@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub hard_states: BTreeMap<GroupId, Option<HardState>>,
     /// Set once a bit of the disk was flipped. Any later start may find data missing.
     pub is_corrupted: bool,
+    /// Set once a second process has run as this node.
+    pub has_had_copy: bool,
     /// Set while a start without the restart marker needs the operator's word that the disk is old (R10).
     pub is_undetectably_old: bool,
     /// The groups that may have lost entries on this node, until they have caught up again.
@@ -84,6 +86,7 @@ impl Default for Node {
             hosted_groups: BTreeSet::new(),
             hard_states: BTreeMap::new(),
             is_corrupted: false,
+            has_had_copy: false,
             is_undetectably_old: false,
             damaged_groups: BTreeSet::new(),
             saved_time_error_ms: None,

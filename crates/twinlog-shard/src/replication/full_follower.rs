@@ -20,8 +20,10 @@ impl Group {
         if !context.peers.is_disk_full(follower) {
             return false;
         }
-        // Until its fence has succeeded, a leader logs no further append and may still need the peer.
-        if self.replica.get_peer() == Some(follower) && self.replica.get_commit_mode() != Some(CommitMode::Solo) {
+        // Until its fence has succeeded, a leader logs no further append and may still need a peer that is not far behind.
+        let is_counted =
+            self.replica.get_peer() == Some(follower) && self.replica.get_commit_mode() != Some(CommitMode::Solo);
+        if is_counted && !self.is_far_behind(context, follower) {
             return false;
         }
         let backlog_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());

@@ -10,9 +10,11 @@ pub(crate) mod node_file;
 pub(crate) mod open_files;
 pub(crate) mod orphans;
 pub(crate) mod pacing;
+pub(crate) mod reserve_file;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
 pub(crate) mod splice;
+pub(crate) mod trimmed_prefix;
 
 use std::{
     io,
@@ -24,9 +26,6 @@ use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full
 use data_file::Extent;
 use key_run::KeyHasher;
 use losses::LostOffsets;
-
-/// The file of zeros that holds free space for compaction.
-pub(crate) const RESERVE_FILE_NAME: &str = "reserve";
 
 /// What all jobs of a node share.
 pub(crate) struct Disk {

@@ -14,8 +14,11 @@ use twinlog_consensus::{NodeId, StorageId};
 
 use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, write_atomic_file};
 use super::pacing::{StepMeter, run_unpaced};
+use super::reserve_file;
 use super::{manifest, orphans};
+use crate::PAGE_BYTES;
 use crate::codec::{decode_value, encode_value};
+use crate::file_system::is_disk_full_error;
 use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
 pub(super) const FILE_NAME: &str = "node";
@@ -225,7 +228,16 @@ impl NodeFile {
     fn write_file(&self, cluster: Option<(u64, Bytes)>) -> io::Result<()> {
         let version = self.get_format_version();
         let payload = encode_value(&Contents { identity: self.0.identity, cluster });
-        run_unpaced(write_atomic_file(&*self.0.file_system, FILE_NAME, version, &payload, &StepMeter::default()))?;
+        let (file_system, meter) = (&*self.0.file_system, StepMeter::default());
+        let write = || run_unpaced(write_atomic_file(file_system, FILE_NAME, version, &payload, &meter));
+        match write() {
+            Err(error) if is_disk_full_error(&error) => {
+                // The metadata may hold the retention that frees the disk. The file has two copies of the payload.
+                reserve_file::shrink_file(file_system, 2 * (payload.len() + PAGE_BYTES) as u64)?;
+                write()?
+            }
+            result => result?,
+        };
         self.0.durable_version.store(version.get_number(), SeqCst);
         Ok(())
     }

@@ -10,11 +10,11 @@ use twinlog_consensus::BootId;
 use super::atomic_file::{self, FileCondition, TEMPORARY_SUFFIX};
 use super::node_file::{self, NodeFile};
 use super::pacing::PacedDisk;
-use super::{RESERVE_FILE_NAME, data_file, manifest, parse_file_number};
+use super::{data_file, manifest, parse_file_number, reserve_file};
 use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
 const SUFFIX: &str = ".orphan";
-const FIXED_NAMES: [&str; 3] = [manifest::FILE_NAME, node_file::FILE_NAME, RESERVE_FILE_NAME];
+const FIXED_NAMES: [&str; 3] = [manifest::FILE_NAME, node_file::FILE_NAME, reserve_file::FILE_NAME];
 
 pub(crate) fn is_orphan(name: &str) -> bool {
     name.ends_with(SUFFIX)

@@ -13,6 +13,7 @@ use super::{Arena, GroupLog};
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::LayoutExtension;
 use crate::disk::manifest::{Checkpoint, Manifest, QuarantinedReplica, StoredReplica, WalStart};
+use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::{DecodeError, DiskStatus, StorageError, WriteSequence};
 
 /// Values that take long to drop. A background job drops them.
@@ -214,6 +215,7 @@ impl ReplicaTable {
             checkpoint: Arc::new(checkpoint),
             slots,
             byte_count,
+            trimmed_prefix: None,
         })
     }
 
@@ -271,9 +273,11 @@ fn count_applied_bytes(log: &GroupLog) -> u64 {
 /// The frozen entries of one replica, and its state after them.
 pub(crate) struct Capture {
     pub group_id: GroupId,
-    incarnation: WriteSequence,
+    pub incarnation: WriteSequence,
     pub cache_id: CacheId,
     pub checkpoint: Arc<Checkpoint>,
     pub slots: Arc<Vec<Slot>>,
     pub byte_count: u64,
+    /// Set if the checkpoint omits the trimmed records.
+    pub trimmed_prefix: Option<TrimmedPrefix>,
 }

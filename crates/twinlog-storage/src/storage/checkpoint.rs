@@ -7,19 +7,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, time::Duration};
 
-use twinlog_consensus::{BootId, Entry, GroupId, MonotonicTime, prefetch_value};
-use twinlog_state_machine::get_command_bytes;
+use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, prefetch_value};
+use twinlog_state_machine::{TrimPoint, get_command_bytes};
 
 use super::scheduler::IoClass;
-use super::space::finish_data_files;
-use super::{RETRY_DELAY, Storage};
+use super::space::{SpaceClass, finish_data_files};
+use super::{RETRY_DELAY, Storage, is_disk_full_error};
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
+use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::disk::{Disk, manifest::WalStart, pacing::PacedDisk};
 use crate::memory::{Capture, memtable::Slot};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{FormatVersion, OpenMode, PAGE_BYTES};
+use crate::{FormatVersion, JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const PREFETCHED_ENTRY_COUNT: usize = 32;
@@ -38,7 +39,13 @@ enum Phase {
         captures: Vec<Capture>,
     },
     Writing,
-    Releasing(Vec<(Capture, LayoutExtension)>),
+    Releasing(Vec<(Capture, WrittenCapture)>),
+}
+
+/// The segments of a capture's trimmed prefix, if it has one, and those of its other entries.
+struct WrittenCapture {
+    compacted: Option<LayoutExtension>,
+    uncompacted: LayoutExtension,
 }
 
 #[derive(Default)]
@@ -180,10 +187,20 @@ impl Storage {
             self.needs_poll = true;
             return Phase::Capturing { group_ids, captures };
         }
-        let data_bytes: u64 = captures.iter().map(|capture| capture.byte_count).sum();
+        let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
+        let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
+        let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let growth_bytes = 2 * self.estimate_manifest_growth(&captures);
-        if !self.space.can_write_checkpoint(data_bytes + growth_bytes) {
+        let peak_bytes = data_bytes + growth_bytes + 2 * PAGE_BYTES as u64;
+        // One WAL file is kept for reuse.
+        let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
+        let freed_bytes = omitted_bytes.max(wal_bytes.saturating_sub(self.disk.config.max_wal_file_bytes));
+        if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
+            let trim_points: Vec<_> = captures.iter().map(|capture| self.find_new_trim_point(capture)).collect();
+            if trim_points.iter().any(Option::is_some) {
+                return self.omit_trimmed_records(captures, trim_points);
+            }
             self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
             return Phase::Capturing { group_ids, captures };
         }
@@ -199,10 +216,13 @@ impl Storage {
             };
             (captures, result)
         };
-        self.start_paced_job(IoClass::Checkpoint, "write checkpoint", write, |storage, (captures, result)| {
+        self.start_paced_job(IoClass::Checkpoint, "write checkpoint", write, move |storage, (captures, result)| {
             storage.checkpoint.phase = match result {
                 Ok(extensions) => Phase::Releasing(captures.into_iter().zip(extensions).collect()),
                 Err(error) => {
+                    if is_disk_full_error(&error) {
+                        storage.space.release_reserve(peak_bytes, freed_bytes);
+                    }
                     storage.report_write_error("a checkpoint", &error);
                     storage.checkpoint.written_bytes = Arc::default();
                     storage.checkpoint.retry_timer.ensure_started(4 * RETRY_DELAY);
@@ -210,6 +230,35 @@ impl Storage {
                     Phase::Capturing { group_ids: Vec::new(), captures }
                 }
             };
+        });
+        Phase::Writing
+    }
+
+    /// Returns the point up to which `capture` can omit records, if that is further than before.
+    fn find_new_trim_point(&self, capture: &Capture) -> Option<TrimPoint> {
+        let log = self.get_log(capture.group_id).filter(|_| self.damage.get(capture.group_id).is_none())?;
+        let first_offset = log.get_end_offset_at(log.get_checkpoint_index());
+        let omitted_offset = capture.trimmed_prefix.as_ref().map_or(first_offset, |prefix| prefix.trim_offset);
+        let start_offset = self.get_committed_start_offset(log);
+        // The compacted prefix of a log has no gap, so the segments go first.
+        if start_offset <= omitted_offset || log.get_compacted_offset() < first_offset {
+            return None;
+        }
+        Some(TrimPoint { start_offset, ..TrimPoint::from_encoded_state(&capture.checkpoint.state).ok()? })
+    }
+
+    fn omit_trimmed_records(&mut self, mut captures: Vec<Capture>, trim_points: Vec<Option<TrimPoint>>) -> Phase {
+        let compact = move |disk: &Disk| {
+            for (capture, trim_point) in captures.iter_mut().zip(trim_points) {
+                if let Some(trim_point) = trim_point {
+                    let entries = capture.slots.iter().map(|slot| &slot.entry);
+                    capture.trimmed_prefix = Some(TrimmedPrefix::new(entries, trim_point, &disk.key_hasher));
+                }
+            }
+            captures
+        };
+        self.start_job(JobClass::Background, "compact memtable", compact, |storage, captures| {
+            storage.checkpoint.phase = Phase::Capturing { group_ids: Vec::new(), captures };
         });
         Phase::Writing
     }
@@ -222,12 +271,21 @@ impl Storage {
         new_bytes.saturating_sub(old_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64
     }
 
-    fn release_groups(&mut self, mut results: Vec<(Capture, LayoutExtension)>) -> Phase {
+    fn release_groups(&mut self, mut results: Vec<(Capture, WrittenCapture)>) -> Phase {
         let mut unreleased_bytes = self.checkpoint.written_bytes.load(Relaxed);
-        for (capture, extension) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
+        for (capture, written) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
             self.compaction.add_candidates([capture.group_id]);
             unreleased_bytes = unreleased_bytes.saturating_sub(capture.byte_count);
-            self.replicas.release_capture(capture, extension);
+            if let Some(extension) = written.compacted
+                && let Some(log) = self.replicas.get_incarnation(capture.group_id, capture.incarnation)
+            {
+                log.update_layout(|layout| {
+                    layout.apply_extension(extension);
+                    layout.compacted_index = layout.last_index;
+                    layout.reference_index = capture.checkpoint.summary.get_last_index();
+                });
+            }
+            self.replicas.release_capture(capture, written.uncompacted);
         }
         // A check of the free space that is running keeps the counter that belongs to its size of the memtable.
         self.checkpoint.written_bytes = Arc::new(unreleased_bytes.into());
@@ -277,7 +335,7 @@ async fn write_captures(
     format_version: FormatVersion,
     captures: &mut [Capture],
     written_bytes: &AtomicU64,
-) -> io::Result<Vec<LayoutExtension>> {
+) -> io::Result<Vec<WrittenCapture>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
     let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
@@ -285,8 +343,20 @@ async fn write_captures(
     for capture in &*captures {
         let entries = iterate_frozen_entries(&capture.slots, written_bytes);
         // Until the capture is released, lookups find these keys in the memtable and do not use the cache for them.
+        let (mut compacted, mut compacted_index, mut byte_count) = (None, LogIndex(0), capture.byte_count);
+        if let Some(prefix) = capture.trimmed_prefix.as_ref().filter(|prefix| prefix.omitted_bytes > 0) {
+            let retained = prefix.retained_entries.iter();
+            let retained_bytes = count_entry_bytes(retained.clone());
+            compacted = Some(
+                writer.write_extension(retained, retained_bytes, prefix.last_index, Some(capture.cache_id)).await?,
+            );
+            compacted_index = prefix.last_index;
+            byte_count = byte_count.saturating_sub(prefix.omitted_bytes + retained_bytes);
+        }
+        let entries = entries.skip_while(|entry| entry.index <= compacted_index);
         let last_index = capture.checkpoint.summary.get_last_index();
-        extensions.push(writer.write_extension(entries, capture.byte_count, last_index, Some(capture.cache_id)).await?);
+        let uncompacted = writer.write_extension(entries, byte_count, last_index, Some(capture.cache_id)).await?;
+        extensions.push(WrittenCapture { compacted, uncompacted });
     }
     finish_data_files(writer, metadata_bytes).map(|()| extensions)
 }

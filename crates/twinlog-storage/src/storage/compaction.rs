@@ -15,7 +15,7 @@ use super::rewrite_plans::{
     plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
 use super::scheduler::IoClass;
-use super::space::finish_data_files;
+use super::space::{SpaceClass, finish_data_files};
 use super::{RETRY_DELAY, Storage, is_disk_full_error, sparse_files::SparseFiles};
 use crate::disk::key_run::Tombstones;
 use crate::disk::layout::{Layout, LayoutWriter};
@@ -141,9 +141,9 @@ impl Storage {
         }
     }
 
-    /// Returns whether a compaction up to `trim_offset` is running or due.
-    pub(super) fn can_compact_group(&self, log: &GroupLog, trim_offset: u64) -> bool {
-        let group_id = log.get_group_id();
+    /// Returns whether a compaction of trimmed records is running or due.
+    pub(super) fn can_compact_group(&self, log: &GroupLog) -> bool {
+        let (group_id, trim_offset) = (log.get_group_id(), self.get_known_trim_offset(log));
         let has_pass = self.compaction.passes.contains_key(&group_id)
             || plan_pass(&log.stored.layout, trim_offset, log.incarnation).is_some();
         has_pass && !self.damage.has_damaged_segments(group_id)
@@ -186,11 +186,10 @@ impl Storage {
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
         // A merge frees little space, so it must not use up what a compaction needs.
         let batch_bytes = state.batch_bytes;
-        let fits_on_disk = |task: &Task| {
-            !self.space.is_full() && self.space.has_spare_bytes(batch_bytes + task.get_input_bytes(layout))
-        };
+        let mut fits_on_disk =
+            |task: &Task| self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0);
         let trim_point = log.get_checkpoint_trim_point();
-        let mut task = plan_run_merge(&layout.runs, config).filter(fits_on_disk);
+        let mut task = plan_run_merge(&layout.runs, config).filter(&mut fits_on_disk);
         if was_fragmented && task.is_some() {
             state.fragmented_group_ids.insert(group_id);
         }
@@ -219,8 +218,8 @@ impl Storage {
             if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
                 task = plan_dead_row_drop(layout);
             }
-            task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(fits_on_disk));
-            task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(fits_on_disk));
+            task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(&mut fits_on_disk));
+            task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(&mut fits_on_disk));
         }
         if let Some(task) = task {
             state.add_task(log, task);
@@ -229,7 +228,7 @@ impl Storage {
 
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.compaction.batch);
-        self.compaction.batch_bytes = 0;
+        let batch_bytes = std::mem::take(&mut self.compaction.batch_bytes);
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
         let format_version = self.format_version;
@@ -252,9 +251,10 @@ impl Storage {
                 }
                 Err(error) => {
                     storage.compaction.retry_timer.ensure_started(4 * RETRY_DELAY);
-                    // A rewrite that is planned on a full disk frees space, or repairs what blocks compaction.
                     if is_disk_full && is_disk_full_error(&error) {
-                        storage.release_reserve();
+                        // Damage stops compaction.
+                        let freed_bytes = if has_repair { u64::MAX } else { storage.count_freeable_bytes() };
+                        storage.space.release_reserve(batch_bytes + metadata_bytes, freed_bytes);
                     }
                     storage.report_write_error("a rewrite of segments", &error);
                 }

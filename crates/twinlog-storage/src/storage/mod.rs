@@ -12,6 +12,7 @@ mod metrics;
 mod open;
 mod paced_jobs;
 mod publish;
+mod quarantine;
 mod reads;
 mod rewrite_plans;
 mod scheduler;
@@ -50,6 +51,7 @@ pub struct Storage {
     wal: wal_queue::WalQueue,
     checkpoint: checkpoint::CheckpointState,
     publisher: publish::Publisher,
+    quarantine: quarantine::QuarantineWriter,
     space: space::SpaceMonitor,
     reads: reads::ReadQueue,
     key_filters: key_filters::FilterResidency,
@@ -193,6 +195,7 @@ impl Storage {
             self.poll_compaction();
             self.poll_scrub();
             self.poll_file_check();
+            self.poll_quarantine();
             self.poll_publisher();
             self.poll_key_filters();
             self.poll_paced_jobs();
@@ -233,6 +236,7 @@ impl Storage {
             self.file_check.get_timer(),
             &self.publisher.rewrite_timer,
             &self.publisher.interval_timer,
+            &self.quarantine.retry_timer,
             &self.space.timer,
             &self.transfers.tick_timer,
             self.scheduler.get_timer(),

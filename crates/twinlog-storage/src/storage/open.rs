@@ -76,6 +76,7 @@ impl Storage {
             replicas: directory.replicas,
             file_check: Default::default(),
             damage: Default::default(),
+            quarantine: Default::default(),
             reads: Default::default(),
             key_filters: Default::default(),
             compaction: Default::default(),

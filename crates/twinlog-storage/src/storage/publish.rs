@@ -31,6 +31,7 @@ pub(super) struct Publisher {
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
+    reclaimable_bytes: u64,
 }
 
 impl Publisher {
@@ -47,6 +48,11 @@ impl Publisher {
         self.durable_wal_start.file_number
     }
 
+    /// Returns the unused bytes in data files at the last manifest, if that has failed or the disk was full.
+    pub fn get_reclaimable_bytes(&self) -> u64 {
+        self.reclaimable_bytes
+    }
+
     /// Returns whether the files that earlier changes have replaced are deleted.
     pub fn is_up_to_date(&self) -> bool {
         let is_publishing = self.is_dirty || self.waiting.is_some() || self.is_writing;
@@ -57,7 +63,7 @@ impl Publisher {
 impl Storage {
     pub(super) fn poll_publisher(&mut self) {
         let publisher = &mut self.publisher;
-        let is_idle = !publisher.is_writing && publisher.waiting.is_none();
+        let is_idle = !publisher.is_writing && publisher.waiting.is_none() && !self.quarantine.is_writing();
         let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
             || self.space.is_full()
             || publisher.has_new_repair;
@@ -98,35 +104,42 @@ impl Storage {
                 }
                 Ok((usage, manifest.get_extents().map(|extent| extent.length).sum()))
             });
-            result.map_err(|error| (error, count_reclaimable_bytes(&disk, &manifest, first_protected_file_id)))
+            let reclaimable_bytes = (is_disk_full || result.is_err())
+                .then(|| count_reclaimable_bytes(&disk, &manifest, first_protected_file_id));
+            (result, reclaimable_bytes.and_then(Result::ok).unwrap_or(0))
         };
-        self.start_paced_job(IoClass::Checkpoint, "publish manifest", run, move |storage, result| {
-            let publisher = &mut storage.publisher;
-            publisher.is_writing = false;
-            publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
-            match result {
-                Ok((usage, data_bytes)) => {
-                    storage.space.record_manifest(&storage.disk.config, data_bytes, usage.manifest_bytes);
-                    // The manifest of many thousand groups is large, and must not take much of the disk's time.
-                    let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
-                    publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
-                    publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
-                    (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
-                    let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
-                    let sparse_files = &mut storage.compaction.sparse_files;
-                    sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
-                }
-                Err((error, reclaimable_bytes)) => {
-                    publisher.is_dirty = true;
-                    if is_disk_full_error(&error)
-                        && let Ok(reclaimable_bytes) = reclaimable_bytes
-                    {
-                        storage.release_reserve_for_bytes(reclaimable_bytes);
+        self.start_paced_job(
+            IoClass::Checkpoint,
+            "publish manifest",
+            run,
+            move |storage, (result, reclaimable_bytes)| {
+                let publisher = &mut storage.publisher;
+                publisher.reclaimable_bytes = reclaimable_bytes;
+                publisher.is_writing = false;
+                publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
+                match result {
+                    Ok((usage, data_bytes)) => {
+                        storage.space.record_manifest(data_bytes, usage.manifest_bytes);
+                        // The manifest of many thousand groups is large, and must not take much of the disk's time.
+                        let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
+                        publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
+                        publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
+                        (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
+                        let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
+                        let sparse_files = &mut storage.compaction.sparse_files;
+                        sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
                     }
-                    storage.report_write_error("a write of the manifest", &error);
+                    Err(error) => {
+                        publisher.is_dirty = true;
+                        if is_disk_full_error(&error) {
+                            let metadata_bytes = storage.space.get_metadata_bytes(&storage.disk.config);
+                            storage.space.release_reserve(metadata_bytes, storage.count_freeable_bytes());
+                        }
+                        storage.report_write_error("a write of the manifest", &error);
+                    }
                 }
-            }
-        });
+            },
+        );
     }
 
     fn start_deletion(&mut self) {

@@ -103,6 +103,11 @@ impl WalQueue {
         self.iterate_files().map(|file| file.size).sum()
     }
 
+    /// Returns the size of the files that a checkpoint frees if recovery then starts in `file_number`.
+    pub fn count_bytes_before(&self, file_number: u64) -> u64 {
+        self.iterate_files().filter(|file| file.number < file_number).map(|file| file.size).sum()
+    }
+
     /// Iterates over the files that exist, as far as is known.
     pub fn iterate_files(&self) -> impl Iterator<Item = WalFileInfo> {
         let prepared = self.prepared_file.iter().map(|file| &file.info);
@@ -187,8 +192,10 @@ impl Storage {
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
         }
-        if self.wal.is_current_file_lost() && self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
-            // The flush of this record leaves the lost file.
+        let is_oversized = self.space.is_full() && self.wal.current_file.size > self.disk.config.max_wal_file_bytes;
+        let needs_switch = self.wal.is_current_file_lost() || is_oversized;
+        if needs_switch && self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
+            // The flush of this record leaves the file.
             self.write_record(GroupId(0), &WalRecord::Empty);
         }
         let has_work = self.wal.is_waiting_for_space || !self.wal.records.is_empty();
@@ -283,7 +290,8 @@ impl Storage {
         wal.writer = Some(writer);
         if wal.is_waiting_for_space {
             self.report_full_disk();
-            self.shrink_reserve_for_wal();
+            // A trim is logged behind these writes.
+            self.space.release_reserve(self.wal.get_unflushed_bytes(), u64::MAX);
         }
     }
 

@@ -293,6 +293,10 @@ impl Simulation {
                 let keys: Vec<_> = (0..3).map(|_| format_key(random.random_range(0..KEY_COUNT))).collect();
                 let detail = if random.random() { ALL_VALUES } else { KeyDetail::Version };
                 let lookup = storage.read_keys(group_id, &keys, detail);
+                if matches!(lookup, Err(StorageError::SlowLookups(_))) {
+                    // Time advances here while earlier lookups wait.
+                    return;
+                }
                 (Read::Keys(keys, detail), convert_lookup(lookup, |result| Event::KeysRead { read_id, result }))
             }
         };

@@ -1,13 +1,15 @@
 //! Disks of a limited size, and transfers that cannot advance.
 
-use std::time::Duration;
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, NodeId};
+use twinlog_consensus::{Entry, GroupId, LogIndex, NodeId};
 use twinlog_state_machine::CommandEncoder;
-use twinlog_storage::{Event, FileSystem, SimulatedFileSystem, StorageConfig, TransferOutcome};
+use twinlog_storage::{
+    Event, FileSystem, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
+};
 
-use crate::node::{GROUP, TestNode};
+use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 
 const MIN_FREE_BYTES: u64 = 128 << 10;
@@ -66,6 +68,82 @@ fn trim_frees_space_after_another_program_has_repeatedly_taken_all_free_space() 
     node.run_for(Duration::from_secs(60));
     assert!(!node.storage.get_pressure().is_disk_full);
     node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn trim_frees_records_that_are_only_in_the_wal() {
+    // Without a flush in between, all records are in one WAL file.
+    for flushes_each_record in [true, false] {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig {
+            min_free_disk_bytes: MIN_FREE_BYTES,
+            checkpoint_bytes: 2 << 20,
+            ..StorageConfig::new_for_simulation()
+        };
+        let mut node = TestNode::open_with_config(&disk, config.clone(), 0);
+        let mut log = node.create_group(GROUP);
+        for number in 0..600 {
+            let value = (number != 599).then(|| vec![number as u8; 1000]);
+            let entry = log.push_records(&[(format_key(number % 3), value)], None);
+            node.storage.append_entries(GROUP, &[entry]).unwrap();
+            if flushes_each_record {
+                node.run_for(Duration::from_millis(10));
+            }
+        }
+        node.run_for(Duration::from_secs(2));
+        let mut node = TestNode::open_with_config(&disk, config.clone(), 0);
+        set_free_bytes(&disk, 0);
+        node.storage.commit(GROUP, log.get_last_index()).unwrap();
+        node.run_for(Duration::from_secs(10));
+        assert!(node.storage.get_pressure().is_disk_full && node.get_metric("segment_bytes") == 0);
+
+        node.trim_group(GROUP, &mut log, 598);
+        node.run_for(Duration::from_secs(30));
+        assert!(!node.storage.get_pressure().is_disk_full, "{:?}", disk.list_files());
+        node.verify_group(GROUP, &log);
+        disk.lose_power(0);
+        TestNode::open_with_config(&disk, config, 0).verify_group_from(GROUP, &log, 598);
+    }
+}
+
+#[test]
+fn receiver_without_space_compacts_the_entries_that_it_holds_for_a_peer() {
+    let config = StorageConfig { min_free_disk_bytes: MIN_FREE_BYTES, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(300, config);
+    let receiver = &mut pair.nodes[1];
+    let mut other_log = receiver.create_group(OTHER_GROUP);
+    receiver.put_keys(OTHER_GROUP, &mut other_log, [1; 2000]);
+    receiver.storage.read_entries(OTHER_GROUP, LogIndex(1), 1000, &mut Vec::new()).unwrap();
+    receiver.trim_group(OTHER_GROUP, &mut other_log, 2000);
+    set_free_bytes(&pair.disks[1], MIN_FREE_BYTES + (40 << 10));
+    pair.run_rounds(100);
+    pair.start_transfer();
+    pair.run_rounds(300);
+    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
+    pair.transfer_snapshot();
+}
+
+#[test]
+fn manifest_does_not_keep_the_memtable_of_a_quarantined_replica() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig { checkpoint_bytes: 2 << 20, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..1000);
+    assert_eq!(node.get_metric("segment_bytes"), 0);
+    node.storage.quarantine_replica(GROUP).unwrap();
+    node.run_for(Duration::from_secs(5));
+    assert!(disk.list_files().unwrap().contains(&("manifest".to_owned(), 2 * PAGE_BYTES as u64)));
+
+    disk.lose_power(0);
+    TestNode::open(&disk).run_checkpoint();
+    let mut entries = Vec::new();
+    let collect_entry = |entry: &Entry| {
+        entries.push(entry.clone());
+        ControlFlow::Continue(())
+    };
+    OfflineReader::open(Arc::new(disk)).unwrap().visit_quarantined_entries(GROUP, LogIndex(1), collect_entry).unwrap();
+    assert_eq!(entries, log.entries);
 }
 
 #[test]

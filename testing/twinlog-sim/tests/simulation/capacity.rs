@@ -26,9 +26,11 @@ fn run_on_small_disks(
         config.has_client_trims = false;
         let result = start_cluster(config).and_then(|mut simulation| {
             script(&mut simulation)?;
-            simulation.run_until("every group is paired, and no disk is full", 2 * SETTLE_TIMEOUT, |simulation| {
-                Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
-            })?;
+            simulation
+                .run_until("every group is paired, and no disk is full", 2 * SETTLE_TIMEOUT, |simulation| {
+                    Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
+                })
+                .inspect_err(|_| println!("{}", simulation.describe_limited_disks()))?;
             simulation.finish()
         });
         assert_eq!(result, Ok(()), "seed {seed}");
@@ -64,6 +66,40 @@ fn trim_frees_a_full_follower_that_is_behind() {
         assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
         stop_load(simulation)?;
         simulation.trim_all_groups()
+    });
+}
+
+#[test]
+fn election_does_not_send_a_full_follower_its_backlog() {
+    run_on_small_disks(1, &[None, SMALL_DISK], |simulation| {
+        wait_until_full(simulation, &[NODE_B])?;
+        simulation.run_for(SECOND * 15)?;
+        stop_load(simulation)?;
+        let get_last_index = |simulation: &Simulation| {
+            simulation.get_replica(NODE_B, 0).map(|replica| replica.get_log().get_last_index())
+        };
+        let expected_index = get_last_index(simulation);
+        // The new term starts paired, and stays so until the witness has answered its fence.
+        simulation.inject_fault(Fault::WitnessDelay { delay: SECOND / 2, reply_loss: 0.0 }, SECOND * 5);
+        simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
+        simulation.run_for(SECOND * 8)?;
+        assert_eq!(get_last_index(simulation), expected_index);
+        simulation.trim_all_groups()
+    });
+}
+
+#[test]
+fn new_retention_reaches_nodes_whose_disks_are_filled_to_the_last_byte() {
+    run_on_small_disks(2, &[None, None], |simulation| {
+        simulation.run_for(SECOND * 25)?;
+        stop_load(simulation)?;
+        // The later rounds take what the nodes free by themselves.
+        for node_id in [NODE_A, NODE_B].repeat(4) {
+            simulation.start_fault(Fault::FullDisk { node_id, free_bytes: 0 });
+            simulation.run_for(SECOND * 3)?;
+        }
+        simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
+        Ok(())
     });
 }
 

@@ -1,7 +1,7 @@
 //! Old disks, copies and restored stores that only the records of the nodes show (R17).
 
 use twinlog_consensus::{InactiveReason, Verification};
-use twinlog_sim::{Fault, Simulation, SimulationConfig};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 
 use crate::support::*;
 
@@ -176,4 +176,60 @@ fn proxy_that_hides_records_and_registers_revokes_nothing() {
             wait_until_solo(simulation, NODE_B)
         });
     }
+}
+
+#[test]
+fn node_that_yields_after_its_copy_has_stopped_returns_with_a_restart() -> TestResult {
+    let has_yielded = |simulation: &Simulation| {
+        let reason = simulation.get_counter_writer(NODE_A).and_then(|writer| writer.get_inactive_reason());
+        matches!(reason, Some(InactiveReason::Duplicate))
+    };
+    // The copy must stop while the reply that shows its second write is on its way to A.
+    for overlap_tenths in (10..100).step_by(3) {
+        let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
+        back_up_survivor(&mut simulation)?;
+        simulation.inject_fault(Fault::Rollback { node_id: NODE_A, reboots: true }, SECOND * 5);
+        let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
+        simulation.start_fault(Fault::Delay { from: Target::Witness, to: Target::Node(NODE_A), delay: SECOND / 2 });
+        simulation.run_for(SECOND * 5 + SECOND * overlap_tenths / 10)?;
+        simulation.end_fault(copy);
+        simulation.run_for(SECOND * 3)?;
+        if has_yielded(&simulation) {
+            return simulation.finish();
+        }
+    }
+    panic!("A has never yielded after the end of its copy");
+}
+
+#[test]
+fn survivor_on_a_disk_from_before_its_forced_recovery_keeps_its_log_in_the_next() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
+    simulation.back_up_disk(NODE_A);
+    simulation.run_for(SECOND * 2)?;
+    simulation.set_request_rate(0.0);
+    simulation.inject_fault(Fault::Wipe { node_id: NODE_B }, SECOND);
+    let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
+    simulation.run_for(SECOND * 8)?;
+    // B learns of the new generation, and A gets no answer with which to start its catch-up.
+    let slow_disk = simulation.start_fault(Fault::SlowDisk { node_id: NODE_B, delay: SECOND / 5 });
+    assert!(simulation.recover_group(0, NODE_A, None)?);
+    simulation.run_until("B has a learner", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_replica(NODE_B, 0).is_some_and(|replica| replica.get_generation().0 == 2))
+    })?;
+    simulation.start_fault(RACK_CUT);
+    simulation.end_fault(swap);
+    simulation.end_fault(slow_disk);
+    simulation.run_for(SECOND * 8)?;
+    let describe_replica = |simulation: &Simulation, node_id| {
+        let replica = simulation.get_replica(node_id, 0).expect("the node runs");
+        (replica.get_generation().0, replica.get_log().get_last_index().0)
+    };
+    let (generation, last_index) = describe_replica(&simulation, NODE_A);
+    assert_eq!((generation, describe_replica(&simulation, NODE_B)), (1, (2, 0)));
+    assert!(simulation.recover_group(0, NODE_A, None)?);
+    simulation.run_for(SECOND)?;
+    simulation.finish()?;
+    let (generation, new_last_index) = describe_replica(&simulation, NODE_B);
+    assert!(generation == 3 && new_last_index > last_index, "generation {generation}, last index {new_last_index}");
+    Ok(())
 }

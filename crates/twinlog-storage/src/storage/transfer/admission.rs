@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlog_consensus::{Generation, GroupId, LogIndex};
 
 use super::message::Offer;
-use super::receiver::Goal;
+use super::receiver::{Download, Goal};
 use super::sender::get_generation;
 use crate::disk::layout::Layout;
+use crate::storage::space::SpaceClass;
 use crate::{GroupLog, Storage};
 
 /// A snapshot that has not fit on the disk.
@@ -22,6 +23,20 @@ struct Shortage {
     prefix_id: u64,
     /// The space below which a download of a snapshot with `prefix_id` is not tried again.
     min_bytes: u64,
+}
+
+/// What the installation of a snapshot adds to a replica and removes from it.
+#[derive(Clone, Copy)]
+struct SnapshotSize {
+    new_bytes: u64,
+    replaced_bytes: u64,
+}
+
+impl SnapshotSize {
+    fn new(log: &GroupLog, staged: &Layout, unstaged_bytes: u64) -> Self {
+        let new_bytes = count_exclusive_bytes(staged, &log.stored.layout) + unstaged_bytes;
+        Self { new_bytes, replaced_bytes: count_exclusive_bytes(&log.stored.layout, staged) }
+    }
 }
 
 #[derive(Default)]
@@ -74,13 +89,17 @@ impl Storage {
 
     /// Returns the offset below which the records in the group's segments are known to be trimmed.
     pub(in crate::storage) fn get_known_trim_offset(&self, log: &GroupLog) -> u64 {
+        self.get_committed_start_offset(log).min(log.get_end_offset_at(log.get_checkpoint_index()))
+    }
+
+    /// Returns the highest start offset that the log or an offer has named.
+    pub(in crate::storage) fn get_committed_start_offset(&self, log: &GroupLog) -> u64 {
         let offered_offset = match self.transfers.admission.offered_start_offsets.get(&log.get_group_id()) {
             // A forced recovery starts a generation, in which the offsets beyond its log are used again.
             Some(&(generation, offset)) if get_generation(log) == Some(generation) => offset,
             _ => 0,
         };
-        let segment_end_offset = log.get_end_offset_at(log.get_checkpoint_index());
-        offered_offset.max(log.get_state().get_start_offset()).min(segment_end_offset)
+        offered_offset.max(log.get_state().get_start_offset())
     }
 
     /// Returns the offset up to which the group is compacted now. With enough space, a trim waits for its checkpoint.
@@ -95,7 +114,7 @@ impl Storage {
     /// Decides whether to download `offer` on top of `staged`.
     pub(super) fn admit_offer(&mut self, group_id: GroupId, offer: &Offer, start_offset: u64, staged: &Layout) -> bool {
         let Ok(log) = self.replicas.get_log(group_id) else { return false };
-        if !self.has_shortage(log) && self.space.can_store_bytes(0, 0) {
+        if !self.has_shortage(log) && self.space.reserve_space(SpaceClass::Growth, 0, 0) {
             return true;
         }
         if let Some(start) = offer.summary.get_last_epoch_start() {
@@ -105,8 +124,9 @@ impl Storage {
         let staged_bytes = count_exclusive_bytes(staged, &log.stored.layout);
         let missing_bytes = min_bytes.saturating_sub(staged_bytes);
         // A download would keep the segments that it continues, and would compete with the compaction for space.
-        let can_compact = self.can_compact_group(log, self.get_known_trim_offset(log));
-        let is_admitted = !can_compact && self.can_stage_bytes(log, staged, missing_bytes, missing_bytes);
+        let can_compact = self.can_compact_group(log);
+        let is_admitted =
+            !can_compact && self.can_stage_bytes(SnapshotSize::new(log, staged, missing_bytes), missing_bytes);
         if self.replicas.get_applied_memtable_bytes() > 0 {
             // That lets compaction reach the latest records, and frees the WAL.
             self.request_checkpoint();
@@ -117,24 +137,11 @@ impl Storage {
         is_admitted
     }
 
-    /// Returns whether a download can add `added_bytes` to `staged`, while all downloads add `total_added_bytes`.
-    ///
-    /// A snapshot must not make the disk full. One that replaces more than it brings may use the reserve meanwhile.
-    fn can_stage_bytes(&self, log: &GroupLog, staged: &Layout, added_bytes: u64, total_added_bytes: u64) -> bool {
-        // If `min_free_disk_bytes` is less than this takes, a disk that is not full would wait for space in silence.
-        if !self.has_disk_space_for_chunks() {
-            return false;
-        }
-        if self.space.can_store_bytes(total_added_bytes, 0) {
-            return true;
-        }
-        let replaced_bytes = count_exclusive_bytes(&log.stored.layout, staged);
-        let new_bytes = count_exclusive_bytes(staged, &log.stored.layout) + added_bytes;
-        if new_bytes < replaced_bytes {
-            self.space.can_borrow_bytes(total_added_bytes)
-        } else {
-            self.space.can_store_bytes(total_added_bytes, replaced_bytes)
-        }
+    /// Returns whether a snapshot of `size` fits while all downloads add `added_bytes`.
+    fn can_stage_bytes(&mut self, size: SnapshotSize, added_bytes: u64) -> bool {
+        let class = if size.new_bytes < size.replaced_bytes { SpaceClass::Replacement } else { SpaceClass::Growth };
+        // If `min_free_disk_bytes` is less than chunks take, a disk that is not full would wait for space in silence.
+        self.has_disk_space_for_chunks() && self.space.reserve_space(class, added_bytes, size.replaced_bytes)
     }
 
     /// Drops data that is staged for a later transfer to continue, if the disk is full.
@@ -148,18 +155,17 @@ impl Storage {
     /// Ends the download of the group's snapshot unless the disk has space for the chunks that it has received.
     pub(super) fn enforce_space_limit(&mut self, group_id: GroupId) {
         let receiver = &self.transfers.receiver;
-        if let Some(download) = receiver.get_download(group_id)
-            && let Goal::Snapshot { offer, .. } = &download.goal
-            && let Ok(log) = self.replicas.get_log(group_id)
-            && let Some(staged) = &log.stored.staged
-            && !self.can_stage_bytes(log, &staged.layout, download.get_unstaged_bytes(), receiver.get_buffered_bytes())
-        {
-            let received_bytes =
-                count_exclusive_bytes(&staged.layout, &log.stored.layout) + download.get_unstaged_bytes();
+        let Some(download @ Download { goal: Goal::Snapshot { offer, .. }, .. }) = receiver.get_download(group_id)
+        else {
+            return;
+        };
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
+        let Some(staged) = &log.stored.staged else { return };
+        let size = SnapshotSize::new(log, &staged.layout, download.get_unstaged_bytes());
+        let (prefix_id, previous_bytes) = (offer.prefix.id, self.transfers.admission.get_min_bytes(log, offer));
+        if !self.can_stage_bytes(size, receiver.get_buffered_bytes()) {
             // Files take more than their extents, so a retry that fails at the same point must raise the bound too.
-            let previous_bytes = self.transfers.admission.get_min_bytes(log, offer);
-            let min_bytes = received_bytes.max(previous_bytes + previous_bytes / 4);
-            self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
+            self.refuse_snapshot(group_id, prefix_id, size.new_bytes.max(previous_bytes + previous_bytes / 4));
         }
     }
 
@@ -180,6 +186,8 @@ impl Storage {
             self.discard_snapshot(group_id);
         }
         self.compaction.add_candidates([group_id]);
+        // The space may be that of another group's trimmed entries.
+        self.compaction.add_candidates(std::mem::take(&mut self.transfers.holds).into_keys());
         self.delete_unused_wal_files();
     }
 }

@@ -18,6 +18,7 @@ use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
 use crate::storage::scheduler::IoClass;
+use crate::storage::space::SpaceClass;
 use crate::{DecodeError, Event, FormatVersion, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
@@ -443,9 +444,9 @@ impl Storage {
     }
 
     /// Returns whether the buffered chunks and one more segment can be written and listed in a manifest.
-    pub(super) fn has_disk_space_for_chunks(&self) -> bool {
+    pub(super) fn has_disk_space_for_chunks(&mut self) -> bool {
         let needed_bytes = self.transfers.receiver.buffered_bytes + self.disk.config.segment_bytes;
-        self.space.has_free_bytes(needed_bytes + self.space.get_metadata_bytes(&self.disk.config))
+        self.space.reserve_space(SpaceClass::Repair, needed_bytes + self.space.get_metadata_bytes(&self.disk.config), 0)
     }
 
     fn has_buffer_space(&self) -> bool {

@@ -90,14 +90,17 @@ fn list_keys(model: &ModelLog) -> BTreeSet<Vec<u8>> {
 /// Installs the staged snapshot, and checks that it lacks no record that the replica had.
 pub fn install_snapshot_without_loss(storage: &mut Storage, group_id: GroupId) -> Result<WriteSequence, StorageError> {
     let log = storage.get_log(group_id).unwrap();
-    let end_offset = log.get_state().get_next_offset();
+    let (compacted_offset, end_offset) = (log.get_compacted_offset(), log.get_state().get_next_offset());
     let earlier_losses = storage.list_lost_offsets(group_id);
     let result = storage.install_snapshot(group_id);
     // In the compacted prefix, a lost range also spans the dropped records next to it.
-    let first_offset = storage.get_log(group_id).unwrap().get_compacted_offset();
+    let first_offset = storage.get_log(group_id).unwrap().get_compacted_offset().max(compacted_offset);
     for offset in storage.list_lost_offsets(group_id).into_iter().flatten() {
         let was_lost = earlier_losses.iter().any(|offsets| offsets.contains(&offset));
-        assert!(was_lost || !(first_offset..end_offset).contains(&offset), "a snapshot has destroyed offset {offset}");
+        assert!(
+            was_lost || !(first_offset..end_offset).contains(&offset),
+            "a snapshot has destroyed offset {offset} of {first_offset}..{end_offset}, which lacked only {earlier_losses:?}"
+        );
     }
     result
 }

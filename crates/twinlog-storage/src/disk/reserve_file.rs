@@ -5,24 +5,33 @@
 
 use std::io;
 
-use crate::disk::Disk;
-use crate::disk::data_file::WRITE_BYTES;
-use crate::disk::pacing::PacedDisk;
+use super::Disk;
+use super::data_file::WRITE_BYTES;
+use super::pacing::PacedDisk;
 use crate::file_system::AlignedBuffer;
-use crate::{File, OpenMode, PAGE_BYTES, StorageConfig};
+use crate::{File, FileSystem, OpenMode, PAGE_BYTES, StorageConfig};
 
-pub(super) const FILE_NAME: &str = crate::disk::RESERVE_FILE_NAME;
+pub(crate) const FILE_NAME: &str = "reserve";
 
-/// Returns the space for one step of a compaction, two manifests, and small writes to the WAL and the node file.
-pub(super) fn compute_size(config: &StorageConfig, data_bytes: u64, manifest_bytes: u64) -> u64 {
+/// Returns the space for two manifests, and for small writes to the WAL and the node file.
+pub(crate) fn compute_metadata_bytes(config: &StorageConfig, manifest_bytes: u64) -> u64 {
+    2 * manifest_bytes + get_unit_bytes(config)
+}
+
+/// Returns the space for the metadata, for logging a trim, and for one step of a compaction of `data_bytes`.
+pub(crate) fn compute_size(config: &StorageConfig, data_bytes: u64, manifest_bytes: u64) -> u64 {
     let step_bytes = data_bytes.min(config.segment_bytes + config.segment_bytes / 4);
+    let unit_bytes = get_unit_bytes(config);
     // Rounding keeps the size from changing with every manifest.
-    let unit_bytes = config.min_wal_file_bytes.next_multiple_of(PAGE_BYTES as u64);
-    (step_bytes + 2 * manifest_bytes + unit_bytes).next_multiple_of(unit_bytes)
+    (compute_metadata_bytes(config, manifest_bytes) + 4 * unit_bytes + step_bytes).next_multiple_of(unit_bytes)
+}
+
+fn get_unit_bytes(config: &StorageConfig) -> u64 {
+    config.min_wal_file_bytes.next_multiple_of(PAGE_BYTES as u64)
 }
 
 /// Returns the free space, and a size that the file had at least when that was measured.
-pub(super) fn measure_space(disk: &Disk) -> io::Result<(u64, u64)> {
+pub(crate) fn measure_space(disk: &Disk) -> io::Result<(u64, u64)> {
     let get_size = || match disk.file_system.open_file(FILE_NAME, OpenMode::Read) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
         result => result?.get_size(),
@@ -33,7 +42,7 @@ pub(super) fn measure_space(disk: &Disk) -> io::Result<(u64, u64)> {
 }
 
 /// Extends or shortens the file to `size`, a multiple of [`PAGE_BYTES`].
-pub(super) async fn resize_file(disk: &PacedDisk, size: u64) -> io::Result<()> {
+pub(crate) async fn resize_file(disk: &PacedDisk, size: u64) -> io::Result<()> {
     let file = match disk.file_system.open_file(FILE_NAME, OpenMode::Write) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             disk.file_system.open_file(FILE_NAME, OpenMode::Create)?
@@ -64,10 +73,14 @@ async fn write_zeros(disk: &PacedDisk, file: &dyn File, old_size: u64, size: u64
     Ok(())
 }
 
-/// Deletes the file, if it exists.
-pub(super) fn remove_file(disk: &Disk) -> io::Result<()> {
-    match disk.file_system.remove_file(FILE_NAME) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
+/// Frees at least `byte_count` bytes of the file, or deletes it.
+pub(crate) fn shrink_file(file_system: &dyn FileSystem, byte_count: u64) -> io::Result<()> {
+    let file = match file_system.open_file(FILE_NAME, OpenMode::Write) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    match file.get_size()?.saturating_sub(byte_count.next_multiple_of(PAGE_BYTES as u64)) {
+        0 => file_system.remove_file(FILE_NAME),
+        size => file.truncate(size),
     }
 }

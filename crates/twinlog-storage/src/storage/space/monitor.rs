@@ -1,0 +1,308 @@
+//! Decides whether the disk is full, which jobs may write, and when the reserve file gives up its space.
+//!
+//! The *spare* bytes are the free space beyond `min_free_disk_bytes`, after the memtable and the reserve file have been
+//! written. The disk is full from when they are negative until they reach a margin, so that the state does not flap.
+
+use std::{io, time::Duration};
+
+use twinlog_consensus::MonotonicTime;
+
+use crate::disk::{data_file, manifest, parse_file_number, reserve_file};
+use crate::timer::Timer;
+use crate::{FileSystem, PAGE_BYTES, StorageConfig};
+
+/// Another program can use up the space at any time, so an idle node measures it too.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed write is repeated with the space of the reserve file before that file takes it back.
+const TRIAL_WRITE_DELAY: Duration = Duration::from_millis(1500);
+/// The margin is this fraction of `min_free_disk_bytes`.
+const MARGIN_DIVISOR: u64 = 8;
+/// The reserve file is released in steps of at least this fraction.
+const RELEASE_STEP_DIVISOR: u64 = 8;
+
+/// What a job writes, in ascending order of the space that it may take.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::storage) enum SpaceClass {
+    /// Data that can wait. It must not make the disk full.
+    Merge,
+    /// Data that stays. It may take half of `min_free_disk_bytes` for a while, and must leave the margin in the end.
+    Growth,
+    /// Data that replaces more. It may take half of `min_free_disk_bytes`.
+    Replacement,
+    /// The memtable, which the spare bytes already exclude. On a full disk it leaves compaction the released reserve.
+    Checkpoint,
+    /// It may take all free space, because damage stops compaction.
+    Repair,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum ReserveChange {
+    Release(u64),
+    /// Gives the file `size`, after testing that `trial_bytes` more can be written.
+    Resize {
+        size: u64,
+        trial_bytes: u64,
+    },
+}
+
+/// The free space at one time.
+#[derive(Clone, Copy)]
+struct Measurement {
+    available_bytes: u64,
+    reserve_bytes: u64,
+    /// The space that the memtable, the next manifest and the missing part of the reserve file were going to take.
+    unwritten_bytes: u64,
+    /// The value of [`SpaceMonitor::consumed_bytes`] before the measurement.
+    consumed_bytes: u64,
+}
+
+pub(in crate::storage) struct SpaceMonitor {
+    min_free_bytes: u64,
+    measurement: Measurement,
+    /// An upper bound of the space that the appends and transfers of this process have taken.
+    consumed_bytes: u64,
+    is_full: bool,
+    /// Set from a write that has failed for lack of space until the next measurement.
+    has_failed_write: bool,
+    /// Set from a write that failed although the file system reported enough space, as it does under a quota or without
+    /// inodes, until a trial write succeeds: the time from which that is tried.
+    trial_write_at: Option<MonotonicTime>,
+    data_bytes: u64,
+    manifest_bytes: u64,
+    /// Set during a measurement: `consumed_bytes` at its start.
+    check_start_bytes: Option<u64>,
+    is_check_requested: bool,
+    pub timer: Timer,
+    target_reserve_bytes: u64,
+    planned_reserve_change: Option<ReserveChange>,
+    is_changing_reserve: bool,
+}
+
+impl SpaceMonitor {
+    /// Measures the space of a directory that has just been recovered. Blocks on I/O.
+    pub fn measure(file_system: &dyn FileSystem, config: &StorageConfig, memtable_bytes: u64) -> io::Result<Self> {
+        let (mut data_bytes, mut manifest_bytes, mut reserve_bytes) = (0, 0, 0);
+        for (name, size) in file_system.list_files()? {
+            match name.as_str() {
+                manifest::FILE_NAME => manifest_bytes = size,
+                reserve_file::FILE_NAME => reserve_bytes = size,
+                _ if parse_file_number(&name, data_file::FILE_EXTENSION).is_some() => data_bytes += size,
+                _ => {}
+            }
+        }
+        let target_reserve_bytes = reserve_file::compute_size(config, data_bytes + memtable_bytes, manifest_bytes);
+        Ok(Self {
+            min_free_bytes: config.min_free_disk_bytes.max(1),
+            measurement: Measurement {
+                available_bytes: file_system.get_available_bytes()?,
+                reserve_bytes,
+                unwritten_bytes: memtable_bytes + manifest_bytes + target_reserve_bytes.saturating_sub(reserve_bytes),
+                consumed_bytes: 0,
+            },
+            consumed_bytes: 0,
+            is_full: false,
+            has_failed_write: false,
+            trial_write_at: None,
+            data_bytes,
+            manifest_bytes,
+            check_start_bytes: None,
+            is_check_requested: true,
+            timer: Timer::Stopped,
+            target_reserve_bytes,
+            planned_reserve_change: None,
+            is_changing_reserve: false,
+        })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Returns whether the disk is full, or so far into `min_free_disk_bytes` that it must not wait for a check to say so.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.min_free_bytes / 4)
+    }
+
+    /// Returns whether half of `min_free_disk_bytes` is used up. The rest is only for work that frees space.
+    pub fn is_critical(&self) -> bool {
+        self.is_full && !self.can_borrow_bytes(0)
+    }
+
+    /// Returns whether a job may write `peak_bytes`, after which it frees `freed_bytes`. A refused job that frees more
+    /// than it writes gets space of the reserve file for its next attempt.
+    pub fn reserve_space(&mut self, class: SpaceClass, peak_bytes: u64, freed_bytes: u64) -> bool {
+        let available_bytes = self.measurement.available_bytes;
+        match class {
+            SpaceClass::Merge => !self.is_full && self.get_spare_bytes_after(peak_bytes) >= 0,
+            SpaceClass::Growth => self.can_borrow_bytes(peak_bytes) && self.leaves_margin(peak_bytes, freed_bytes),
+            SpaceClass::Replacement => self.can_borrow_bytes(peak_bytes),
+            SpaceClass::Checkpoint if self.is_full => {
+                let released_bytes = self.target_reserve_bytes.saturating_sub(self.measurement.reserve_bytes);
+                let protected_bytes = if freed_bytes > peak_bytes { 0 } else { released_bytes / 4 * 3 };
+                let missing_bytes = (peak_bytes + protected_bytes).saturating_sub(available_bytes);
+                if missing_bytes > 0 {
+                    self.release_reserve(peak_bytes, freed_bytes);
+                }
+                missing_bytes == 0
+            }
+            SpaceClass::Checkpoint => true,
+            SpaceClass::Repair => self.get_unmeasured_bytes() + peak_bytes <= available_bytes,
+        }
+    }
+
+    /// Gives `peak_bytes` of the reserve file to a job that lacks them, if `freed_bytes` exceed both. Nothing is released
+    /// for less or ahead of need, because the program that has filled the disk could take it.
+    pub fn release_reserve(&mut self, peak_bytes: u64, freed_bytes: u64) {
+        let reserve_bytes = self.measurement.reserve_bytes;
+        if reserve_bytes > 0 && freed_bytes > peak_bytes.max(reserve_bytes) && !self.is_changing_reserve {
+            let byte_count = peak_bytes.max(self.target_reserve_bytes / RELEASE_STEP_DIVISOR);
+            self.planned_reserve_change = Some(ReserveChange::Release(byte_count));
+        }
+    }
+
+    /// Returns the space that new data files must leave for the manifest that lists them, the node file and the WAL.
+    pub fn get_metadata_bytes(&self, config: &StorageConfig) -> u64 {
+        reserve_file::compute_metadata_bytes(config, self.manifest_bytes)
+    }
+
+    /// Returns the free space at the last check.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.measurement.available_bytes
+    }
+
+    /// Returns the spare bytes beyond the margin. They are negative on a full disk.
+    pub fn get_usable_bytes(&self) -> i64 {
+        let usable_bytes = self.get_spare_bytes_after(self.get_margin_bytes());
+        if self.is_full { usable_bytes.min(-1) } else { usable_bytes }
+    }
+
+    /// Accounts for a write that the last measurement may not include.
+    pub fn record_consumption(&mut self, byte_count: u64) {
+        self.consumed_bytes += byte_count;
+    }
+
+    pub fn record_manifest(&mut self, data_bytes: u64, manifest_bytes: u64) {
+        self.data_bytes = data_bytes;
+        self.manifest_bytes = manifest_bytes;
+    }
+
+    /// Sizes the reserve file for the last manifest and `wal_bytes`, whose records may be in no segment yet.
+    pub(super) fn update_reserve_target(&mut self, config: &StorageConfig, wal_bytes: u64) {
+        self.target_reserve_bytes =
+            reserve_file::compute_size(config, self.data_bytes + wal_bytes, self.manifest_bytes);
+    }
+
+    pub fn request_check(&mut self) {
+        self.is_check_requested = true;
+    }
+
+    pub(super) fn record_failed_write(&mut self, now: MonotonicTime) {
+        self.has_failed_write = true;
+        if self.get_spare_bytes_after(0) >= 0 {
+            self.trial_write_at = Some(now + TRIAL_WRITE_DELAY);
+        }
+    }
+
+    /// Returns whether [`Self::is_full`] has changed.
+    pub(super) fn update_full_state(&mut self) -> bool {
+        let was_full = self.is_full;
+        let lacks_space = if was_full {
+            self.trial_write_at.is_some() || !self.leaves_margin(0, 0)
+        } else {
+            let measured_spare_bytes =
+                self.get_spare_bytes_after(0).saturating_add_unsigned(self.get_unmeasured_bytes());
+            measured_spare_bytes < 0 || self.is_exhausted()
+        };
+        self.is_full = lacks_space || self.has_failed_write;
+        self.is_full != was_full
+    }
+
+    /// Returns whether the owner must measure the space now, and pass the result to [`Self::finish_check`].
+    pub(super) fn start_check_if_due(&mut self, now: MonotonicTime) -> bool {
+        // Checks become more frequent toward the limit, so that a fast writer is stopped there and not before.
+        let is_estimate_coarse =
+            clamp_to_signed(self.get_unmeasured_bytes()) > self.get_spare_bytes_after(0).max(0) / 4;
+        self.is_check_requested |= self.timer.poll_expiry(now) || (is_estimate_coarse && !self.is_full);
+        let is_due = self.is_check_requested && self.check_start_bytes.is_none();
+        if is_due {
+            self.is_check_requested = false;
+            self.check_start_bytes = Some(self.consumed_bytes);
+        }
+        is_due
+    }
+
+    /// `result` has the free space and the size of the reserve file.
+    pub(super) fn finish_check(&mut self, memtable_bytes: u64, result: io::Result<(u64, u64)>) {
+        let consumed_bytes = self.check_start_bytes.take().unwrap_or(self.consumed_bytes);
+        self.timer.ensure_started(CHECK_INTERVAL);
+        self.has_failed_write = false;
+        match result {
+            Ok((available_bytes, reserve_bytes)) => {
+                let released_bytes = self.target_reserve_bytes.saturating_sub(reserve_bytes);
+                let unwritten_bytes = memtable_bytes + self.manifest_bytes + released_bytes;
+                self.measurement = Measurement { available_bytes, reserve_bytes, unwritten_bytes, consumed_bytes };
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot measure the free disk space");
+                self.measurement.consumed_bytes = consumed_bytes;
+            }
+        }
+    }
+
+    /// Plans to bring the reserve file to its target size. It grows back only once the disk is no longer full.
+    pub(super) fn plan_reserve_size(&mut self, now: MonotonicTime) {
+        if !self.leaves_margin(0, 0) {
+            // The measurement explains any failed write.
+            self.trial_write_at = None;
+        }
+        let size = self.target_reserve_bytes;
+        let accepted_sizes = if self.is_full { 0..=size } else { size..=2 * size };
+        let is_trial_due = self.trial_write_at.is_some_and(|time| time <= now);
+        if !self.is_changing_reserve && (is_trial_due || !accepted_sizes.contains(&self.measurement.reserve_bytes)) {
+            let margin_bytes = self.get_margin_bytes().max(1).next_multiple_of(PAGE_BYTES as u64);
+            let trial_bytes = if is_trial_due { margin_bytes } else { 0 };
+            self.planned_reserve_change.get_or_insert(ReserveChange::Resize { size, trial_bytes });
+        }
+    }
+
+    pub(super) fn start_reserve_change(&mut self) -> Option<ReserveChange> {
+        self.planned_reserve_change.take().inspect(|_| self.is_changing_reserve = true)
+    }
+
+    pub(super) fn finish_reserve_change(&mut self, change: ReserveChange, has_succeeded: bool, now: MonotonicTime) {
+        self.is_changing_reserve = false;
+        self.is_check_requested |= has_succeeded;
+        if has_succeeded && matches!(change, ReserveChange::Resize { trial_bytes: 1.., .. }) {
+            // A write that has failed meanwhile has set a later time.
+            self.trial_write_at.take_if(|time| *time <= now);
+        }
+    }
+
+    fn get_margin_bytes(&self) -> u64 {
+        self.min_free_bytes / MARGIN_DIVISOR
+    }
+
+    fn can_borrow_bytes(&self, byte_count: u64) -> bool {
+        self.trial_write_at.is_none()
+            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.min_free_bytes / 2)
+    }
+
+    fn leaves_margin(&self, added_bytes: u64, freed_bytes: u64) -> bool {
+        self.get_spare_bytes_after(added_bytes + self.get_margin_bytes()).saturating_add_unsigned(freed_bytes) >= 0
+    }
+
+    fn get_unmeasured_bytes(&self) -> u64 {
+        self.consumed_bytes - self.measurement.consumed_bytes
+    }
+
+    fn get_spare_bytes_after(&self, byte_count: u64) -> i64 {
+        let needed_bytes = self.measurement.unwritten_bytes + self.get_unmeasured_bytes() + byte_count;
+        clamp_to_signed(self.measurement.available_bytes)
+            .saturating_sub_unsigned(self.min_free_bytes)
+            .saturating_sub_unsigned(needed_bytes)
+    }
+}
+
+fn clamp_to_signed(byte_count: u64) -> i64 {
+    i64::try_from(byte_count).unwrap_or(i64::MAX)
+}
