@@ -2,8 +2,6 @@
 
 use std::{fs, path::Path};
 
-use serde::de::DeserializeOwned;
-
 use crate::NetError;
 
 /// Reads a UTF-8 file, without its byte order mark if it has one.
@@ -13,7 +11,8 @@ pub(crate) fn read_text_file(path: &Path) -> Result<String, NetError> {
 }
 
 /// Reads a TOML file. An error names the file, the line and the key.
-pub fn load_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, NetError> {
+#[cfg(feature = "program")]
+pub fn load_toml_file<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, NetError> {
     toml::from_str(&read_text_file(path)?)
         .map_err(|error| NetError::InvalidFile { path: path.into(), reason: error.to_string().trim_end().to_owned() })
 }

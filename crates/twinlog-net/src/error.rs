@@ -24,6 +24,8 @@ pub enum NetError {
     InvalidTls(String),
     #[error("invalid log level {level:?}: {reason}")]
     InvalidLogLevel { level: String, reason: String },
+    #[error("fault_file is set, but this binary was built without the feature `tools`, and cannot inject faults")]
+    NoFaultInjection,
     #[error("cannot install a signal handler: {0}")]
     Signal(io::Error),
 }

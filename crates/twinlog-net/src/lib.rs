@@ -3,6 +3,7 @@
 //! A [`Network`] holds the TLS credentials and the [`FaultInjector`] of a process, and creates its listeners,
 //! connections and gRPC channels. The layers of a [`Connection`] are TCP, injected faults, and TLS.
 
+#[cfg(feature = "program")]
 mod certificates;
 mod config;
 mod connection;
@@ -11,6 +12,7 @@ pub mod fault;
 mod grpc;
 mod handshake;
 mod listener;
+#[cfg(feature = "program")]
 mod logging;
 mod network;
 mod process;
@@ -18,8 +20,11 @@ mod role;
 mod runtime;
 mod tls;
 
+#[cfg(feature = "program")]
 pub use certificates::CertificateAuthority;
-pub use config::{load_toml_file, parse_address};
+#[cfg(feature = "program")]
+pub use config::load_toml_file;
+pub use config::parse_address;
 pub use connection::{Connection, ConnectionInfo};
 pub use error::NetError;
 pub use fault::FaultInjector;
@@ -29,6 +34,7 @@ pub use grpc::{
 };
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use listener::{ConnectionLimits, Listener};
+#[cfg(feature = "program")]
 pub use logging::{LogFormat, LogOptions, initialize_logging};
 pub use network::Network;
 pub use process::{listen_for_termination, raise_open_file_limit};

@@ -6,7 +6,8 @@ use std::fmt;
 pub(crate) const ROLE_DOMAIN: &str = "twinlog.internal";
 
 /// The role of a certificate. The certificate states it as a DNS subject alternative name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "program", derive(clap::ValueEnum))]
 pub enum Role {
     /// Gets, reads and subscribes.
     ReadOnly,

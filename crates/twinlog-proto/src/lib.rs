@@ -2,18 +2,21 @@
 
 mod error;
 pub mod format;
+#[cfg(feature = "grpc")]
+mod grpc_status;
 pub mod limits;
 mod requests;
 mod routing;
 mod validation;
 
-pub use error::ERROR_TRAILER;
+#[cfg(feature = "grpc")]
+pub use grpc_status::ERROR_TRAILER;
 pub use routing::hash_key;
 
 /// The generated messages and services of the package `twinlog.v1`.
 pub mod v1 {
-    tonic::include_proto!("twinlog.v1");
+    include!(concat!(env!("OUT_DIR"), "/twinlog.v1.rs"));
 }
 
 /// The encoded descriptors of `twinlog.v1`, for gRPC reflection.
-pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -10,7 +10,7 @@ use twinlog_consensus::{
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{GroupLog, Storage, StorageError, WriteSequence};
-use twinlog_witness::{ProbeScheduler, RegisterScheduler};
+use twinlog_witness_scheduler::{ProbeScheduler, RegisterScheduler};
 
 use crate::calls::NodeCalls;
 use crate::counters::Counters;

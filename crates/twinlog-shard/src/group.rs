@@ -7,7 +7,7 @@ use twinlog_consensus::{
     self as consensus, Context, Defect, DiskWrite, GroupId, LogIndex, Replica, StaleInput, WriteId,
 };
 use twinlog_proto::v1 as api;
-use twinlog_witness::Priority;
+use twinlog_witness_scheduler::Priority;
 
 use crate::calls::{GroupCalls, LogTail};
 use crate::context::{ReplicaHandle, ShardContext, UnflushedWrite};

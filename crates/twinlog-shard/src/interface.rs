@@ -8,7 +8,7 @@ use bytes::Bytes;
 use twinlog_consensus::{BootId, CounterCallId, MonotonicTime, NodeId, RecordReading, RecordRequest, StorageId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Job, JobResult};
-use twinlog_witness::{BatchResult, ProbeId, RegisterBatch};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, RegisterBatch};
 
 /// The largest peer frame. A driver closes a connection that announces a larger one.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

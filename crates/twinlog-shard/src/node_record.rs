@@ -10,7 +10,7 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
 };
 use twinlog_storage::{DiskStatus, WriteSequence};
-use twinlog_witness::{BatchResult, ProbeId, RecordSchedule};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
 
 use crate::context::ShardContext;
 use crate::{Output, Shard};

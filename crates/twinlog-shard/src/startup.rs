@@ -10,7 +10,7 @@ use twinlog_consensus::{
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
-use twinlog_witness::{ProbeConfig, ProbeScheduler, RecordSchedule, RegisterScheduler, SchedulerConfig};
+use twinlog_witness_scheduler::{ProbeConfig, ProbeScheduler, RecordSchedule, RegisterScheduler, SchedulerConfig};
 
 use crate::context::ShardContext;
 use crate::group::Group;

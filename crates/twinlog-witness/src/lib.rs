@@ -13,7 +13,6 @@ mod metadata;
 mod node_record;
 mod race_check;
 mod relay_client;
-mod scheduler;
 mod store;
 mod witness;
 mod write_check;
@@ -25,11 +24,7 @@ pub use backend::{
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use directory_record::DirectoryRecord;
 pub use metadata::{MetadataSummary, StoredMetadata};
-pub use node_record::RecordSchedule;
-pub use scheduler::{
-    BatchId, BatchResult, PROBE_WAIT_TIMEOUT, Priority, ProbeConfig, ProbeId, ProbeQueue, ProbeRoute, ProbeScheduler,
-    ProbeSequence, RegisterBatch, RegisterScheduler, SchedulerConfig, SchedulerStatistics,
-};
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;
+pub use twinlog_witness_scheduler::*;
 pub use witness::{Witness, WitnessError};

@@ -1,12 +1,30 @@
 //! Arguments that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use twinlog_client::{Client, ClientConfig};
-use twinlog_harness::local::ClusterFile;
 use twinlog_net::{Network, TlsOptions};
+
+const CLUSTER_FILE_NAME: &str = "cluster.json";
+
+/// The part of a local cluster's description that a client needs.
+#[derive(serde::Deserialize)]
+pub struct ClusterFile {
+    endpoints: Vec<String>,
+    pub witness_endpoints: Vec<String>,
+    tls: TlsOptions,
+}
+
+impl ClusterFile {
+    pub fn read_from(directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join(CLUSTER_FILE_NAME);
+        let describe_failure = || format!("cannot read {}: `twinlog local up --dir DIR` creates it", path.display());
+        let bytes = std::fs::read(&path).with_context(describe_failure)?;
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))
+    }
+}
 
 /// Selects a cluster, and the credentials for it.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -38,7 +56,7 @@ impl ClusterArguments {
 
     /// Loads the TLS credentials, if any. Those of a local cluster's operator are the default with `--dir`.
     pub fn create_network(&self) -> anyhow::Result<Network> {
-        let local_cluster = self.dir.as_deref().filter(|directory| ClusterFile::exists_in(directory));
+        let local_cluster = self.dir.as_deref().filter(|directory| directory.join(CLUSTER_FILE_NAME).exists());
         let local_tls = local_cluster.map(ClusterFile::read_from).transpose()?.map(|file| file.tls);
         Ok(Network::new(&self.tls.clone().merge_with(local_tls.unwrap_or_default()))?)
     }

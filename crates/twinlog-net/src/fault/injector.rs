@@ -23,6 +23,9 @@ impl FaultInjector {
     /// Needs a Tokio runtime.
     pub fn from_file(path: Option<&Path>) -> Result<Self, NetError> {
         let Some(path) = path.map(Path::to_owned) else { return Ok(Self::default()) };
+        if !cfg!(feature = "fault-injection") {
+            return Err(NetError::NoFaultInjection);
+        }
         // The handler is installed first, or a change right after the first read would be missed.
         let mut reload_signal = signal(SignalKind::user_defined1()).map_err(NetError::Signal)?;
         let injector = Self::from_faults(FaultFile::default());
@@ -61,7 +64,7 @@ impl FaultInjector {
 
     /// Returns whether this process injects faults at all.
     pub fn is_enabled(&self) -> bool {
-        self.sender.is_some()
+        cfg!(feature = "fault-injection") && self.sender.is_some()
     }
 
     /// Returns a receiver of the current faults. For a disabled injector it holds none, and its sender is closed.

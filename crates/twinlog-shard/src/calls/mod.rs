@@ -26,7 +26,7 @@ use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply}
 use twinlog_state_machine::CommandEncoder;
 pub(crate) use twinlog_state_machine::LogTail;
 use twinlog_storage::ReadId;
-use twinlog_witness::ProbeSequence;
+use twinlog_witness_scheduler::ProbeSequence;
 
 use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};

@@ -2,7 +2,7 @@
 //!
 //! Independent peers rarely pause together, so this needs a shorter silence than the failure of one peer.
 
-use twinlog_witness::ProbeSequence;
+use twinlog_witness_scheduler::ProbeSequence;
 
 use super::{Peer, Suspicion};
 use crate::context::ShardContext;

@@ -1,18 +1,14 @@
 //! The subcommands. Each module exports `Arguments` and `run(Arguments) -> anyhow::Result<()>`, and
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
-mod bench;
-mod check;
 mod cluster;
 mod data;
-mod demo;
 mod dump;
-mod fault_test;
-mod floor;
-mod local;
 mod migrate;
 mod node;
 mod tls;
+#[cfg(feature = "tools")]
+mod tools;
 mod witness;
 mod witness_relay;
 
@@ -41,13 +37,9 @@ pub enum Command {
     Dump(dump::Arguments),
     Migrate(migrate::Arguments),
 
-    // Test tools.
-    Demo(demo::Arguments),
-    Local(local::Arguments),
-    Bench(bench::Arguments),
-    Floor(floor::Arguments),
-    Check(check::Arguments),
-    FaultTest(fault_test::Arguments),
+    #[cfg(feature = "tools")]
+    #[command(flatten)]
+    Tool(tools::Command),
 }
 
 impl Command {
@@ -75,13 +67,8 @@ impl Command {
             Self::Dump(arguments) => dump::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
 
-            // Test tools.
-            Self::Demo(arguments) => demo::run(arguments),
-            Self::Local(arguments) => local::run(arguments),
-            Self::Bench(arguments) => bench::run(arguments),
-            Self::Floor(arguments) => floor::run(arguments),
-            Self::Check(arguments) => check::run(arguments),
-            Self::FaultTest(arguments) => fault_test::run(arguments),
+            #[cfg(feature = "tools")]
+            Self::Tool(command) => command.run(),
         }
     }
 }

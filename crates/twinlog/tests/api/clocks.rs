@@ -46,7 +46,7 @@ impl ClockCluster {
             format!("LD_PRELOAD={}", library_path.display()),
             format!("CLOCK_OFFSET_DIRECTORY={}", offset_directory.path().display()),
         ];
-        let site = Site { ip_address: "127.0.0.1".to_owned(), command_prefix };
+        let site = Site { injects_faults: true, ip_address: "127.0.0.1".to_owned(), command_prefix };
         let node_settings = SETTINGS.map(str::to_owned).into();
         let setup = ClusterSetup { node_settings, retention_age: Some(retention_age), ..Default::default() };
         let node_count = offsets_s.len() as u32;

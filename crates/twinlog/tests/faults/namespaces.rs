@@ -81,18 +81,12 @@ fn change_drop_rules(action: &str, directions: &[(usize, usize)]) {
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
 fn real_packet_drops_keep_every_promise() {
     if let Ok(prefix) = std::env::var(PREFIX_VARIABLE) {
         return tokio::runtime::Runtime::new().unwrap().block_on(run_scenarios(&prefix));
     }
-    let namespaces = match Namespaces::create_namespaces() {
-        Ok(namespaces) => namespaces,
-        Err(error) => {
-            // `eprintln!` would be captured and hidden, because the test does not fail.
-            let message = format!("skipped {TEST_NAME}: it needs root and iproute2: {error}\n");
-            return std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
-        }
-    };
+    let namespaces = Namespaces::create_namespaces().expect("this test needs root and iproute2");
     let mut command = Command::new("ip");
     command.args(["netns", "exec", &format!("{}-router", namespaces.prefix)]).arg(std::env::current_exe().unwrap());
     let output = command.args(["--exact", TEST_NAME]).env(PREFIX_VARIABLE, &namespaces.prefix).output().unwrap();
@@ -107,7 +101,11 @@ fn real_packet_drops_keep_every_promise() {
 async fn run_scenarios(prefix: &str) {
     std::fs::write("/proc/sys/net/ipv4/ip_forward", "1").unwrap();
     let mut options = create_options(2, GROUP_COUNT, create_setup());
+    if let Some(program) = std::env::var_os("TWINLOG_RELEASE_BINARY") {
+        options.program = program.into();
+    }
     options.sites = Some([RACK_A, RACK_B, WITNESS].map(|site| Site {
+        injects_faults: false,
         ip_address: get_site_address(site),
         command_prefix: ["ip", "netns", "exec", &format!("{prefix}-{site}")].map(str::to_owned).to_vec(),
     }));

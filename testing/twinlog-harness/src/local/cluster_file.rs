@@ -14,6 +14,7 @@ use twinlog_witness::{Backend, WitnessConfig};
 use super::{ClusterOptions, faults::ignore_missing, process::ProcessHandle};
 use crate::workload::{ClusterShape, Endpoint, Fault, RACK_NAMES, WITNESS_PROCESS_COUNT};
 
+const FAULT_FILE_FLAG: &str = "--fault-file";
 const FILE_NAME: &str = "cluster.json";
 const NODE_CONFIG_FILE_NAME: &str = "node.toml";
 const FORMAT_VERSION: u32 = 1;
@@ -255,6 +256,10 @@ fn build_command(options: &ClusterOptions, site_index: usize, subcommand: &str, 
     let mut command = options.sites.as_ref().map_or_else(Vec::new, |sites| sites[site_index].command_prefix.clone());
     command.extend([options.program.display().to_string(), subcommand.into()]);
     command.extend(options.sites.as_ref().map(|_| "--insecure".into()));
+    if options.sites.as_ref().is_none_or(|sites| sites[site_index].injects_faults) {
+        // `ProcessEntry::new` sets the path.
+        command.extend([FAULT_FILE_FLAG.into(), String::new()]);
+    }
     for (flag, path) in [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)] {
         command.extend(path.iter().flat_map(|path| [flag.into(), path.display().to_string()]));
     }
@@ -292,8 +297,14 @@ impl ProcessEntry {
         if !matches!(endpoint, Endpoint::Relay(_)) {
             entry.set_flag("--data-dir", data_dir.display());
         }
-        entry.set_flag("--fault-file", fault_file.display());
+        if entry.reads_fault_file() {
+            entry.set_flag(FAULT_FILE_FLAG, fault_file.display());
+        }
         entry
+    }
+
+    pub(super) fn reads_fault_file(&self) -> bool {
+        self.command.iter().any(|argument| argument == FAULT_FILE_FLAG)
     }
 
     fn set_node_identity(&mut self, node_id: u32, addresses: [String; PORTS_PER_NODE], marker_dir: &Path) {

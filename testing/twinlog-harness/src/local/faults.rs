@@ -152,8 +152,9 @@ impl LocalCluster {
             }
             sequences.push(file.sequence);
         }
-        let is_applied =
-            |entry: &ProcessEntry, sequence| FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence);
+        let is_applied = |entry: &ProcessEntry, sequence| {
+            !entry.reads_fault_file() || FaultFile::load_applied_sequence(&entry.fault_file) == Some(sequence)
+        };
         // The signals go out in a separate pass, so that a fault starts at nearly the same time in all processes.
         let outdated =
             state.processes.iter().zip(&sequences).filter(|(entry, sequence)| !is_applied(entry, **sequence));

@@ -40,6 +40,8 @@ pub struct Site {
     pub ip_address: String,
     /// A command that runs its arguments at the site, such as `ip netns exec NAME`.
     pub command_prefix: Vec<String>,
+    /// False if the faults come from outside the processes, whose program then needs no fault injection.
+    pub injects_faults: bool,
 }
 
 /// Everything that determines a new local cluster.

@@ -12,12 +12,12 @@ mod top;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use twinlog_cluster::{AdminClient, ClusterEditor};
 use twinlog_net::{LogOptions, initialize_logging, load_toml_file, raise_open_file_limit};
 use twinlog_witness::{WitnessArgs, WitnessConfig};
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::arguments::{ClusterArguments, ClusterFile, OutputArguments};
 
 /// Create, inspect, change and recover a cluster
 #[derive(clap::Args)]
@@ -78,7 +78,10 @@ impl StoreArguments {
     fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
         let base_config = match (&self.cluster.dir, &self.node_config) {
             (_, Some(path)) => load_witness_table(path)?,
-            (Some(directory), None) => load_local_witness_config(directory)?,
+            (Some(directory), None) => WitnessConfig {
+                endpoints: ClusterFile::read_from(directory)?.witness_endpoints,
+                ..WitnessConfig::default()
+            },
             (None, None) => WitnessConfig::default(),
         };
         let config = self.witness.clone().apply_to(base_config);
@@ -97,15 +100,4 @@ fn load_witness_table(path: &Path) -> anyhow::Result<WitnessConfig> {
         witness: WitnessConfig,
     }
     Ok(load_toml_file::<NodeFile>(path)?.witness)
-}
-
-fn load_local_witness_config(directory: &Path) -> anyhow::Result<WitnessConfig> {
-    #[derive(serde::Deserialize)]
-    struct ClusterFile {
-        witness_endpoints: Vec<String>,
-    }
-    let path = directory.join("cluster.json");
-    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let file: ClusterFile = serde_json::from_slice(&bytes).with_context(|| format!("{} is invalid", path.display()))?;
-    Ok(WitnessConfig { endpoints: file.witness_endpoints, ..WitnessConfig::default() })
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{GroupId, MonotonicTime, RegisterReply, RegisterRequest};
-use twinlog_witness::{BatchResult, Priority, RegisterBatch, RegisterScheduler, SchedulerConfig};
+use twinlog_witness_scheduler::{BatchResult, Priority, RegisterBatch, RegisterScheduler, SchedulerConfig};
 
 const START: MonotonicTime = MonotonicTime(0);
 

@@ -8,7 +8,7 @@ use super::bench::run_until_interrupted;
 use super::check::print_checked_result;
 use crate::arguments::OutputArguments;
 
-const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
+const WORKLOAD: &str = include_str!("../../../../../workloads/demo.toml");
 
 /// Start a small local cluster, run payments through a rack cut, verify the history and clean up
 #[derive(clap::Args)]

@@ -1,13 +1,15 @@
-//! The deterministic schedulers of a node's calls to the store.
+//! The deterministic schedulers of a node's calls to the witness store. They do no I/O and read no clock.
 
 mod congestion;
 mod probe_channel;
 mod probe_queue;
 mod probes;
 mod queue;
+mod record_schedule;
 mod registers;
 
 pub use probe_queue::{PROBE_WAIT_TIMEOUT, ProbeQueue};
 pub use probes::{ProbeConfig, ProbeId, ProbeRoute, ProbeScheduler, ProbeSequence};
 pub use queue::Priority;
+pub use record_schedule::RecordSchedule;
 pub use registers::{BatchId, BatchResult, RegisterBatch, RegisterScheduler, SchedulerConfig, SchedulerStatistics};

@@ -29,7 +29,7 @@ const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
 /// The most batches that are remembered only to measure the latency of their reply.
 const MAX_UNTRACKED_BATCHES: usize = 256;
 
-/// The limits of a [`RegisterScheduler`]. [`crate::WitnessConfig::get_scheduler_config`] returns
+/// The limits of a [`RegisterScheduler`]. `WitnessConfig::get_scheduler_config` returns
 /// those of a backend, and the default is that of the CAS service.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SchedulerConfig {
@@ -62,7 +62,7 @@ impl Default for SchedulerConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(pub u64);
 
-/// Independent calls on distinct groups, for [`crate::Witness::execute_batch`].
+/// Independent calls on distinct groups, for `Witness::execute_batch`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegisterBatch {
     pub id: BatchId,

@@ -9,7 +9,7 @@ use super::probe_channel::ProbeChannel;
 /// The store is probed too once a relay has been silent for this long plus two of the store's round trips.
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(10);
 
-/// The settings of a [`ProbeScheduler`], from [`crate::WitnessConfig::get_probe_config`]. The
+/// The settings of a [`ProbeScheduler`], from `WitnessConfig::get_probe_config`. The
 /// default is that of the CAS service.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProbeConfig {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::MonotonicTime;
-use twinlog_witness::{ProbeConfig, ProbeQueue, ProbeRoute, ProbeScheduler, ProbeSequence};
+use twinlog_witness_scheduler::{ProbeConfig, ProbeQueue, ProbeRoute, ProbeScheduler, ProbeSequence};
 
 fn convert_milliseconds(milliseconds: u64) -> MonotonicTime {
     MonotonicTime(milliseconds * 1_000_000)

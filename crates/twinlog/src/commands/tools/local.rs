@@ -103,24 +103,26 @@ pub fn run(Arguments { command, output }: Arguments) -> anyhow::Result<()> {
             LocalCluster::open_directory(&directory.dir)?.stop_processes()?;
             ("Stopped the cluster.".to_owned(), json!({ "stopped": true }))
         }
-        Subcommand::Fault { directory, spec, seed } => super::block_on(inject_fault(&directory.dir, spec, seed))?,
+        Subcommand::Fault { directory, spec, seed } => {
+            crate::commands::block_on(inject_fault(&directory.dir, spec, seed))?
+        }
         Subcommand::Heal { directory, id: Some(id) } => {
             let cluster = open_running_cluster(&directory.dir)?;
             let active_ids: Vec<_> = cluster.read_state()?.faults.iter().map(|active| active.id).collect();
             anyhow::ensure!(active_ids.contains(&id), "--id {id} is not among the active faults {active_ids:?}");
-            super::block_on(cluster.undo_fault(id))?;
+            crate::commands::block_on(cluster.undo_fault(id))?;
             (format!("Healed fault {id}."), json!({ "healed": 1 }))
         }
         Subcommand::Heal { directory, id: None } => {
-            let fault_count = super::block_on(open_running_cluster(&directory.dir)?.heal_faults())?;
+            let fault_count = crate::commands::block_on(open_running_cluster(&directory.dir)?.heal_faults())?;
             (format!("Healed {fault_count} faults."), json!({ "healed": fault_count }))
         }
         Subcommand::StartNode { directory, rack } => {
-            let entry = super::block_on(open_running_cluster(&directory.dir)?.start_extra_node(&rack))?;
+            let entry = crate::commands::block_on(open_running_cluster(&directory.dir)?.start_extra_node(&rack))?;
             (format!("Started {} at {}.", entry.name, entry.address), json!(entry))
         }
         Subcommand::DriveFault { directory, id } => {
-            return super::block_on(LocalCluster::open_directory(&directory.dir)?.drive_fault(id));
+            return crate::commands::block_on(LocalCluster::open_directory(&directory.dir)?.drive_fault(id));
         }
     };
     if output.json { print_json(&value) } else { print_line(text) }

@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Subcommand::Relay { listen, insecure, config } => {
             twinlog_net::parse_address(&config.follower)?;
             let network = Network::default().with_insecure(insecure);
-            run_relay(super::block_on(async { Ok(network.check_listen_address(&listen).await?) })?, config)
+            run_relay(crate::commands::block_on(async { Ok(network.check_listen_address(&listen).await?) })?, config)
         }
     }
 }
