@@ -20,6 +20,9 @@ use crate::{
     tls::{create_file_error, create_tls_error},
 };
 
+/// The default is P-384, whose signatures take about ten times as long.
+static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 const AUTHORITY_NAME: &str = "ca";
 const MAX_VALIDITY_DAYS: u32 = 36_500;
 /// A certificate is valid from this long before its creation, for hosts whose clock is behind.
@@ -38,7 +41,7 @@ impl CertificateAuthority {
             create_parameters(&format!("twinlog CA {:08x}", rand::random::<u32>()), [], validity_days)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(create_tls_error)?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM).map_err(create_tls_error)?;
         let certificate = parameters.self_signed(&key).map_err(create_tls_error)?;
         fs::create_dir_all(directory).map_err(|cause| NetError::WriteFile { path: directory.into(), cause })?;
         let authority = Self::from_directory(directory);
@@ -91,7 +94,7 @@ impl CertificateAuthority {
         if matches!(role, Role::Node | Role::Witness) {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate().map_err(create_tls_error)?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM).map_err(create_tls_error)?;
         self.write_credentials(name, &parameters.signed_by(&key, &issuer).map_err(create_tls_error)?.pem(), &key)?;
         let (cert_path, key_path) = self.get_paths(name);
         Ok(TlsOptions { ca: Some(ca_path), cert: Some(cert_path), key: Some(key_path) })

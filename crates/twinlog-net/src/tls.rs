@@ -148,11 +148,12 @@ const SESSIONS_PER_ADDRESS: usize = 16;
 /// The ALPN identifier that gRPC libraries require.
 const HTTP2_PROTOCOL: &[u8] = b"h2";
 
-/// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions.
+/// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions, and X25519, the fastest key exchange.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds much faster than aws-lc")]
 fn create_crypto_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     provider
 }
 
