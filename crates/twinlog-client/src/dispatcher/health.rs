@@ -69,21 +69,13 @@ impl Health {
         Some(deadline_ms)
     }
 
-    /// Returns true if the node has become silent.
-    pub fn check_ping_deadline(&mut self, now_ms: u64) -> bool {
-        let is_overdue =
-            self.is_reachable() && self.ping_times_ms.is_some_and(|(_, deadline_ms)| deadline_ms <= now_ms);
-        if is_overdue {
-            self.state = State::Silent;
-        }
-        is_overdue
+    /// Returns the deadline of the unanswered ping, unless the node is unreachable already.
+    pub fn get_ping_deadline_ms(&self) -> Option<u64> {
+        self.ping_times_ms.filter(|_| self.is_reachable()).map(|(_, deadline_ms)| deadline_ms)
     }
 
-    pub fn record_pong(&mut self, now_ms: u64) {
-        if let Some((start_ms, _)) = self.ping_times_ms {
-            self.record_round_trip(now_ms - start_ms);
-        }
-        self.record_contact();
+    pub fn record_ping_timeout(&mut self) {
+        self.state = State::Silent;
     }
 
     /// `round_trip_ms` may be an upper bound.
@@ -91,12 +83,12 @@ impl Health {
         self.min_round_trip_ms = Some(round_trip_ms.min(self.min_round_trip_ms.unwrap_or(u64::MAX)));
     }
 
-    /// Records that bytes from the node have arrived.
-    pub fn record_contact(&mut self) {
-        self.ping_times_ms = None;
+    /// Records that bytes from the node have arrived, and returns for how long a ping has waited for that.
+    pub fn record_contact(&mut self, now_ms: u64) -> Option<u64> {
         if !self.is_reachable() {
             self.state = State::Healthy;
         }
+        self.ping_times_ms.take().map(|(start_ms, _)| now_ms - start_ms)
     }
 
     pub fn record_failure(&mut self, cause: &str) {

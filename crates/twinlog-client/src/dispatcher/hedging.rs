@@ -121,13 +121,27 @@ impl Dispatcher {
     }
 
     pub fn handle_pong(&mut self, node_id: u32) {
-        self.links.entry(node_id).or_default().health.record_pong(self.now_ms);
+        if let Some(round_trip_ms) = self.record_contact(node_id) {
+            self.links.entry(node_id).or_default().health.record_round_trip(round_trip_ms);
+        }
     }
 
-    pub(super) fn handle_ping_timer(&mut self, node_id: u32) {
-        if !self.links.entry(node_id).or_default().health.check_ping_deadline(self.now_ms) {
-            return;
+    /// Returns for how long a ping has waited for bytes from `node_id`.
+    pub(super) fn record_contact(&mut self, node_id: u32) -> Option<u64> {
+        let wait_ms = self.links.entry(node_id).or_default().health.record_contact(self.now_ms)?;
+        self.hedge_limits.record_delay(wait_ms);
+        Some(wait_ms)
+    }
+
+    pub(super) fn handle_ping_timer(&mut self, node_id: u32, timer_ms: u64) {
+        self.hedge_limits.record_delay(self.now_ms - timer_ms);
+        let health = &mut self.links.entry(node_id).or_default().health;
+        let Some(deadline_ms) = health.get_ping_deadline_ms() else { return };
+        let deadline_ms = deadline_ms + self.hedge_limits.get_ping_margin_ms();
+        if self.now_ms < deadline_ms {
+            return self.start_timer(deadline_ms, Timer::Ping { node_id });
         }
+        health.record_ping_timeout();
         let groups: BTreeSet<u32> = self.calls.values().filter_map(|call| call.get_routed_group()).collect();
         for group in groups {
             if self.groups[group as usize].target_node_id == node_id && self.switch_to_next_replica(group) {
@@ -146,7 +160,11 @@ impl Dispatcher {
         if hedge.probed_node_id.is_some_and(|node_id| node_id != *target_node_id) {
             return;
         }
+        let is_isolated = self.links[target_node_id].health.is_isolated();
         let Some(node_id) = self.find_other_replica(group, hedge.probe_count) else { return };
+        if !is_isolated && !self.hedge_limits.acquire_probe() {
+            return;
+        }
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };

@@ -63,7 +63,6 @@ impl Link {
     /// Records that the node has sent replies.
     pub fn record_replies(&mut self) {
         self.failure_count = 0;
-        self.health.record_contact();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -156,8 +155,8 @@ impl Dispatcher {
     pub fn handle_connection_established(&mut self, node_id: u32) {
         let link = self.links.entry(node_id).or_default();
         link.state = ConnectionState::Established;
-        link.health.record_contact();
         link.wake_sender();
+        self.record_contact(node_id);
     }
 
     /// Fails the attempts on the node. Those that were sent keep their unknown outcome.

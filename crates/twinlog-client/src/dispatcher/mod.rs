@@ -8,6 +8,7 @@ mod call;
 mod congestion;
 mod group;
 mod health;
+mod hedge_limits;
 mod hedging;
 mod link;
 mod producer;
@@ -27,6 +28,7 @@ use twinlog_proto::format::FormatVersion;
 
 use call::{CallId, CallKind, PendingCall};
 use group::Group;
+use hedge_limits::HedgeLimits;
 pub use link::ConnectionRequest;
 use link::Link;
 use timers::Timer;
@@ -69,6 +71,7 @@ pub struct Dispatcher {
     assign_producer: bool,
     allow_forwarding: bool,
     hedge_delay_ms: u64,
+    hedge_limits: HedgeLimits,
     now_ms: u64,
     random: SmallRng,
     /// The first producer ID of every group.
@@ -97,6 +100,7 @@ impl Dispatcher {
             assign_producer: config.assign_producer,
             allow_forwarding: config.allow_forwarding,
             hedge_delay_ms: convert_to_ms(config.hedge_delay),
+            hedge_limits: HedgeLimits::new(),
             now_ms: 0,
             initial_producer_id: random.random(),
             random,
@@ -116,6 +120,7 @@ impl Dispatcher {
     /// Sets the time of the next input.
     pub fn set_time(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
+        self.hedge_limits.advance_time(now_ms);
     }
 
     pub fn take_effects(&mut self) -> Effects {

@@ -48,6 +48,7 @@ impl Dispatcher {
     /// Handles one `BatchReply` from `node_id`.
     pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
         self.links.entry(node_id).or_default().record_replies();
+        self.record_contact(node_id);
         self.effects.completions.reserve(replies.len());
         let stall_ms = self.get_node_stall_ms();
         for reply in replies {
@@ -138,12 +139,11 @@ impl Dispatcher {
     fn recover_group(&mut self, group: u32, recovery: Recovery, has_sequence: bool, error: Error) {
         self.record_failure(group, describe_failure(&error));
         let state = &mut self.groups[group as usize];
-        let (failure_count, target_node_id) = (state.failure_count, state.target_node_id);
+        let failure_count = state.failure_count;
         let mut needs_backoff = failure_count > 1;
         match recovery {
             Recovery::FindLeader => {
-                let has_switched =
-                    self.follow_leader_hint(group, error.leader_node_id.filter(|&id| id != target_node_id));
+                let has_switched = self.follow_leader_hint(group, &error);
                 // After an ordinary leader change all calls move at once. Later rounds send one call.
                 needs_backoff |= !has_switched;
                 if needs_backoff {
@@ -169,14 +169,16 @@ impl Dispatcher {
     }
 
     /// Returns true if the group has a new route.
-    fn follow_leader_hint(&mut self, group: u32, leader_hint: Option<u32>) -> bool {
+    fn follow_leader_hint(&mut self, group: u32, error: &Error) -> bool {
+        let leader_hint = error.leader_node_id.filter(|&id| id != self.groups[group as usize].target_node_id);
         let Some(leader_node_id) = leader_hint else { return self.switch_to_next_replica(group) };
         if self.check_reachable(leader_node_id) {
             self.switch_target(group, leader_node_id);
             return true;
         }
         // A leader that is not in the metadata becomes reachable with the next refresh.
-        let can_forward = self.allow_forwarding && self.metadata.find_node(leader_node_id).is_some();
+        let can_forward =
+            self.allow_forwarding && !error.leader_unreachable && self.metadata.find_node(leader_node_id).is_some();
         can_forward && self.groups[group as usize].unreachable_leader_id.replace(leader_node_id).is_none()
     }
 }

@@ -79,7 +79,7 @@ impl Dispatcher {
                 Timer::Deadline(call_id) => self.expire_call(call_id),
                 Timer::ReadOverdue(call_id) => self.handle_overdue_read(call_id),
                 Timer::Sweep => self.sweep_slow_calls(),
-                Timer::Ping { node_id } => self.handle_ping_timer(node_id),
+                Timer::Ping { node_id } => self.handle_ping_timer(node_id, time_ms),
                 Timer::Retry { group } => self.send_waiting_calls(group),
                 Timer::Hedge { group } => self.handle_hedge_timer(group, time_ms),
             }

@@ -113,3 +113,36 @@ fn failed_handshakes_are_repeated_after_random_delays_of_up_to_a_second() {
     let last_delays_ms: BTreeSet<_> = delays_ms[11..].iter().copied().collect();
     assert!(last_delays_ms.len() > 5 && last_delays_ms.iter().all(|ms| (512..=1024).contains(ms)), "{delays_ms:?}");
 }
+
+#[test]
+fn cluster_in_which_every_node_stalls_often_gets_few_additional_calls() {
+    let mut client = TestClient::new();
+    let place_group = |group: u32| GroupPlacement {
+        primary_node_id: group % 8,
+        secondary_node_id: (group + 1) % 8,
+        ..Default::default()
+    };
+    let groups = (0..4000).map(place_group).collect();
+    client.dispatcher.update_metadata(Arc::new(ClusterMetadata { groups, ..(*create_metadata(2, 8)).clone() }));
+    let mut sent_count = 0;
+    for group in 0..4000 {
+        client.submit(create_append(group));
+        client.silent_nodes.insert(group % 8);
+        client.advance_time(2);
+        // Each node runs once in 400 ms.
+        if group % 25 == 0 {
+            let node_id = group / 25 % 8;
+            client.dispatcher.handle_pong(node_id);
+            for call in client.receive_calls(node_id) {
+                sent_count += 1;
+                let request = call.request.as_ref().unwrap();
+                let leader_node_id = request.validate_and_resolve_group(&client.dispatcher.get_metadata()).unwrap() % 8;
+                let is_served = leader_node_id == node_id || !request.get_no_forward();
+                let result =
+                    if is_served { create_success(leader_node_id, 1) } else { create_redirect(leader_node_id) };
+                client.send_reply(node_id, &call, result);
+            }
+        }
+    }
+    assert!(client.ping_count > 100 && (3800..4800).contains(&sent_count), "4000 appends caused {sent_count} calls");
+}
