@@ -37,7 +37,7 @@ pub(crate) fn open_storage(
             "the restart marker is not on tmpfs, so a machine restored from a snapshot is not detected as old"
         );
     }
-    if let Some(disk_faults) = disk_faults {
+    if let Some(disk_faults) = disk_faults.filter(|_| twinlog_net::FaultInjector::IS_AVAILABLE) {
         file_system = Arc::new(FaultyFileSystem::new(file_system, disk_faults));
     }
     let file_system = Arc::new(WatchedFileSystem::new(file_system, activity));

@@ -19,11 +19,14 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
+    /// Whether this build can inject faults.
+    pub const IS_AVAILABLE: bool = cfg!(feature = "fault-injection");
+
     /// Reads the file at `path` now and on every SIGUSR1. Returns a disabled injector for `None`.
     /// Needs a Tokio runtime.
     pub fn from_file(path: Option<&Path>) -> Result<Self, NetError> {
         let Some(path) = path.map(Path::to_owned) else { return Ok(Self::default()) };
-        if !cfg!(feature = "fault-injection") {
+        if !Self::IS_AVAILABLE {
             return Err(NetError::NoFaultInjection);
         }
         // The handler is installed first, or a change right after the first read would be missed.
@@ -64,7 +67,7 @@ impl FaultInjector {
 
     /// Returns whether this process injects faults at all.
     pub fn is_enabled(&self) -> bool {
-        cfg!(feature = "fault-injection") && self.sender.is_some()
+        Self::IS_AVAILABLE && self.sender.is_some()
     }
 
     /// Returns a receiver of the current faults. For a disabled injector it holds none, and its sender is closed.

@@ -89,7 +89,8 @@ fn real_packet_drops_keep_every_promise() {
     let namespaces = Namespaces::create_namespaces().expect("this test needs root and iproute2");
     let mut command = Command::new("ip");
     command.args(["netns", "exec", &format!("{}-router", namespaces.prefix)]).arg(std::env::current_exe().unwrap());
-    let output = command.args(["--exact", TEST_NAME]).env(PREFIX_VARIABLE, &namespaces.prefix).output().unwrap();
+    let output =
+        command.args(["--ignored", "--exact", TEST_NAME]).env(PREFIX_VARIABLE, &namespaces.prefix).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(
         output.status.success() && text.contains("1 passed"),
