@@ -7,6 +7,8 @@ trades the store's load and the node's CPU time against that wait.
 
 ## Spacing
 
+This is 0.2.0. `relays.md` has what replaced the fixed budget.
+
 | Option | Verdict |
 |---|---|
 | One probe in flight | A write waits up to two round trips. Not built. |
