@@ -9,7 +9,9 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Verdicts that need an operator
 
-- A witness stall, one 404 from S3 or a wrong prefix can stop a healthy cluster. Node records fill etcd.
+- `rebuild-store` resumes a survivor on an old disk without a new generation if the store has also lost every write that
+  would show it (`false-verdicts.md`).
+- After the store has refused writes for a day, a node's next record can be up to a minute late.
 
 ## Clocks
 

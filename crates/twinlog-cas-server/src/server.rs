@@ -7,7 +7,7 @@ use twinlog_net::{Listener, NetError, Network, parse_address};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    admission::{DirectoryState, PeerMonitor},
+    admission::{DirectoryState, PeerMonitor, compute_state_id},
     connection::accept_connections,
     executor::Executor,
     faults::{RateLimiter, ReplySender},
@@ -107,6 +107,16 @@ impl CasServer {
             monitoring_listener: None,
             probe_capacity: DEFAULT_PROBE_CAPACITY,
         })
+    }
+
+    /// Lets the operator's attestation replace the restart marker, if the data directory has `state_id`.
+    pub fn trust_directory(&mut self, state_id: &str) {
+        let actual_state_id = compute_state_id(self.log_store.get_service_id(), self.log_store.get_position());
+        if self.directory == DirectoryState::Unverified && state_id == actual_state_id {
+            self.directory = DirectoryState::Current;
+        } else {
+            tracing::warn!(state_id, directory = ?self.directory, "--trust-directory does not apply to this start");
+        }
     }
 
     /// Makes [`Self::serve`] answer `/metrics`, `/healthz` and `/readyz` on `listener`.

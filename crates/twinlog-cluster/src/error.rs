@@ -38,10 +38,15 @@ pub enum ClusterError {
     )]
     ForeignNode { node_id: u32, cluster_id: u64 },
     #[error(
-        "the witness store holds no cluster metadata; check the witness settings, and if the store's data is lost, \
-         run `twinlog cluster rebuild-store`"
+        "the witness store holds no cluster metadata; check that --witness-prefix and the other witness settings are \
+         those of the nodes, and only if the store's data is lost, run `twinlog cluster rebuild-store`"
     )]
     StoreEmpty,
+    #[error(
+        "node {node_id} uses another witness store than this command, and that store holds the cluster, so nothing was \
+         changed; pass the node's --witness-prefix and other witness settings, or its --node-config"
+    )]
+    OtherStore { node_id: u32 },
     #[error(
         "the witness store has metadata version {store_version}, but node {node_id} has version {node_version}; a \
          store that was restored from a backup is lost, so run `twinlog cluster rebuild-store`"

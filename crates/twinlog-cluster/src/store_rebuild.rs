@@ -1,10 +1,17 @@
 //! Rebuilds the metadata of a lost store from the caches of the nodes (R13).
 //!
-//! The operator's side writes no register. Each leader creates its own, once both replicas have
-//! committed a paired subterm that names the new store identity.
+//! Each leader creates its own register, once both replicas have committed a paired subterm that names the new store
+//! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
+//! that of its group.
 
-use twinlog_consensus::StoreId;
-use twinlog_proto::v1::ClusterMetadata;
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use twinlog_consensus::{
+    Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, Register, ReplicaId, ReplicationSet,
+    StorageId, StoreId, Subterm, Term,
+};
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
 
 use crate::upgrade::{check_editable, find_format_version};
@@ -38,6 +45,7 @@ impl ClusterEditor {
         cached_metadata: &ClusterMetadata,
         is_restored: bool,
     ) -> Result<StoreCondition, ClusterError> {
+        self.require_store_of_nodes(cached_metadata).await?;
         match self.witness.get_metadata().await? {
             Some(stored) if stored.metadata.cluster_id != cached_metadata.cluster_id => {
                 Err(ClusterError::new_store_initialized(&stored.metadata))
@@ -53,6 +61,49 @@ impl ClusterEditor {
         }
     }
 
+    /// Makes each node write to its store, and fails if one succeeds and this command cannot see that write.
+    async fn require_store_of_nodes(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
+        // A node without metadata, or at an unlisted address, passes the check without a write.
+        let reports = self.admin.collect_reports(metadata).await;
+        let is_active = |node_id| reports[&node_id].as_ref().is_ok_and(|status| status.inactive_reason.is_empty());
+        let nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_active(node.node_id)).collect();
+        let node_ids: Vec<u32> = nodes.iter().map(|node| node.node_id).collect();
+        let values_before = self.witness.read_write_checks(&node_ids).await?;
+        let has_written = join_all(nodes.iter().map(|node| self.admin.check_store(&node.client_address))).await;
+        let values_after = self.witness.read_write_checks(&node_ids).await?;
+        match (0..node_ids.len()).find(|index| has_written[*index] && values_before[*index] == values_after[*index]) {
+            Some(index) => Err(ClusterError::OtherStore { node_id: node_ids[index] }),
+            None => Ok(()),
+        }
+    }
+
+    /// Creates the register of each group that has a rebooted replica, once both replicas have the rebuilt `metadata`.
+    ///
+    /// That would hide a survivor on an old disk. So the register that is left in the lost store must admit the replica
+    /// with the better log. If none is left, the operator must state that `are_disks_current`.
+    pub async fn create_awaited_registers(
+        &self,
+        metadata: &ClusterMetadata,
+        are_disks_current: bool,
+    ) -> Result<(), ClusterError> {
+        let mut reports_by_group: BTreeMap<GroupId, Vec<LogReport>> = BTreeMap::new();
+        for status in self.admin.collect_reports(metadata).await.into_values().flatten() {
+            let info = status.info.unwrap_or_default();
+            for replica in &status.replicas {
+                let report = decode_log_report(&info, replica).filter(|report| report.store_id.0 == metadata.store_id);
+                reports_by_group.entry(GroupId(replica.group)).or_default().extend(report);
+            }
+        }
+        let registers: Vec<_> = reports_by_group
+            .into_iter()
+            .filter_map(|(group_id, reports)| Some((group_id, Register::from_log_reports(reports.try_into().ok()?)?)))
+            .collect();
+        let may_replace = |previous: Option<Register>, register: &Register| {
+            previous.map_or(are_disks_current, |previous| is_successor(&previous, register))
+        };
+        Ok(self.witness.replace_registers(&registers, may_replace).await?)
+    }
+
     /// Stores `cached_metadata` under a new identity if the store is lost, which invalidates every
     /// register. Then sends the stored metadata to the nodes, and returns it.
     pub async fn rebuild_store(
@@ -64,7 +115,14 @@ impl ClusterEditor {
             StoreCondition::Current(metadata) => metadata,
             StoreCondition::Lost(stored) => self.store_new_identity(cached_metadata, stored).await?,
         };
-        self.distribute_metadata(&metadata, |_| true).await;
+        // A node that misses it reads it from the store later, but none does if the witness settings are wrong.
+        let mut errors = self.admin.distribute_metadata(&metadata, |_| true).await;
+        if errors.len() == metadata.nodes.len()
+            && let Some(error) = errors.pop()
+        {
+            return Err(error);
+        }
+        errors.iter().for_each(|error| tracing::warn!(%error, "a node has not adopted the rebuilt metadata yet"));
         Ok(metadata)
     }
 
@@ -90,6 +148,33 @@ impl ClusterEditor {
     }
 }
 
+fn decode_log_report(info: &NodeInfo, replica: &ReplicaStatus) -> Option<LogReport> {
+    let report = replica.log_report?;
+    let epoch = Epoch { term: Term(report.last_term), subterm: Subterm(report.last_subterm) };
+    Some(LogReport {
+        store_id: StoreId(report.store_id),
+        replica_id: ReplicaId { node_id: NodeId(info.node_id), storage_id: StorageId(info.storage_id) },
+        peer: ReplicaId { node_id: NodeId(report.peer_node_id), storage_id: StorageId(report.peer_storage_id) },
+        generation: Generation(replica.generation),
+        term: Term(replica.term),
+        last_position: LogPosition { epoch, index: LogIndex(replica.last_index) },
+        is_solo: report.solo,
+        is_leader: replica.role() == ReplicaRole::Leader,
+        is_verified: !replica.unverified,
+    })
+}
+
+/// Returns whether `previous` is of an earlier store identity, and admits the replicas that `register` names.
+fn is_successor(previous: &Register, register: &Register) -> bool {
+    let members = match register.replication_set {
+        ReplicationSet::Alone(replica_id) => [replica_id; 2],
+        ReplicationSet::Both(pair) => pair.get_members(),
+    };
+    previous.store_id != register.store_id
+        && previous.generation == register.generation
+        && members.into_iter().all(|member| previous.admits_candidate(member, register.last_epoch))
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -105,6 +190,23 @@ mod tests {
         for version in [1, 999_999, 1_000_000] {
             let rebuilt = build_rebuilt_metadata(&ClusterMetadata { version, ..ClusterMetadata::default() }, 7);
             assert!(rebuilt.version >= version + VERSION_STEP / 2, "{version} became {}", rebuilt.version);
+        }
+    }
+
+    #[test]
+    fn remaining_register_refuses_logs_that_lack_its_fence_and_is_kept_if_it_is_of_the_new_store() {
+        let create_register = |store_id, node_id, subterm| Register {
+            store_id: StoreId(store_id),
+            generation: Generation(1),
+            term: Term(1),
+            voted_for: None,
+            last_epoch: Epoch { term: Term(1), subterm: Subterm(subterm) },
+            replication_set: ReplicationSet::Alone(ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) }),
+        };
+        let fence = create_register(1, 0, 1);
+        assert!(is_successor(&fence, &create_register(2, 0, 1)) && is_successor(&fence, &create_register(2, 1, 2)));
+        for (store_id, node_id, subterm) in [(2, 0, 0), (2, 1, 1), (1, 0, 2)] {
+            assert!(!is_successor(&fence, &create_register(store_id, node_id, subterm)));
         }
     }
 

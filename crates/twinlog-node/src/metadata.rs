@@ -14,6 +14,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
+use twinlog_consensus::StoreId;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::Witness;
@@ -26,6 +27,8 @@ const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A poll writes to the store if the node has not done so for this long.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
+/// etcd keeps overwritten values for at least this long, for its other clients.
+const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -124,8 +127,33 @@ impl MetadataCache {
         self.refresh_request.notify_one();
     }
 
+    /// Adopts `metadata` from an operator's command, whose witness settings may name another store than this node's.
+    pub async fn adopt_pushed_metadata(
+        self: &Arc<Self>,
+        witness: &Witness,
+        metadata: ClusterMetadata,
+    ) -> Result<(), Error> {
+        let current = self.get_current();
+        if current.as_ref().is_none_or(|current| current.store_id != metadata.store_id) {
+            let is_acceptable =
+                match timeout(STORE_CHECK_TIMEOUT, witness.has_identity(StoreId(metadata.store_id))).await {
+                    Ok(Ok(has_identity)) => has_identity,
+                    // A new node has no working store to lose.
+                    _ => current.is_none(),
+                };
+            if !is_acceptable {
+                return Err(Error::invalid_argument(format!(
+                    "node {} does not find store_id {:016x} in its witness store; give the command the node's witness \
+                     backend, endpoints, bucket and prefix",
+                    self.node_id, metadata.store_id
+                )));
+            }
+        }
+        self.adopt_metadata(metadata).await
+    }
+
     /// Saves and publishes `metadata`, unless the current version is at least as new.
-    pub async fn adopt_metadata(self: &Arc<Self>, metadata: ClusterMetadata) -> Result<(), Error> {
+    async fn adopt_metadata(self: &Arc<Self>, metadata: ClusterMetadata) -> Result<(), Error> {
         let cache = self.clone();
         let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata)).await;
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
@@ -219,6 +247,14 @@ impl MetadataCache {
             self.set_store_error(error.clone());
             if error.is_none() && self.may_write_store() {
                 self.repair_store(&witness).await;
+            }
+            // A node with wrong settings must not compact another cluster's store.
+            if error.is_none()
+                && self.get_current().is_some()
+                && let Ok(Err(error)) =
+                    timeout(STORE_CHECK_TIMEOUT, witness.get_store().compact_history(MIN_HISTORY_AGE)).await
+            {
+                tracing::warn!(%error, "cannot compact the history of the witness store, which grows until its quota");
             }
             last_error = error;
             let interval = match self.get_current() {

@@ -132,6 +132,14 @@ impl Group {
                 .into_iter()
                 .map(|offsets| api::OffsetRange { start_offset: offsets.start, end_offset: offsets.end })
                 .collect(),
+            log_report: self.replica.create_log_report().map(|report| api::LogReport {
+                store_id: report.store_id.0,
+                last_term: report.last_position.epoch.term.0,
+                last_subterm: report.last_position.epoch.subterm.0,
+                solo: report.is_solo,
+                peer_node_id: report.peer.node_id.0,
+                peer_storage_id: report.peer.storage_id.0,
+            }),
             superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
             ..Default::default()
         }

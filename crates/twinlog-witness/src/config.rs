@@ -52,6 +52,11 @@ pub struct WitnessConfig {
     /// For how long a probe reply lets a solo leader acknowledge writes without another probe (R9).
     #[serde(with = "humantime_serde")]
     pub contact_grace: Duration,
+    /// Leaves the compaction of etcd to the operator, which preserves the revisions of etcd's other users. Off, because
+    /// etcd does not compact by default and then fills. Set it only with `--auto-compaction-retention`
+    /// (journal/false-verdicts.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_etcd_history: bool,
     /// The S3 bucket.
     pub bucket: Option<String>,
     /// The S3 region. The default is `AWS_REGION`, or `us-east-1`.
@@ -93,6 +98,7 @@ impl Default for WitnessConfig {
             probe_budget: None,
             record_budget: None,
             contact_grace: Duration::ZERO,
+            keep_etcd_history: false,
             bucket: None,
             region: None,
             use_instance_credentials: false,
@@ -119,7 +125,7 @@ impl WitnessConfig {
             Backend::Cas => Arc::new(CasStore::new(network, self)),
             Backend::Etcd => {
                 let network = Network::new(&self.tls).map_err(|error| format!("witness.tls: {error}"))?;
-                Arc::new(EtcdStore::new(network.with_faults(faults), &self.endpoints, &self.prefix, credentials))
+                Arc::new(EtcdStore::new(network.with_faults(faults), self, credentials))
             }
             Backend::S3 => Arc::new(S3Store::new(self, credentials, faults)?),
         })

@@ -134,6 +134,11 @@ pub trait Store: Send + Sync {
         None
     }
 
+    /// Frees the space of values that were overwritten at least `min_age` ago, if the store needs that. Call it regularly.
+    async fn compact_history(&self, _min_age: Duration) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Returns whether a compare-and-swap on an absent key is certain to write nothing. Otherwise
     /// [`crate::Witness`] checks the store's identity after every request.
     async fn refuses_cas_on_absent_key(&self) -> bool {

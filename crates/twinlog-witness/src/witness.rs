@@ -156,6 +156,30 @@ impl Witness {
         Ok(outcomes.iter().map(|outcome| matches!(outcome, Outcome::Written(_))).collect())
     }
 
+    /// Writes each of `registers` if `may_replace` accepts it as the successor of the stored one, which may be of a
+    /// revoked identity. A concurrent write wins.
+    pub async fn replace_registers(
+        &self,
+        registers: &[(GroupId, Register)],
+        may_replace: impl Fn(Option<Register>, &Register) -> bool,
+    ) -> Result<(), WitnessError> {
+        let reads = registers.iter().map(|(group_id, _)| (Key::Register(*group_id), Operation::Read));
+        let outcomes = self.execute_with_retries(reads.collect()).await?;
+        let mut writes = Vec::new();
+        for ((group_id, register), outcome) in registers.iter().zip(outcomes) {
+            let key = Key::Register(*group_id);
+            let (previous, version) = match outcome {
+                Outcome::Found(stored) => (decode_value(&key, &stored.value).ok(), Some(stored.version)),
+                _ => (None, None),
+            };
+            if may_replace(previous, register) {
+                writes.push((key, Operation::new_conditional_write(version, encode_value(register))));
+            }
+        }
+        self.execute_with_retries(writes).await?;
+        Ok(())
+    }
+
     async fn execute_calls(
         &self,
         calls: &[(GroupId, RegisterRequest)],

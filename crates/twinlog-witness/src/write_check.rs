@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{Key, Operation, Outcome, Store, StoreError, Witness, codec::encode_value};
+use crate::{Key, Operation, Outcome, Store, StoreError, Witness, WitnessError, codec::encode_value};
 
 /// A store that remembers the results of its latest requests.
 pub(crate) struct ObservedStore {
@@ -69,6 +69,10 @@ impl Store for ObservedStore {
         self.store.get_probe_spacing()
     }
 
+    async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {
+        self.store.compact_history(min_age).await
+    }
+
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.store.refuses_cas_on_absent_key().await
     }
@@ -87,7 +91,13 @@ impl Witness {
         if last_write_time.is_some_and(|time| time.elapsed() < max_age) {
             return Ok(());
         }
-        self.replace_value(Key::Named(format!("write-checks/{node_id}")), encode_value(&node_id)).await
+        self.replace_value(get_write_check_key(node_id), encode_value(&node_id)).await
+    }
+
+    /// Reads the key of [`Self::check_writes`] of each of `node_ids`. Every write changes its outcome.
+    pub async fn read_write_checks(&self, node_ids: &[u32]) -> Result<Vec<Outcome>, WitnessError> {
+        let operations = node_ids.iter().map(|node_id| (get_write_check_key(*node_id), Operation::Read));
+        Ok(self.execute_with_retries(operations.collect()).await?)
     }
 
     /// Writes `value`, unless a concurrent write of `key` is applied first.
@@ -95,4 +105,8 @@ impl Witness {
         let version = self.read_value(key.clone()).await?.map(|stored| stored.version);
         self.execute_with_retries(vec![(key, Operation::new_conditional_write(version, value))]).await.map(drop)
     }
+}
+
+fn get_write_check_key(node_id: u32) -> Key {
+    Key::Named(format!("write-checks/{node_id}"))
 }

@@ -68,6 +68,10 @@ pub enum Action {
     EmptyStore,
     /// Starts an empty store with a new identity. The old one keeps answering the nodes that have not switched.
     StartNewStore,
+    /// The operator's command reads the node's log report, and keeps it for any time.
+    ReportLog(NodeIndex),
+    /// It sends the write of a register that two of its reports allow.
+    CreateRegister(NodeIndex, NodeIndex),
     Retire(NodeIndex),
     ForceRecovery(NodeIndex),
 
@@ -119,6 +123,7 @@ pub enum Budget {
     StoreRestore,
     StoreLoss,
     NewStore,
+    LogReport,
     Retire,
     ForcedRecovery,
 }
@@ -138,6 +143,7 @@ impl Action {
             | Self::ExecuteAbandonedWrite(_)
             | Self::Connect(..)
             | Self::SwitchStore(_)
+            | Self::CreateRegister(..)
             | Self::CancelTransfer(_)
             | Self::CheckLiveness => return None,
             Self::ExpireDeadline(_) => Budget::Deadline,
@@ -166,6 +172,7 @@ impl Action {
             Self::RestoreStore => Budget::StoreRestore,
             Self::EmptyStore => Budget::StoreLoss,
             Self::StartNewStore => Budget::NewStore,
+            Self::ReportLog(_) => Budget::LogReport,
             Self::Retire(_) => Budget::Retire,
             Self::ForceRecovery(_) => Budget::ForcedRecovery,
         })

@@ -63,6 +63,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]).with_liveness(),
+        Scenario::new("rebuild-after-reboot", SOLO, &[(NewStore, 1), (Reboot, 1), (LogReport, 2)]).with_liveness(),
         Scenario::new("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]).with_liveness(),
         Scenario::new("invalidate", SOLO, &[(InvalidateDisk, 1), (RecheckFence, 1), (Pair, 1)]).with_liveness(),
         Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
@@ -122,6 +123,14 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
             &[(Wipe, 1), (Learner, 1), (Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)],
         )
         .with_liveness(),
+        Scenario::new(
+            "rebuild-races",
+            PAIRED,
+            &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Fence, 1), (Campaign, 1)],
+        )
+        .with_liveness(),
+        Scenario::new("rebuild-rejoin", SOLO, &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Pair, 1), (Append, 1)])
+            .with_liveness(),
         Scenario::new("store-loss", PAIRED, &[(StoreLoss, 1), (NewStore, 1), (Fence, 1), (Campaign, 1), (Deadline, 1)])
             .with_liveness(),
         Scenario::new(

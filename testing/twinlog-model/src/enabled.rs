@@ -33,6 +33,8 @@ impl World {
             for other in index + 1..self.nodes.len() {
                 let is_broken = self.network.is_broken(index, other);
                 actions.push(if is_broken { Action::Connect(index, other) } else { Action::Disconnect(index, other) });
+                actions
+                    .extend(self.build_reported_register(index, other).map(|_| Action::CreateRegister(index, other)));
             }
             actions.extend((node.config.store_id != self.get_newest_store_id()).then_some(Action::SwitchStore(index)));
             if let Some(replica) = &node.replica {
@@ -113,7 +115,8 @@ impl World {
             |register: &Register| register.replication_set == ReplicationSet::Alone(node.get_replica_id());
         let backup_epoch = node.backup.as_ref().map(|backup| backup.summary.get_last_position().epoch);
         let mut stored = self.stores.iter().filter_map(|store| store.register.as_ref());
-        !self.iterate_writes_in_flight().any(is_named_alone)
+        node.log_report.is_none()
+            && !self.iterate_writes_in_flight().any(is_named_alone)
             && stored.all(|register| !is_named_alone(register) || backup_epoch < Some(register.last_epoch))
     }
 
@@ -139,6 +142,10 @@ impl World {
     fn list_operator_actions(&self, index: NodeIndex, replica: &Replica, actions: &mut Vec<Action>) {
         let status = replica.get_status();
         actions.extend((status.role != Role::Stopped).then_some(Action::Retire(index)));
+        // R13's condition: the disks are current. A replica that knows that it is old reports nothing.
+        let report = replica.create_log_report().filter(|_| !self.nodes[index].is_rolled_back);
+        actions
+            .extend((report.is_some() && report != self.nodes[index].log_report).then_some(Action::ReportLog(index)));
         let is_out_of_service = |other: NodeIndex| {
             let node = &self.nodes[other];
             let is_stopped = |disk: &Disk| disk.hard_state.as_ref().is_some_and(|state| state.stop_reason.is_some());

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use twinlog_consensus::{
-    BootId, DiskWrite, Entry, HardState, LogIndex, LogPosition, LogSummary, NodeId, ProcessId, ReadRound,
+    BootId, DiskWrite, Entry, HardState, LogIndex, LogPosition, LogReport, LogSummary, NodeId, ProcessId, ReadRound,
     RegisterCallTag, Replica, ReplicaConfig, ReplicaId, StorageId, StoreId, WriteId,
 };
 
@@ -56,6 +56,8 @@ pub struct Node {
     /// The node has lost acknowledged state, and has not been verified since.
     pub(crate) is_rolled_back: bool,
     pub(crate) learner_count: u64,
+    /// What the operator's command has last read from this node.
+    pub(crate) log_report: Option<LogReport>,
 }
 
 impl Disk {
@@ -110,6 +112,7 @@ impl Node {
             backup: None,
             is_rolled_back: false,
             learner_count: 0,
+            log_report: None,
         }
     }
 

@@ -41,6 +41,7 @@ fn draw_weights(random: &mut StdRng) -> [f64; Budget::COUNT] {
     draw(&[Budget::StoreLoss, Budget::NewStore], 0.15, 1.0);
     draw(&[Budget::Retire], 0.15, 1.0);
     draw(&[Budget::ForcedRecovery], 0.7, 10.0);
+    draw(&[Budget::LogReport], 0.7, 20.0);
     weights
 }
 

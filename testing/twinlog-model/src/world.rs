@@ -207,6 +207,17 @@ impl World {
                 self.stores.push(contents.unwrap_or_default());
                 self.get_history_mut().has_lost_storage = true;
             }
+            Action::ReportLog(index) => {
+                let node = self.get_node_mut(index);
+                node.log_report = node.replica.as_ref().and_then(Replica::create_log_report);
+            }
+            Action::CreateRegister(first, second) => {
+                if let Some(register) = self.build_reported_register(first, second) {
+                    self.abandoned_writes.push((register.store_id, RegisterRequest::Create { register }));
+                    self.drop_futile_writes();
+                }
+                [first, second].into_iter().for_each(|index| self.get_node_mut(index).log_report = None);
+            }
             Action::StartNewStore => {
                 self.stores.push(Store::default());
                 self.store_backup = None;
@@ -214,6 +225,10 @@ impl World {
             }
             _ => unreachable!("apply_action handles {action:?}"),
         }
+    }
+
+    pub(crate) fn build_reported_register(&self, first: NodeIndex, second: NodeIndex) -> Option<Register> {
+        Register::from_log_reports([self.nodes[first].log_report?, self.nodes[second].log_report?])
     }
 
     fn flush(&mut self, index: NodeIndex) -> Result<(), String> {

@@ -56,6 +56,12 @@ pub struct ProcessReport {
     pub details: Option<ProcessDetails>,
 }
 
+/// Identifies one state of a data directory. It changes as soon as the process takes part again, so a flag that is left
+/// in place attests no later state.
+pub fn compute_state_id(service_id: Option<u64>, position: LogPosition) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(format!("{service_id:?} {position:?}").as_bytes()))
+}
+
 impl ProcessReport {
     fn get_boot_id(&self) -> Option<u64> {
         Some(self.details?.boot_id)

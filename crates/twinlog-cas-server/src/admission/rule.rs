@@ -6,7 +6,7 @@
 //! candidate with a lower log, itself included. That argument fails if a second directory has lost
 //! data too, and then no such process is admitted.
 
-use super::{DirectoryState, ProcessReport};
+use super::{DirectoryState, ProcessReport, compute_state_id};
 use crate::{
     PROCESS_COUNT,
     raft::{LeaderId, LogId},
@@ -41,10 +41,11 @@ pub enum BlockedReason {
     LostDirectories(Vec<(usize, DirectoryState)>),
     #[error(
         "{}, so it waits for process {other_index}, which does not answer ({cause}). Start process {other_index}, \
-         on an empty directory if its disk is lost",
-        describe_directories(&[(*index, *directory)])
+         on an empty directory if its disk is lost{}",
+        describe_directories(&[(*index, *directory)]),
+        describe_attestation(*index, *directory, state_id)
     )]
-    NoReport { index: usize, directory: DirectoryState, other_index: usize, cause: String },
+    NoReport { index: usize, directory: DirectoryState, state_id: String, other_index: usize, cause: String },
     #[error(
         "process {observer_index} does not reach the running process {index} at entry {index} of its addresses. \
          Stop any copy of process {index}, and give all processes the same addresses"
@@ -57,6 +58,16 @@ pub enum BlockedReason {
         service_ids[1]
     )]
     DifferentServices { indexes: [usize; 2], service_ids: [u64; 2] },
+}
+
+fn describe_attestation(index: usize, directory: DirectoryState, state_id: &str) -> String {
+    if directory != DirectoryState::Unverified {
+        return String::new();
+    }
+    format!(
+        ". If its machine is lost, and the directory of process {index} is not a restored copy, restart process {index} \
+         with --trust-directory {state_id}"
+    )
 }
 
 fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
@@ -150,6 +161,7 @@ fn check_peer(
     let report = reports[other_index].clone().map_err(|cause| BlockedReason::NoReport {
         index,
         directory: own.get_directory_state(),
+        state_id: compute_state_id(own.get_service_id(), own.position),
         other_index,
         cause,
     })?;

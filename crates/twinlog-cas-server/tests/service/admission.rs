@@ -219,6 +219,43 @@ async fn rebooted_processes_serve_once_the_dead_one_is_replaced() {
 }
 
 #[tokio::test]
+async fn two_rebooted_processes_serve_without_the_third_once_their_directories_are_attested() {
+    let mut test = TestService::start().await;
+    let expected_count = test.stop_after_missed_write().await;
+    let indexes = [0, 2];
+    indexes.iter().for_each(|index| test.delete_marker(*index));
+    test.start_processes(&indexes).await;
+    let mut state_ids = Vec::new();
+    for index in indexes {
+        let find_state_id =
+            async || Some(test.get_status(index).await.problem.split_once("--trust-directory ")?.1.to_owned());
+        wait_until("the process names the flag", async || find_state_id().await.is_some()).await;
+        state_ids.push(find_state_id().await.unwrap());
+    }
+    test.stop_processes(&indexes).await;
+
+    for is_flag_outdated in [false, true] {
+        let (stop_token, mut tasks) = (tokio_util::sync::CancellationToken::new(), tokio::task::JoinSet::new());
+        for (index, state_id) in indexes.into_iter().zip(&state_ids) {
+            test.delete_marker(index);
+            let config = test.service.get_config(index);
+            let listener =
+                Network::default().listen(&config.addresses[index], ConnectionLimits::default()).await.unwrap();
+            let mut server = CasServer::open(&config, Network::default()).unwrap();
+            server.trust_directory(state_id);
+            tasks.spawn(server.serve(listener, stop_token.clone().cancelled_owned()));
+        }
+        if is_flag_outdated {
+            assert_refusal(&test.connect(), "waits for process 1").await;
+        } else {
+            assert_eq!(increment_counter(&test.connect()).await, expected_count + 1);
+        }
+        stop_token.cancel();
+        assert!(tasks.join_all().await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
 async fn replaced_directory_counts_as_old_when_it_returns() {
     let mut test = TestService::start().await;
     write_past_snapshot(&test.connect()).await;

@@ -157,6 +157,7 @@ impl Replica {
 
     fn observe_register(&mut self, context: &mut Context, value: Option<VersionedRegister>) {
         let register = value.as_ref().map(|value| value.register.clone());
+        let had_valid_register = self.witness.get_last_register().is_some();
         self.witness.error = register.as_ref().map_or(Some(RegisterError::Missing), |value| self.check_register(value));
         self.witness.observed = value;
         self.witness.is_observation_current = true;
@@ -175,7 +176,7 @@ impl Replica {
             Some(register) => {
                 self.adopt_term(context, register.term);
                 self.record_newest_register(context, &register);
-                self.apply_restart_rules(context, &register);
+                self.apply_restart_rules(context, &register, had_valid_register);
                 self.back_off_for_competitor(context, &register);
             }
         }

@@ -73,7 +73,7 @@ impl Replica {
     }
 
     /// R10.1, for a valid register whose term the replica has adopted.
-    pub(super) fn apply_restart_rules(&mut self, context: &mut Context, register: &Register) {
+    pub(super) fn apply_restart_rules(&mut self, context: &mut Context, register: &Register, had_valid_register: bool) {
         let is_first_read = self.must_read_register();
         self.witness.has_read_register = true;
         let has_lost_solo_epoch = register.replication_set == ReplicationSet::Alone(self.get_replica_id())
@@ -83,11 +83,13 @@ impl Replica {
             self.campaign = None;
             self.save_hard_state(context);
         }
-        if !is_first_read {
+        if is_first_read {
+            self.hard_state.ballot = Ballot::Withheld;
+            self.save_hard_state(context);
+        } else if had_valid_register || self.hard_state.verification != Verification::Unverified {
             return;
         }
-        self.hard_state.ballot = Ballot::Withheld;
-        self.save_hard_state(context);
+        // Without a valid register the replica has neither granted nor used a vote (R10.3), so both sides ask again.
         let peer = self.get_peer();
         let deferred_sender = self.witness.deferred_sender.take().filter(|sender| Some(*sender) != peer);
         for recipient in peer.into_iter().chain(deferred_sender) {

@@ -1,7 +1,9 @@
 //! Detecting a lost or restored store, and rebuilding the register in a new one (R13).
 
 use super::Replica;
-use crate::{CommitMode, Context, Register, RegisterError, RegisterRank, ReplicationSet, StoreId};
+use crate::{
+    CommitMode, Context, LogReport, Register, RegisterError, RegisterRank, ReplicationSet, StoreId, Verification,
+};
 
 impl Replica {
     /// Switches to the store identity of new, durable cluster metadata (R13). Once both replicas have switched and
@@ -22,6 +24,27 @@ impl Replica {
             replica.retry_contested_campaign(context);
             replica.request_synchronization(context);
         });
+    }
+
+    /// Returns the replica's log, if it is a member that is not known to be old, and has seen no register in its store.
+    pub fn create_log_report(&self) -> Option<LogReport> {
+        let store_id = self.get_new_store_id()?;
+        // A register that names the replica in an epoch that a crash removes would make it old (R10.1).
+        let is_epoch_durable = self.log.get_runs().last().is_none_or(|run| run.first_index <= self.disk.durable_index);
+        if !is_epoch_durable || self.is_suspended() || self.hard_state.verification == Verification::RolledBack {
+            return None;
+        }
+        Some(LogReport {
+            store_id,
+            replica_id: self.get_replica_id(),
+            peer: self.get_peer()?,
+            generation: self.hard_state.generation,
+            term: self.hard_state.term,
+            last_position: self.log.get_last_position(),
+            is_solo: self.log.get_last_epoch_start().is_some_and(|start| start.is_solo),
+            is_leader: self.is_leader(),
+            is_verified: self.hard_state.verification == Verification::Verified,
+        })
     }
 
     /// Returns why the replica must not act on `register`, if there is a reason.

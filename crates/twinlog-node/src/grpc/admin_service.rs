@@ -23,7 +23,7 @@ impl Admin for AdminService {
 
     async fn update_metadata(&self, request: Request<api::ClusterMetadata>) -> Reply<api::NodeInfo> {
         require_permission(&request, Permission::UpdateMetadata)?;
-        self.context.metadata.adopt_metadata(request.into_inner()).await?;
+        self.context.metadata.adopt_pushed_metadata(&self.context.witness, request.into_inner()).await?;
         Ok(self.context.get_node_info().into())
     }
 

@@ -170,3 +170,31 @@ async fn store_above_its_quota_fails_the_write_check() {
     assert!(error.to_string().contains("database space exceeded"), "{error}");
     assert_eq!(connect(&cluster.config).probe().await, Ok(()), "a fenced leader needs no write");
 }
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn periodic_writes_fill_the_quota_only_if_the_history_is_kept() {
+    for keep_etcd_history in [false, true] {
+        let cluster = EtcdCluster::spawn(1, None, &["--quota-backend-bytes", "1000000"]);
+        wait_until_serving(&cluster.config).await;
+        let config = WitnessConfig { keep_etcd_history, ..cluster.config.clone() };
+        let stores = [(); 3].map(|()| connect(&config).get_store().clone());
+        let (mut version, mut write_count) = (None, 0_u8);
+        while write_count < 200 {
+            let write = Operation::new_conditional_write(version, vec![write_count; 15_000].into());
+            let outcomes = stores[0].execute(vec![(Key::Named("record".into()), write)]).await.unwrap();
+            let [Outcome::Written(new_version)] = &outcomes[..] else {
+                assert!(format!("{outcomes:?}").contains("database space exceeded"), "{outcomes:?}");
+                break;
+            };
+            version = Some(new_version.clone());
+            write_count += 1;
+            // etcd updates its size only when it commits, every 100 ms.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            for store in &stores {
+                store.compact_history(Duration::ZERO).await.unwrap();
+            }
+        }
+        assert_eq!(write_count < 200, keep_etcd_history, "write_count {write_count}");
+    }
+}

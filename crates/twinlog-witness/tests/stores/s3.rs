@@ -14,6 +14,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 use tokio_util::task::AbortOnDropHandle;
+use twinlog_witness::{Key, Operation, Outcome};
 
 use super::*;
 use crate::servers::{MinioServer, add_credentials};
@@ -22,6 +23,8 @@ use crate::servers::{MinioServer, add_credentials};
 enum ProxyAction {
     /// The status line and the headers of a response without a body.
     Respond(String),
+    /// Responds as S3 does for an absent key.
+    RespondNoSuchKey,
     /// Passes the whole connection to this address.
     Forward(String),
 }
@@ -46,6 +49,11 @@ impl Proxy {
                 match select_action(&head) {
                     ProxyAction::Respond(status) => {
                         let response = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+                        socket.write_all(response.as_bytes()).await.unwrap();
+                    }
+                    ProxyAction::RespondNoSuchKey => {
+                        let response =
+                            "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>";
                         socket.write_all(response.as_bytes()).await.unwrap();
                     }
                     ProxyAction::Forward(address) => {
@@ -99,15 +107,32 @@ async fn cache_that_ignores_cache_control_answers_no_probe() {
         if proxy_is_origin_up.load(Ordering::Relaxed) {
             cached_requests.insert(request_line.clone());
         }
-        ProxyAction::Respond(
-            if cached_requests.contains(&request_line) { "404 Not Found" } else { "502 Bad Gateway" }.into(),
-        )
+        if cached_requests.contains(&request_line) {
+            ProxyAction::RespondNoSuchKey
+        } else {
+            ProxyAction::Respond("502 Bad Gateway".into())
+        }
     })
     .await;
     let witness = connect(&proxy.config);
     witness.probe().await.unwrap();
     is_origin_up.store(false, Ordering::Relaxed);
     assert!(witness.probe().await.unwrap_err().to_string().contains("502"));
+}
+
+#[tokio::test]
+async fn status_404_of_a_proxy_is_neither_an_absent_key_nor_contact() {
+    let directory = TempDir::new().unwrap();
+    let proxy = Proxy::start(&create_config(&directory), |_| ProxyAction::Respond("404 Not Found".into())).await;
+    let witness = connect(&proxy.config);
+    for operation in [Operation::Read, Operation::Delete] {
+        let outcomes = witness.get_store().execute(vec![(Key::Named("key".into()), operation)]).await.unwrap();
+        assert!(
+            matches!(&outcomes[..], [Outcome::Unknown(error)] if error.to_string().contains("404")),
+            "{outcomes:?}"
+        );
+    }
+    assert!(witness.probe().await.unwrap_err().to_string().contains("404"));
 }
 
 /// The proxy makes the client adopt a time that MinIO refuses. The client then has to correct it.
@@ -147,7 +172,7 @@ async fn region_comes_from_the_environment_with_a_username_too() {
     let directory = TempDir::new().unwrap();
     let proxy = Proxy::start(&create_config(&directory), move |head| {
         let has_region = head.contains(&format!("/{expected_region}/s3/aws4_request"));
-        ProxyAction::Respond(if has_region { "404 Not Found" } else { "400 Bad Request" }.into())
+        if has_region { ProxyAction::RespondNoSuchKey } else { ProxyAction::Respond("400 Bad Request".into()) }
     })
     .await;
     connect(&proxy.config).probe().await.unwrap();

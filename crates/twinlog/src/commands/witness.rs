@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The directory of the restart marker, in memory-backed storage [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
+    /// State that the data directory is current, to serve with one other process after a reboot. The log names the ID
+    #[arg(long, value_name = "ID")]
+    trust_directory: Option<String>,
     /// The address to listen on [default: this process's entry in --addresses]
     #[arg(long, value_name = "HOST:PORT")]
     listen_address: Option<String>,
@@ -79,6 +82,9 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
         let network = network.with_faults(FaultInjector::from_file(flags.fault_file.or(file.fault_file).as_deref())?);
         let listener = network.listen(&listen_address, ConnectionLimits::default()).await?;
         let mut server = CasServer::open(&config, network.clone())?;
+        if let Some(state_id) = flags.trust_directory.or(file.trust_directory) {
+            server.trust_directory(&state_id);
+        }
         server.set_monitoring_listener(
             listen_for_monitoring(&network, flags.metrics_address.or(file.metrics_address)).await?,
         );

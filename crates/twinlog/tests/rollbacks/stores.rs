@@ -91,3 +91,67 @@ async fn fenced_node_learns_of_the_restore_from_a_node_that_it_cannot_reach() {
     cluster.undo_fault(pause).await.unwrap();
     assert_rebuild_repairs_the_store(&cluster, 30).await;
 }
+
+fn assert_command_fails(cluster: &TestCluster, arguments: &str, expected_text: &str) {
+    let output = cluster.run_command(&arguments.split(' ').collect::<Vec<_>>());
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(expected_text), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuild_with_a_wrong_prefix_changes_no_node() {
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.set_balance(0, 100).await;
+    let command = "cluster rebuild-store --timeout 0s --witness-prefix mistyped";
+    for flag in ["--json", "--dry-run", "--restored-from-backup"] {
+        assert_command_fails(&cluster, &format!("{command} {flag}"), "uses another witness store than this command");
+    }
+
+    cluster.inject("wipe --target witness").await;
+    cluster.heal_faults().await.unwrap();
+    wait_for_store_loss(&cluster, 0).await;
+    assert_command_fails(&cluster, command, "does not find store_id");
+    assert_eq!(cluster.wait_for_status("the status", |_| true).await.metadata_version, 1);
+    assert_rebuild_repairs_the_store(&cluster, 100).await;
+}
+
+/// Leaves node 0 with a balance of 30 that node 1 lacks, and both nodes without power.
+async fn cut_power_after_solo_write(cluster: &TestCluster) {
+    cluster.inject("kill --target node:1 --reboot").await;
+    cluster.set_balance(0, 30).await;
+    cluster.wait_for_new_record(0).await;
+    cluster.inject("kill --target node:0 --reboot").await;
+}
+
+async fn assert_group_resumes(cluster: &TestCluster, expected_balance: i64) {
+    cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
+    cluster.inject("kill --target node:0").await;
+    let address = &cluster.get_node(1).address;
+    wait_for_balance(address, expected_balance).await;
+    assert_eq!(cluster.wait_for_node(address, |_| true).await.replicas[0].generation, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_resumes_a_site_whose_store_lost_its_last_writes_in_a_power_loss() {
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.set_balance(0, 100).await;
+    let backup = back_up_store(&cluster).await;
+    cluster.wait_for_new_record(1).await;
+    cut_power_after_solo_write(&cluster).await;
+    restore_store(&cluster, &backup).await;
+    cluster.heal_faults().await.unwrap();
+    wait_for_store_loss(&cluster, 0).await;
+    cluster.run_successfully("cluster rebuild-store --timeout 2m");
+    assert_group_resumes(&cluster, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_nodes_resume_on_an_emptied_store_only_if_their_disks_are_attested() {
+    let cluster = TestCluster::start(2, 1).await;
+    cut_power_after_solo_write(&cluster).await;
+    cluster.inject("wipe --target witness").await;
+    cluster.heal_faults().await.unwrap();
+    tokio::join!(wait_for_store_loss(&cluster, 0), wait_for_store_loss(&cluster, 1));
+    assert_command_fails(&cluster, "cluster rebuild-store --timeout 3s", "--disks-are-current");
+    cluster.run_successfully("cluster rebuild-store --disks-are-current --timeout 2m");
+    assert_group_resumes(&cluster, 30).await;
+}

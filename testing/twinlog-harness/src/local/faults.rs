@@ -239,6 +239,7 @@ async fn affect_targets(state: &mut ClusterFile, injection: &Injection) -> Resul
     for entry in targets {
         if let Some(marker_file) = entry.marker_file.as_ref().filter(|_| spec.reboot) {
             ignore_missing(fs::remove_file(marker_file))?;
+            ignore_missing(fs::remove_file(marker_file.with_added_extension("time")))?;
         }
         if spec.kind.destroys_storage() {
             let old_directory = tempfile::tempdir_in(entry.data_dir.parent().context("data_dir has no parent")?)?;

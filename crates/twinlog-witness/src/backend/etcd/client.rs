@@ -65,8 +65,14 @@ impl EtcdClient {
     /// A linearizable read of an absent key, which the leader confirms with a majority. A serializable one could
     /// be answered by the cache of `etcd grpc-proxy`, or by a member that was just cut off.
     pub async fn send_probe(&self, connection: &EtcdConnection) -> Result<(), StoreError> {
-        let request = RangeRequest { key: self.probe_key.clone(), serializable: false };
-        self.send_request::<_, RangeResponse>(connection, RANGE_PATH, request).await.map(drop)
+        self.read_at_revision(connection, 0).await.map(drop)
+    }
+
+    /// Returns the current revision. Fails if `revision` is neither 0 nor in etcd's history.
+    pub async fn read_at_revision(&self, connection: &EtcdConnection, revision: i64) -> Result<i64, StoreError> {
+        let request = RangeRequest { key: self.probe_key.clone(), revision };
+        let response: RangeResponse = self.send_request(connection, RANGE_PATH, request).await?;
+        Ok(response.header.map_or(0, |header| header.revision))
     }
 
     /// Sends `message`. It is sent again only if etcd rejected its token, and so did not apply it.

@@ -6,6 +6,7 @@ use prost::{Message, Oneof};
 
 pub const RANGE_PATH: &str = "/etcdserverpb.KV/Range";
 pub const TRANSACTION_PATH: &str = "/etcdserverpb.KV/Txn";
+pub const COMPACT_PATH: &str = "/etcdserverpb.KV/Compact";
 pub const AUTHENTICATE_PATH: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// `Compare.target` for the revision that created the key, which is 0 for an absent key.
@@ -17,15 +18,29 @@ pub const TARGET_VALUE: i32 = 3;
 pub struct RangeRequest {
     #[prost(string, tag = "1")]
     pub key: String,
-    /// Answered by one member without consensus.
-    #[prost(bool, tag = "7")]
-    pub serializable: bool,
+    /// 0 selects the current revision. The read is linearizable.
+    #[prost(int64, tag = "4")]
+    pub revision: i64,
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct RangeResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = "2")]
     pub entries: Vec<KeyValue>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ResponseHeader {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct CompactionRequest {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -3,23 +3,28 @@
 //! A value is its own version. Revisions would match again in a store that was emptied or restored.
 
 mod client;
+mod compaction;
 mod messages;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::future::join_all;
+use tokio::sync::Mutex;
 use twinlog_net::Network;
 
 use self::{
     client::EtcdClient,
+    compaction::HistoryCompactor,
     messages::{
         Compare, DeleteRangeRequest, PutRequest, RangeRequest, Request, ResponseOperation, TARGET_CREATE_REVISION,
         TARGET_VALUE, TRANSACTION_PATH, TransactionRequest, TransactionResponse,
     },
 };
 use super::failover::Failover;
-use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, config::Credentials};
+use crate::{
+    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, config::Credentials,
+};
 
 /// etcd allows 128 operations by default, and a nested transaction needs one of them for itself.
 pub(crate) const MAX_TRANSACTION_OPERATIONS: usize = 127;
@@ -30,13 +35,17 @@ pub(crate) struct EtcdStore {
     operation_link: Failover<Arc<EtcdClient>>,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_link: Failover<Arc<EtcdClient>>,
+    /// `None` if the operator keeps the history.
+    compactor: Option<Mutex<HistoryCompactor>>,
 }
 
 impl EtcdStore {
-    pub fn new(network: Network, endpoints: &[String], prefix: &str, credentials: Option<Credentials>) -> Self {
+    pub fn new(network: Network, config: &WitnessConfig, credentials: Option<Credentials>) -> Self {
+        let WitnessConfig { endpoints, prefix, keep_etcd_history, .. } = config;
+        let compactor = (!keep_etcd_history).then(Mutex::default);
         let client = Arc::new(EtcdClient::new(network, prefix, credentials));
         let create_link = || Failover::new(client.clone(), endpoints.to_vec());
-        Self { prefix: prefix.into(), operation_link: create_link(), probe_link: create_link(), client }
+        Self { prefix: prefix.into(), operation_link: create_link(), probe_link: create_link(), client, compactor }
     }
 
     async fn execute_transaction(&self, operations: &[(Key, Operation)]) -> Vec<Outcome> {
@@ -68,10 +77,19 @@ impl Store for EtcdStore {
     async fn probe(&self) -> Result<(), StoreError> {
         self.probe_link.run_call(|connection| async move { self.client.send_probe(&connection).await }).await
     }
+
+    async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {
+        let Some(compactor) = &self.compactor else { return Ok(()) };
+        let mut compactor = compactor.lock().await;
+        if !compactor.is_due(min_age) {
+            return Ok(());
+        }
+        self.operation_link.run_call(|connection| compactor.compact_history(&self.client, connection)).await
+    }
 }
 
 fn encode_operation(key: String, operation: &Operation) -> Request {
-    let read = Request::Range(RangeRequest { key: key.clone(), serializable: false });
+    let read = Request::Range(RangeRequest { key: key.clone(), revision: 0 });
     let (condition, value) = match operation {
         Operation::Read => return read,
         Operation::Delete => return Request::DeleteRange(DeleteRangeRequest { key }),

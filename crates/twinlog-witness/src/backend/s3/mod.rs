@@ -132,7 +132,7 @@ impl S3Store {
         };
         match self.send_request(request).await {
             Ok((e_tag, value)) => Ok(Outcome::Found(StoredValue { value, version: convert_e_tag(e_tag)? })),
-            Err(Error::NotFound { .. }) => Ok(Outcome::Absent),
+            Err(error) if is_key_absent(&error) => Ok(Outcome::Absent),
             Err(error) => Err(convert_error(&error)),
         }
     }
@@ -148,7 +148,8 @@ impl S3Store {
 
     async fn delete_object(&self, path: &Path) -> Result<Outcome, StoreError> {
         match self.send_request(self.client.delete(path)).await {
-            Ok(()) | Err(Error::NotFound { .. }) => Ok(Outcome::Absent),
+            Ok(()) => Ok(Outcome::Absent),
+            Err(error) if is_key_absent(&error) => Ok(Outcome::Absent),
             Err(error) => Err(convert_error(&error)),
         }
     }
@@ -180,13 +181,11 @@ impl Store for S3Store {
             .await)
     }
 
-    /// A signed `HEAD` of a key that no request has named before, so no cache has an answer to it.
-    /// Each request in flight has its own connection.
+    /// A signed `GET` of a key that no request has named before, so no cache has an answer to it. The reply to a `HEAD`
+    /// has no body that tells it from a proxy's. Each request in flight has its own connection.
     async fn probe(&self) -> Result<(), StoreError> {
-        match self.send_request(self.client.head(&self.get_path(&Key::new_temporary()))).await {
-            Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(convert_error(&error)),
-        }
+        self.get_object(&self.get_path(&Key::new_temporary())).await?;
+        Ok(())
     }
 
     async fn refuses_cas_on_absent_key(&self) -> bool {
@@ -237,10 +236,15 @@ fn convert_e_tag(e_tag: Option<String>) -> Result<ValueVersion, StoreError> {
     e_tag.map(|e_tag| ValueVersion(e_tag.into())).ok_or_else(|| StoreError::Refused("the response has no ETag".into()))
 }
 
+/// A proxy without a route and a store without the bucket answer with status 404 too, but not with this error code.
+fn is_key_absent(error: &Error) -> bool {
+    matches!(error, Error::NotFound { source, .. } if source.to_string().contains("<Code>NoSuchKey</Code>"))
+}
+
 fn convert_error(error: &Error) -> StoreError {
     match error {
-        // Only a write gets here with `NotFound`, which then refers to the bucket.
-        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. } => {
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => StoreError::Refused(describe_error(error)),
+        Error::NotFound { source, .. } if source.to_string().contains("<Code>NoSuchBucket</Code>") => {
             StoreError::Refused(describe_error(error))
         }
         _ => StoreError::Unavailable(describe_error(error)),

@@ -16,13 +16,16 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Rebuild a witness store that was emptied or restored from a backup, from the nodes' caches
 ///
-/// A group gets its new register once both of its replicas run and are paired. It loses no write.
+/// A group gets its new register once both of its replicas run. It loses no write.
 /// After an interruption, run the command again without --restored-from-backup.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// State that the store was restored from a backup, if no node has detected that. This discards every register
     #[arg(long)]
     restored_from_backup: bool,
+    /// State that no node runs on a restored or copied disk. If the store is empty, the groups of rebooted nodes need it
+    #[arg(long)]
+    disks_are_current: bool,
     /// Print the groups that cannot get a register now, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -52,7 +55,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         pending_groups.sort_unstable();
     } else {
         let metadata = editor.rebuild_store(&metadata, condition).await?;
-        pending_groups = wait_for_registers(&editor, &metadata, arguments.timeout).await?;
+        pending_groups = wait_for_registers(&editor, &metadata, &arguments).await?;
     }
     let rebuilt_count = metadata.groups.len() - pending_groups.len();
     if output.json {
@@ -70,26 +73,28 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
     ensure!(
         arguments.dry_run || pending_groups.is_empty(),
-        "the groups {} have no register yet; start their nodes, and run `twinlog cluster recover` for each \
-         group that `twinlog cluster status` then still does not show as paired",
+        "the groups {} have no register yet; start their nodes, and run the command again, with --disks-are-current \
+         if nodes have rebooted and none has a restored disk; run `twinlog cluster recover` for each group that \
+         `twinlog cluster status` then still does not show as paired",
         format_group_list(&pending_groups)
     );
     Ok(())
 }
 
-/// Returns the groups that have no register of the new store identity after `timeout`.
+/// Returns the groups that have no register of the new store identity after the timeout.
 async fn wait_for_registers(
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
-    timeout: Duration,
+    arguments: &Arguments,
 ) -> anyhow::Result<Vec<u32>> {
     let start_time = Instant::now();
     loop {
         let pending_groups = list_groups_without_register(editor, metadata).await?;
-        if pending_groups.is_empty() || start_time.elapsed() >= timeout {
+        if pending_groups.is_empty() || start_time.elapsed() >= arguments.timeout {
             return Ok(pending_groups);
         }
         eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
+        editor.create_awaited_registers(metadata, arguments.disks_are_current).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
