@@ -180,6 +180,9 @@ impl GroupModel {
                 let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
                 if id.generation == generation {
                     check_append(history, entry, &command, operations)?;
+                } else if let Some(operation) = find_operation(&command, operations) {
+                    // The kept log can have entries that their own generation never committed.
+                    operation.commits.push((id, history.get_end_offset()));
                 }
                 history.apply_command(entry, command)?;
             }
@@ -203,6 +206,13 @@ impl GroupModel {
     }
 }
 
+/// Returns the request that `command` belongs to, if it is an append.
+fn find_operation<'a>(command: &Command, operations: &'a mut [Operation]) -> Option<&'a mut Operation> {
+    let Command::Append { mut records, .. } = *command else { return None };
+    let (_, first_record) = records.next()?;
+    operations.get_mut(read_operation_id(first_record.value)?)
+}
+
 /// Checks that `command`, if it is an append, is the one valid effect of a client's request.
 fn check_append(
     history: &History,
@@ -210,10 +220,9 @@ fn check_append(
     command: &Command,
     operations: &mut [Operation],
 ) -> Result<(), Violation> {
-    let Command::Append { header, records } = *command else { return Ok(()) };
+    let Command::Append { header, .. } = *command else { return Ok(()) };
     let offset = history.get_end_offset();
-    let operation_id = records.clone().next().and_then(|(_, record)| read_operation_id(record.value));
-    let operation = operation_id.and_then(|id| operations.get_mut(id));
+    let operation = find_operation(command, operations);
     let Some(operation @ Operation { request: Request::Append(_), .. }) = operation else {
         return Err(violation!(RequestOutcome, "no client sent the append at offset {offset}"));
     };

@@ -61,7 +61,7 @@ struct Operation {
     transmissions: Vec<AppendRequest>,
     /// The library client that promises to apply its appends in the order of their submission.
     ordering_client: Option<usize>,
-    /// The newest generation in which an attempt reached a shard, and the end offset when the first of those did.
+    /// The newest generation in which an attempt reached a shard, and the lowest end offset at any attempt.
     first_attempt: Option<(Generation, u64)>,
     /// The attempts that reached a shard and were not answered "not applied".
     possible_attempt_count: u32,

@@ -45,7 +45,9 @@ impl Checker {
         let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
         operation.possible_attempt_count += 1;
         if operation.first_attempt.is_none_or(|(first_generation, _)| first_generation < generation) {
-            operation.first_attempt = Some((generation, end_offset));
+            // The log that a forced recovery has kept can have the refusal of an earlier attempt.
+            let min_end_offset = operation.first_attempt.map_or(end_offset, |(_, offset)| offset.min(end_offset));
+            operation.first_attempt = Some((generation, min_end_offset));
         }
         Attempt {
             operation_id,
