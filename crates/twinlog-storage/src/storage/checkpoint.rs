@@ -29,6 +29,8 @@ const RATE_INTERVAL: Duration = Duration::from_millis(100);
 const TRIM_DELAY: Duration = Duration::from_secs(2);
 /// The longest time that applied entries stay in memory, where retention by age does not see them.
 const MAX_DELAY: Duration = Duration::from_secs(600);
+/// Each manifest repeats the unapplied entries of the last checkpoint, so with more than this another follows soon.
+const MAX_UNAPPLIED_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 enum Phase {
@@ -64,6 +66,8 @@ pub(super) struct CheckpointState {
     pub delay_timer: Timer,
     pub retry_timer: Timer,
     is_requested: bool,
+    /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
+    has_large_unapplied_entries: bool,
     /// The payload bytes of the memtable that are in segments already.
     pub written_bytes: Arc<AtomicU64>,
     /// Set while files of this checkpoint may exist that no layout refers to.
@@ -144,6 +148,9 @@ impl Storage {
         }
         if self.replicas.applied_bytes > 0 {
             self.checkpoint.delay_timer.ensure_started(MAX_DELAY);
+            if std::mem::take(&mut self.checkpoint.has_large_unapplied_entries) {
+                self.request_checkpoint();
+            }
         }
         let config = &self.disk.config;
         let max_bytes = config.checkpoint_bytes.min(config.memory_budget_bytes / 8);
@@ -275,6 +282,8 @@ impl Storage {
         let mut unreleased_bytes = self.checkpoint.written_bytes.load(Relaxed);
         for (capture, written) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
             self.compaction.add_candidates([capture.group_id]);
+            let unapplied_bytes = count_entry_bytes(capture.checkpoint.unapplied_entries.iter());
+            self.checkpoint.has_large_unapplied_entries |= unapplied_bytes > MAX_UNAPPLIED_BYTES;
             unreleased_bytes = unreleased_bytes.saturating_sub(capture.byte_count);
             if let Some(extension) = written.compacted
                 && let Some(log) = self.replicas.get_incarnation(capture.group_id, capture.incarnation)

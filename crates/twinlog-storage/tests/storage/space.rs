@@ -13,10 +13,15 @@ use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 
 const MIN_FREE_BYTES: u64 = 128 << 10;
+const MAX_SMALL_MANIFEST_BYTES: u64 = 4 * PAGE_BYTES as u64;
 
 fn open_node(disk: &SimulatedFileSystem) -> TestNode {
     let config = StorageConfig { min_free_disk_bytes: MIN_FREE_BYTES, ..StorageConfig::new_for_simulation() };
     TestNode::open_with_config(disk, config, 0)
+}
+
+fn count_manifest_bytes(disk: &SimulatedFileSystem) -> u64 {
+    disk.list_files().unwrap().iter().filter(|(name, _)| name.contains("manifest")).map(|(_, size)| size).sum()
 }
 
 fn set_free_bytes(disk: &SimulatedFileSystem, free_bytes: u64) {
@@ -133,7 +138,7 @@ fn manifest_does_not_keep_the_memtable_of_a_quarantined_replica() {
     assert_eq!(node.get_metric("segment_bytes"), 0);
     node.storage.quarantine_replica(GROUP).unwrap();
     node.run_for(Duration::from_secs(5));
-    assert!(disk.list_files().unwrap().contains(&("manifest".to_owned(), 2 * PAGE_BYTES as u64)));
+    assert!(count_manifest_bytes(&disk) <= MAX_SMALL_MANIFEST_BYTES);
 
     disk.lose_power(0);
     TestNode::open(&disk).run_checkpoint();
@@ -144,6 +149,21 @@ fn manifest_does_not_keep_the_memtable_of_a_quarantined_replica() {
     };
     OfflineReader::open(Arc::new(disk)).unwrap().visit_quarantined_entries(GROUP, LogIndex(1), collect_entry).unwrap();
     assert_eq!(entries, log.entries);
+}
+
+#[test]
+fn manifest_drops_a_large_entry_soon_after_its_commit() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig { checkpoint_bytes: 2 << 20, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut log = node.create_group(GROUP);
+    let entry = log.push_records(&[(format_key(0), Some(vec![0; 500_000]))], None);
+    node.storage.append_entries(GROUP, &[entry]).unwrap();
+    node.run_checkpoint();
+    assert!(count_manifest_bytes(&disk) > 500_000);
+    node.storage.commit(GROUP, log.get_last_index()).unwrap();
+    node.run_for(Duration::from_secs(5));
+    assert!(count_manifest_bytes(&disk) <= MAX_SMALL_MANIFEST_BYTES);
 }
 
 #[test]
