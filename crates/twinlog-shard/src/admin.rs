@@ -10,14 +10,7 @@ use crate::{AdminReply, AdminRequest, Output, Shard};
 impl Shard {
     pub(crate) fn handle_admin_request(&mut self, request_id: u64, request: AdminRequest) {
         let changed_group = match request {
-            AdminRequest::GetNodeStatus(request) => {
-                let mut status = self.get_node_status(&request.groups);
-                if let Some(policy) = request.retention_preview {
-                    self.preview_retention(policy, &mut status.replicas);
-                }
-                let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
-                return self.context.outputs.push(Output::AdminReply { request_id, reply });
-            }
+            AdminRequest::GetNodeStatus(request) => return self.start_status_request(request_id, request),
             AdminRequest::ReadReplica(request) => return self.read_replica(request_id, request),
             AdminRequest::RetireReplica(request) => self.retire_replica(request),
             AdminRequest::RecoverReplica(request) => self.recover_replica(request),

@@ -28,6 +28,7 @@ mod shutdown;
 mod stages;
 mod startup;
 mod status;
+mod status_requests;
 mod time;
 
 pub use calls::UnreadyReason;

@@ -15,6 +15,7 @@ use crate::maintenance::MaintenanceState;
 use crate::node_record::NodeRecordDriver;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::shutdown::Lifecycle;
+use crate::status_requests::StatusRequest;
 use crate::{Input, MAX_FRAME_BYTES, Now, Output};
 
 /// All replicas of one node.
@@ -31,6 +32,7 @@ pub struct Shard {
     pub(crate) maintenance: MaintenanceState,
     pub(crate) node_record: NodeRecordDriver,
     pub(crate) generation_check: GenerationCheck,
+    pub(crate) status_requests: Vec<StatusRequest>,
     /// Operator requests that are answered with a replica's status once a write is durable.
     pub(crate) durable_admin_replies: VecDeque<(WriteSequence, u64, GroupId)>,
 }
@@ -91,6 +93,7 @@ impl Shard {
         let deadlines = [
             (!context.ready_groups.is_empty()).then_some(context.now.monotonic),
             context.replica_deadlines.first().map(|(deadline, _)| *deadline),
+            (!self.status_requests.is_empty()).then_some(context.now.monotonic),
             context.storage.get_next_deadline(),
             if self.get_counter_writer().may_call_registers() { context.registers.get_next_deadline() } else { None },
             context.probes.get_next_deadline(),
@@ -150,6 +153,7 @@ impl Shard {
         self.send_due_commit_notices();
         self.run_catch_up();
         self.release_replies_after_probes();
+        self.advance_status_requests();
         self.advance_shutdown();
         self.advance_node_record();
         if self.context.peers.is_outdated {

@@ -85,6 +85,7 @@ impl Shard {
             detection_deadline: now.monotonic,
             maintenance: Default::default(),
             generation_check: Default::default(),
+            status_requests: Vec::new(),
             durable_admin_replies: Default::default(),
         };
         let grace_factor = if setup.replicas.is_empty() { INITIAL_GRACE_FACTOR } else { 1 };

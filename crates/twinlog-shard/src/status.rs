@@ -2,25 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use twinlog_consensus::{BlockedReason, Generation, GroupId, GroupState, Role, Status, StopReason, Verification};
+use twinlog_consensus::{BlockedReason, Generation, GroupState, Role, Status, StopReason, Verification};
 use twinlog_proto::v1 as api;
-use twinlog_storage::MetricKind;
+use twinlog_storage::{LayoutTotals, MetricKind};
 
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 
 impl Shard {
-    /// Returns the status of the node and of its replicas of `selected_groups`, or of all groups if that is empty.
-    pub(crate) fn get_node_status(&self, selected_groups: &[u32]) -> api::NodeStatus {
+    pub(crate) fn get_node_status(&self, replicas: Vec<api::ReplicaStatus>, totals: &LayoutTotals) -> api::NodeStatus {
         let context = &self.context;
-        let replicas = match selected_groups {
-            [] => self.groups.list_groups().map(|group| group.get_replica_status(context)).collect(),
-            _ => {
-                let groups = selected_groups.iter().filter_map(|&group| self.groups.get(GroupId(group)));
-                groups.map(|group| group.get_replica_status(context)).collect()
-            }
-        };
         let peers = context.peers.nodes.iter().map(|(node_id, peer)| api::PeerStatus {
             node_id: node_id.0,
             healthy: peer.get_healthy_link().is_some(),
@@ -45,7 +37,7 @@ impl Shard {
             ("witness_round_trip_us", context.registers.get_round_trip().as_micros() as u64),
             ("probe_round_trip_us", context.probes.get_round_trip().as_micros() as u64),
         ];
-        let storage_metrics = context.storage.get_metrics();
+        let storage_metrics = context.storage.create_metrics(totals);
         let collect_metrics = |kind, values: &mut dyn Iterator<Item = (&'static str, u64)>| -> BTreeMap<String, u64> {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()

@@ -31,7 +31,7 @@ pub use file_system::{
 pub use job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
-pub use storage::{ScanPage, ScanPosition, ScanQuery, Storage};
+pub use storage::{LayoutTotals, ScanPage, ScanPosition, ScanQuery, Storage};
 pub use twinlog_format::FormatVersion;
 pub use twinlog_state_machine::{LatestRecord, Record};
 pub use types::*;

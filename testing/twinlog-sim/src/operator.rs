@@ -18,6 +18,8 @@ use twinlog_shard::{AdminReply, AdminRequest, Input};
 use crate::{Simulation, Target, Violation, event::Event, violation::violation};
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The loop iterations within which a shard answers a status request.
+const MAX_STATUS_STEP_COUNT: usize = 32;
 const CONTROLLER_INTERVAL: Duration = Duration::from_millis(250);
 const MOVE_LIMITS: MoveLimits = MoveLimits { max_moves_per_node: 2, max_moves: 4 };
 
@@ -52,6 +54,13 @@ impl Simulation {
         for node_id in self.get_metadata().clone().nodes.iter().map(|node| node.node_id) {
             let request_id =
                 self.send_admin_request(node_id, AdminRequest::GetNodeStatus(GetNodeStatusRequest::default()))?;
+            for _ in 0..MAX_STATUS_STEP_COUNT {
+                let is_pending = !self.operator.replies.contains_key(&request_id) && !self.is_paused(node_id);
+                let Some(key) = self.get_process(node_id).map(|process| process.key).filter(|_| is_pending) else {
+                    break;
+                };
+                self.step_process(key, usize::MAX)?;
+            }
             let report = match self.operator.replies.remove(&request_id) {
                 Some(Ok(AdminReply::NodeStatus(status))) => Ok(*status),
                 _ => Err("no answer".to_owned()),

@@ -3,9 +3,9 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use super::Storage;
-use crate::Metric;
 use crate::MetricKind::{Counter, Gauge};
 use crate::ProducerMemory;
+use crate::{GroupLog, Metric};
 
 #[derive(Default)]
 pub(super) struct Counters {
@@ -24,6 +24,39 @@ pub(super) struct Counters {
     pub detected_damage: u64,
     pub repairs: u64,
     pub salvages: u64,
+}
+
+/// Sums over the segments and key runs of replicas.
+#[derive(Default)]
+pub struct LayoutTotals {
+    segment_count: u64,
+    segment_bytes: u64,
+    run_count: u64,
+    run_bytes: u64,
+    filter_bytes: u64,
+    needed_filter_bytes: u64,
+    rebuild_count: u64,
+    lost_offset_count: u64,
+}
+
+impl LayoutTotals {
+    /// Adds the segments and key runs of one replica.
+    pub fn add_log(&mut self, log: &GroupLog) {
+        let layout = &log.stored.layout;
+        self.segment_count += layout.segments.len() as u64;
+        self.segment_bytes += layout.segments.iter().map(|segment| segment.extent.length).sum::<u64>();
+        self.run_count += layout.runs.len() as u64;
+        for run in &layout.runs {
+            let cost = run.estimate_summary_cost();
+            self.run_bytes += run.extent.length;
+            self.filter_bytes += run.get_resident_bytes();
+            self.needed_filter_bytes += cost.partition_count * (cost.page_index_bytes + cost.filter_bytes);
+        }
+        self.rebuild_count += u64::from(!layout.is_indexed());
+        for range in layout.losses.get_ranges() {
+            self.lost_offset_count += range.offsets.end - range.offsets.start;
+        }
+    }
 }
 
 impl Storage {
@@ -53,22 +86,14 @@ impl Storage {
 
     /// Returns the current counters and gauges. It visits every replica, so call it rarely.
     pub fn get_metrics(&self) -> Vec<Metric> {
+        let mut totals = LayoutTotals::default();
+        self.replicas.get_logs().for_each(|log| totals.add_log(log));
+        self.create_metrics(&totals)
+    }
+
+    /// Like [`Self::get_metrics`], for a caller that has added every replica to `totals`.
+    pub fn create_metrics(&self, totals: &LayoutTotals) -> Vec<Metric> {
         let (counters, pressure) = (&self.counters, self.get_pressure());
-        let (mut segment_count, mut segment_bytes, mut run_bytes, mut rebuild_count) = (0, 0, 0, 0);
-        let (mut lost_offset_count, mut filter_bytes, mut needed_filter_bytes) = (0, 0, 0);
-        for layout in self.replicas.get_logs().map(|log| &log.stored.layout) {
-            segment_count += layout.segments.len() as u64;
-            segment_bytes += layout.segments.iter().map(|segment| segment.extent.length).sum::<u64>();
-            run_bytes += layout.runs.iter().map(|run| run.extent.length).sum::<u64>();
-            for run in &layout.runs {
-                let cost = run.estimate_summary_cost();
-                filter_bytes += run.get_resident_bytes();
-                needed_filter_bytes += cost.partition_count * (cost.page_index_bytes + cost.filter_bytes);
-            }
-            rebuild_count += u64::from(!layout.is_indexed());
-            lost_offset_count +=
-                layout.losses.get_ranges().iter().map(|range| range.offsets.end - range.offsets.start).sum::<u64>();
-        }
         let rows = [
             (Counter, "storage_appended_entries", counters.appended_entries),
             (Counter, "storage_wal_flushes", counters.wal_flushes),
@@ -89,19 +114,19 @@ impl Storage {
             (Gauge, "storage_spare_bytes_per_second", self.scheduler.get_spare_bytes_per_second()),
             (Gauge, "storage_memtable_bytes", self.replicas.memtable_bytes),
             (Gauge, "storage_key_cache_bytes", self.disk.key_cache.get_allocated_bytes()),
-            (Gauge, "storage_key_runs", self.replicas.get_logs().map(|log| log.stored.layout.runs.len() as u64).sum()),
-            (Gauge, "storage_key_filter_bytes", filter_bytes),
-            (Gauge, "storage_key_filter_needed_bytes", needed_filter_bytes),
+            (Gauge, "storage_key_runs", totals.run_count),
+            (Gauge, "storage_key_filter_bytes", totals.filter_bytes),
+            (Gauge, "storage_key_filter_needed_bytes", totals.needed_filter_bytes),
             (Gauge, "storage_producer_bytes", self.replicas.get_producer_bytes()),
             (Gauge, "storage_wal_file_bytes", self.wal.get_file_bytes()),
-            (Gauge, "storage_segments", segment_count),
-            (Gauge, "storage_segment_bytes", segment_bytes),
-            (Gauge, "storage_key_index_bytes", run_bytes),
+            (Gauge, "storage_segments", totals.segment_count),
+            (Gauge, "storage_segment_bytes", totals.segment_bytes),
+            (Gauge, "storage_key_index_bytes", totals.run_bytes),
             (Gauge, "storage_available_bytes", self.space.get_available_bytes()),
             (Gauge, "storage_disk_full", pressure.is_disk_full.into()),
             (Gauge, "storage_damaged_groups", self.count_damaged_groups()),
-            (Gauge, "storage_lost_offsets", lost_offset_count),
-            (Gauge, "storage_index_rebuilds", rebuild_count),
+            (Gauge, "storage_lost_offsets", totals.lost_offset_count),
+            (Gauge, "storage_index_rebuilds", totals.rebuild_count),
             (Gauge, "storage_incoming_transfers", self.transfers.receiver.count_downloads()),
         ];
         rows.into_iter().map(|(kind, name, value)| Metric { name, kind, value }).collect()

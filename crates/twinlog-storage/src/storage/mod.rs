@@ -35,6 +35,7 @@ use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::{Event, FormatVersion, GroupLog, Job, JobClass, JobResult, Pressure, StorageError, WriteSequence};
 
 pub use key_scan::{ScanPage, ScanPosition, ScanQuery};
+pub use metrics::LayoutTotals;
 
 /// The pause after a failed job, before the same work is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
