@@ -112,7 +112,7 @@ async fn null_fields_and_any_line_end_give_the_same_records() {
     let shell = Shell::start().await;
     let lines = [
         r#"{"group":null,"key":"a","value":"1","tombstone":null,"expires":null,"headers":null,"last_in_append":null}"#,
-        r#"{"key":"a","value":null,"tombstone":1.0,"offset":null,"key_count":null,"last_in_append":1.0}"#,
+        r#"{"key":"a","value":null,"tombstone":1.0,"offset":7.0,"key_count":null,"last_in_append":1.0}"#,
     ];
     for (group, line_end) in ["\n", "\r\n", "\r"].into_iter().enumerate() {
         write_records_file(&shell, &[lines[0], lines[1], "x"].join(line_end));

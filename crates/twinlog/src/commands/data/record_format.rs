@@ -16,9 +16,9 @@ use twinlog_proto::v1::Header;
 #[serde(default, deny_unknown_fields)]
 #[allow(dead_code, reason = "the ignored fields must be declared")]
 struct JsonLine {
-    group: Option<u32>,
+    group: Option<serde_json::Number>,
     generation: IgnoredAny,
-    offset: Option<u64>,
+    offset: Option<serde_json::Number>,
     key: Option<String>,
     key_base64: Option<String>,
     value: Option<String>,
@@ -57,7 +57,7 @@ impl TryFrom<serde_json::Value> for JsonFlag {
 #[derive(Debug)]
 pub struct RecordLine {
     pub record: NewRecord,
-    pub group: Option<u32>,
+    pub group: Option<u64>,
     pub offset: Option<u64>,
     pub has_timestamp: bool,
     pub last_in_append: Option<bool>,
@@ -103,8 +103,8 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
     };
     Ok(Some(RecordLine {
         record,
-        group: line.group,
-        offset: line.offset,
+        group: decode_integer("group", line.group)?,
+        offset: decode_integer("offset", line.offset)?,
         has_timestamp: line.timestamp.is_some(),
         last_in_append: line.last_in_append.map(|flag| flag.0),
     }))
@@ -113,6 +113,14 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
 /// The parser has seen one line only, so its line number would mislead.
 fn describe_json_error(error: serde_json::Error) -> anyhow::Error {
     anyhow::Error::msg(error.to_string().replace(" at line 1 column ", " at column "))
+}
+
+/// pandas writes the integers of a column that has a `null` with a decimal point.
+fn decode_integer(name: &str, number: Option<serde_json::Number>) -> anyhow::Result<Option<u64>> {
+    let Some(number) = number else { return Ok(None) };
+    let whole_float = number.as_f64().filter(|value| value.fract() == 0.0 && *value >= 0.0);
+    let integer = number.as_u64().or(whole_float.map(|value| value as u64));
+    integer.map(Some).with_context(|| format!("{name} is {number}, expected a non-negative integer"))
 }
 
 fn decode_field(name: &str, text: Option<String>, base64: Option<String>) -> anyhow::Result<Bytes> {

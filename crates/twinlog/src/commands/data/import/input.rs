@@ -187,7 +187,7 @@ fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<Option<Recor
     let Some(line) = parse_json_line(text)? else { return Ok(None) };
     if let Some((group, required_group)) = line.group.zip(options.required_group) {
         ensure!(
-            group == required_group,
+            group == u64::from(required_group),
             "its group is {group}, but --group is {required_group}: pass --allow-other-groups to append the records \
              of another group"
         );
