@@ -48,6 +48,9 @@ pub enum Output {
     BecameLeader,
     /// The replica no longer leads. The outcome of its uncommitted entries is unknown, and its read rounds are void.
     SteppedDown,
+    /// A leader has discarded its progress of `follower`, or has moved its `next_index` without an `Append`.
+    /// What the caller was reading or transferring for that follower is obsolete.
+    ProgressReset { follower: ReplicaId },
     /// Read rounds that were pending may now be confirmed.
     ReadsConfirmed,
     /// [`Replica::get_status`](crate::Replica::get_status) has changed, or a follower has been synchronized.

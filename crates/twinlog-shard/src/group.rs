@@ -172,6 +172,7 @@ impl Group {
                 Output::SteppedDown => self.end_leadership(context),
                 Output::InputWasStale(StaleInput::Message) => context.counters.stale_messages += 1,
                 Output::InputWasStale(StaleInput::RegisterReply) => context.counters.stale_register_replies += 1,
+                Output::ProgressReset { follower } => self.stop_stream(context, follower),
                 Output::ReadsConfirmed => self.calls.has_new_proof = true,
                 Output::StatusChanged => {
                     self.calls.has_new_proof = true;

@@ -103,7 +103,10 @@ impl World {
                 }
                 Output::SteppedDown => self.get_node_mut(index).reads.clear(),
                 Output::ReadsConfirmed => self.serve_reads(index)?,
-                Output::ExpediteRegisterCall | Output::StatusChanged | Output::InputWasStale(_) => {}
+                Output::ExpediteRegisterCall
+                | Output::ProgressReset { .. }
+                | Output::StatusChanged
+                | Output::InputWasStale(_) => {}
             }
         }
         let (node, replica) = (&self.nodes[index], self.get_replica(index)?);

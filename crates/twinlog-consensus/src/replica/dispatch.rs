@@ -127,7 +127,7 @@ impl Replica {
     /// Call it for the node of the peer, of the learner and of the leader. Any other node is ignored.
     pub fn handle_link_established(&mut self, context: &mut Context, remote: ReplicaId) {
         self.process_input(context, |replica, context| {
-            replica.forget_follower_progress(remote.node_id);
+            replica.reset_node_progress(context, remote.node_id);
             if replica.get_peer().is_some_and(|peer| peer.node_id == remote.node_id && peer != remote) {
                 // The peer's disk has been replaced. A follower outputs no index, since it may be installing a snapshot.
                 if replica.is_leader() {
@@ -160,6 +160,6 @@ impl Replica {
 
     /// Reports that the link to `node_id` is down. A leader stops sending to it. Starts no fence and no election.
     pub fn handle_link_lost(&mut self, context: &mut Context, node_id: NodeId) {
-        self.process_input(context, |replica, _| replica.forget_follower_progress(node_id));
+        self.process_input(context, |replica, context| replica.reset_node_progress(context, node_id));
     }
 }

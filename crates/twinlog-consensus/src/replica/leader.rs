@@ -55,6 +55,13 @@ impl Follower {
     pub fn new(replica_id: ReplicaId) -> Self {
         Self { replica_id, pending_session: None, progress: None }
     }
+
+    pub fn reset_progress(&mut self, context: &mut Context) {
+        self.pending_session = None;
+        if self.progress.take().is_some() {
+            context.outputs.push(Output::ProgressReset { follower: self.replica_id });
+        }
+    }
 }
 
 impl Leadership {
@@ -178,15 +185,16 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         let session = leadership.last_session + 1;
         let Some(follower) = leadership.find_follower_mut(replica_id) else { return };
-        *follower = Follower { replica_id, pending_session: Some(session), progress: None };
+        follower.reset_progress(context);
+        follower.pending_session = Some(session);
         leadership.last_session = session;
         self.send_message(context, replica_id, MessageBody::Synchronize { session });
     }
 
-    pub(super) fn forget_follower_progress(&mut self, node_id: NodeId) {
+    pub(super) fn reset_node_progress(&mut self, context: &mut Context, node_id: NodeId) {
         let Some(leadership) = &mut self.leadership else { return };
         for follower in leadership.iterate_followers_mut().filter(|follower| follower.replica_id.node_id == node_id) {
-            *follower = Follower::new(follower.replica_id);
+            follower.reset_progress(context);
         }
     }
 
@@ -265,7 +273,10 @@ impl Replica {
             return;
         }
         progress.durable_index = progress.durable_index.max(durable_index);
-        progress.next_index = progress.next_index.max(progress.durable_index.get_next());
+        if progress.next_index <= progress.durable_index {
+            progress.next_index = progress.durable_index.get_next();
+            context.outputs.push(Output::ProgressReset { follower: sender.replica_id });
+        }
         let is_round_new = leadership.is_peer(sender.replica_id) && leadership.reads.confirm_round(read_round);
         self.advance_leader_commit(context);
         if is_round_new {

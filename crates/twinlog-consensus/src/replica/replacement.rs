@@ -30,6 +30,9 @@ impl Replica {
         self.process_input(context, |replica, context| {
             replica.cancel_move(context);
             if let Some(leadership) = &mut replica.leadership {
+                if let Some(previous_learner) = &mut leadership.learner {
+                    previous_learner.reset_progress(context);
+                }
                 leadership.learner = learner.map(Follower::new);
             }
             if let Some(learner) = learner {

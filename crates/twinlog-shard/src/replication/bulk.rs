@@ -135,11 +135,10 @@ impl Group {
     }
 
     fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
-        self.drop_outdated_streams(context);
         if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
             return;
         }
-        let next_index = self.streams.find_stream(follower).map_or(LogIndex(1), |stream| stream.next_index);
+        let Some(next_index) = self.get_next_index(follower) else { return };
         // Segments that appeared while the stream was queued can put the transfer above its size limit.
         if !self.needs_transfer(context, follower, next_index) {
             self.streams.set_phase(follower, Phase::Behind);

@@ -99,7 +99,6 @@ impl Shard {
         let context = &mut self.context;
         let Some((group_id, follower)) = context.catch_up.entry_reads.remove(&read_id) else { return };
         let Some(group) = self.groups.get_mut(group_id) else { return };
-        group.drop_outdated_streams(context);
         if group.streams.get_phase(follower) != Some(Phase::Reading(read_id)) {
             return;
         }
@@ -186,7 +185,6 @@ impl Group {
         follower: ReplicaId,
         max_bytes: usize,
     ) -> Option<usize> {
-        self.drop_outdated_streams(context);
         if self.streams.get_phase(follower) != Some(Phase::Queued) {
             return None;
         }
@@ -204,7 +202,7 @@ impl Group {
         let sent_bytes = self.send_next_entries(context, follower, max_bytes);
         context.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
         // A stream that has reached the end becomes live now, before a new entry puts it behind again.
-        if self.streams.find_stream(follower).is_some_and(|stream| stream.next_index > progress.sendable_index) {
+        if self.get_next_index(follower) > Some(progress.sendable_index) {
             self.mark_live(context, follower, progress.sendable_index);
         }
         Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))

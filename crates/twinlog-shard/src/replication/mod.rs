@@ -53,8 +53,6 @@ enum Phase {
 #[derive(Clone, Copy, Debug)]
 struct Stream {
     follower: ReplicaId,
-    /// Differs from the replica's progress after a resynchronization, which restarts the stream.
-    next_index: LogIndex,
     phase: Phase,
     /// Set while the group is in the peer's `blocked_groups`.
     is_blocked: bool,
@@ -126,7 +124,6 @@ impl Group {
         if self.tail.is_none() {
             return;
         }
-        self.drop_outdated_streams(context);
         for follower in [self.replica.get_peer(), self.replica.get_learner()].into_iter().flatten() {
             if let Some(progress) = self.replica.get_follower_progress(follower) {
                 self.replicate_to_follower(context, follower, progress);
@@ -156,7 +153,6 @@ impl Group {
             // A later entry has carried a commit index. So a busy group costs no packets for notices.
             return self.schedule_commit_notice(context);
         }
-        self.drop_outdated_streams(context);
         for stream in self.streams.streams.clone() {
             let is_due = self.replica.get_follower_progress(stream.follower).is_some_and(|p| p.is_commit_index_due);
             if is_due && (stream.is_blocked || matches!(stream.phase, Phase::Live(_))) {
@@ -168,11 +164,7 @@ impl Group {
     /// Returns whether a follower that is not live lacks too much to hold up commits for it (R1).
     pub fn is_far_behind(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         let Some(progress) = self.replica.get_follower_progress(follower) else { return false };
-        let is_live = self.streams.streams.iter().any(|stream| {
-            (stream.follower, stream.next_index) == (follower, progress.next_index)
-                && matches!(stream.phase, Phase::Live(_))
-        });
-        if is_live {
+        if self.is_stream_live(follower) {
             return false;
         }
         // A new leader's commit index may lag, but earlier epochs are what a follower can have missed.
@@ -199,13 +191,16 @@ impl Group {
         })
     }
 
-    fn drop_outdated_streams(&mut self, context: &mut ShardContext) {
-        while let Some(position) = self.streams.streams.iter().position(|stream| {
-            self.replica.get_follower_progress(stream.follower).is_none_or(|p| p.next_index != stream.next_index)
-        }) {
+    /// Ends the stream to `follower`, whose progress the replica has reset.
+    pub fn stop_stream(&mut self, context: &mut ShardContext, follower: ReplicaId) {
+        if let Some(position) = self.streams.streams.iter().position(|stream| stream.follower == follower) {
             let stream = self.streams.streams.remove(position);
             self.release_stream(context, stream);
         }
+    }
+
+    fn get_next_index(&self, follower: ReplicaId) -> Option<LogIndex> {
+        self.replica.get_follower_progress(follower).map(|progress| progress.next_index)
     }
 
     fn release_stream(&self, context: &mut ShardContext, stream: Stream) {
@@ -217,7 +212,7 @@ impl Group {
 
     fn replicate_to_follower(&mut self, context: &mut ShardContext, follower: ReplicaId, progress: FollowerProgress) {
         let phase = self.streams.get_phase(follower).unwrap_or_else(|| {
-            let stream = Stream { follower, next_index: progress.next_index, phase: Phase::Behind, is_blocked: false };
+            let stream = Stream { follower, phase: Phase::Behind, is_blocked: false };
             self.streams.streams.push(stream);
             Phase::Behind
         });
@@ -298,7 +293,7 @@ impl Group {
         follower: ReplicaId,
         max_bytes: usize,
     ) -> Option<usize> {
-        let next_index = self.streams.find_stream(follower)?.next_index;
+        let next_index = self.get_next_index(follower)?;
         let mut entries = mem::take(&mut context.catch_up.entry_buffer);
         let sent_bytes = match context.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
             Ok(Lookup::Ready(())) => Some(self.send_entries(context, follower, &mut entries)),
@@ -330,16 +325,12 @@ impl Group {
     }
 
     fn send_append(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: Entries) {
-        let entry_count = entries.len() as u64;
         if let Some(entry) = entries.last().filter(|entry| entry.index > self.replica.get_commit_index()) {
             context.stages.record_sent_entries(context.now.monotonic, follower.node_id, self.id, entry.index);
         }
         match self.replica.build_append(follower, entries) {
             Ok(message) => context.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
-            Err(error) => return self.restart_after_failure(context, follower, &error),
-        }
-        if let Some(stream) = self.streams.find_stream(follower) {
-            stream.next_index.0 += entry_count;
+            Err(error) => self.restart_after_failure(context, follower, &error),
         }
     }
 
