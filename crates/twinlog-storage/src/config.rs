@@ -40,6 +40,8 @@ pub struct StorageConfig {
     pub step_bytes: u64,
     /// The size of one message of bulk catch-up.
     pub transfer_chunk_bytes: u64,
+    /// A page of a scan starts no further lookups in the key index after this time.
+    pub scan_lookup_duration: Duration,
     /// Limits the scrub, which verifies all stored data in a loop. 0 turns it off.
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub.
@@ -67,6 +69,7 @@ impl Default for StorageConfig {
             transfer_bytes_per_second: 512 << 20,
             step_bytes: 256 << 10,
             transfer_chunk_bytes: 1 << 20,
+            scan_lookup_duration: Duration::from_millis(50),
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
         }
@@ -93,6 +96,7 @@ impl StorageConfig {
             min_free_disk_bytes: 16 << 10,
             step_bytes: 8 << 10,
             transfer_chunk_bytes: 1 << 10,
+            scan_lookup_duration: Duration::from_millis(1),
             scrub_interval: Duration::from_secs(2),
             ..Self::default()
         }

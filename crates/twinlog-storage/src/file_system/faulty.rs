@@ -107,6 +107,10 @@ impl FileSystem for FaultyFileSystem {
         if self.faults.is_full.load(Relaxed) { Ok(0) } else { self.inner.get_available_bytes() }
     }
 
+    fn read_clock(&self) -> Duration {
+        self.inner.read_clock()
+    }
+
     fn read_restart_marker(&self) -> io::Result<Vec<u8>> {
         self.inner.read_restart_marker()
     }

@@ -5,6 +5,8 @@ mod faulty;
 mod real;
 mod simulated;
 
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
 
 pub(crate) use aligned_buffer::AlignedBuffer;
@@ -54,6 +56,11 @@ pub trait FileSystem: Send + Sync {
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
     /// Overwrites the first `marker.len()` bytes of the restart marker, and keeps the rest.
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
+    /// Returns a monotonic time, with which a job limits the duration of its reads.
+    fn read_clock(&self) -> Duration {
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        ORIGIN.elapsed()
+    }
 }
 
 /// An open file.

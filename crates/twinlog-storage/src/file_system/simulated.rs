@@ -232,6 +232,11 @@ impl FileSystem for SimulatedFileSystem {
         Ok(lock(&self.disk).get_available_bytes())
     }
 
+    /// Only reads take time, 100 µs each.
+    fn read_clock(&self) -> std::time::Duration {
+        std::time::Duration::from_micros(100 * self.get_read_count())
+    }
+
     fn read_restart_marker(&self) -> io::Result<Vec<u8>> {
         Ok(lock(&self.disk).restart_marker.clone())
     }

@@ -7,7 +7,8 @@
 //! A page takes three steps, of which a later checkpoint voids none:
 //! 1. A job collects the last record of each key in a range of offsets.
 //! 2. The shard drops those that the memtable supersedes. This is the point in time of the page.
-//! 3. A job drops those that the key runs of that time supersede.
+//! 3. A job drops those that the key runs of that time supersede. That can take one read per record, so the job ends
+//!    the page early if the reads are slow.
 
 use std::{collections::HashMap, ops::ControlFlow};
 
@@ -28,6 +29,8 @@ const MAX_EXAMINED_BYTES: usize = 4 << 20;
 const MAX_EXAMINED_RECORD_COUNT: usize = 65_536;
 /// Bounds the time that the shard spends on handing entries of the memtable to a job.
 const MAX_MEMORY_ENTRY_COUNT: usize = 2048;
+/// Batches of lookups double from this size. Larger ones share more pages of the key index.
+const FIRST_LOOKUP_COUNT: usize = 16;
 /// Sizes the disk reads of a page with a low `max_records`.
 const TYPICAL_RECORD_BYTES: usize = 512;
 
@@ -259,7 +262,10 @@ impl ScanRead {
                 Step::Collected(collector.finish())
             }
             Step::LookUp { candidates, segments_end_offset, page } => {
-                candidates.drop_superseded(disk, layout, *segments_end_offset)?;
+                if let Some(next_offset) = candidates.drop_superseded(disk, layout, *segments_end_offset)? {
+                    page.next_position =
+                        Some(ScanPosition { next_offset, end_offset: page.end_offset, is_catching_up: false });
+                }
                 Step::Done(candidates.fill_page(page.clone()))
             }
             Step::Start | Step::Collected(_) | Step::Done(_) => unreachable!("the scan has prepared no job"),
@@ -273,23 +279,47 @@ impl Candidates {
         ScanPage { records: self.records.drain(..).map(|(_, record)| record).collect(), ..page }
     }
 
-    /// Drops the records below `segments_end_offset` that are not the latest in `layout`. A failure changes nothing.
-    fn drop_superseded(&mut self, disk: &Disk, layout: &Layout, segments_end_offset: u64) -> Result<(), ReadError> {
-        let stored_records = self.records.iter().take_while(|(_, record)| record.offset < segments_end_offset);
-        let mut hashes: Vec<KeyHash> = stored_records.map(|(hash, _)| *hash).collect();
-        // Sorted hashes share the pages of a run.
-        hashes.sort_unstable();
-        let versions = find_versions(disk, &layout.runs, &hashes)?;
-        self.records.retain(|(hash, record)| match hashes.binary_search(hash) {
-            Ok(index) => {
-                let key = layout.losses.hash_key(IndexKey::Record(&record.key));
-                let version = layout.resolve_version(disk, &key, *hash, versions[index], TrimPoint::default());
-                version.ok().flatten().and_then(Version::get_live_offset) == Some(record.offset)
+    /// Drops the records below `segments_end_offset` that are not the latest in `layout`. At the time limit, drops the
+    /// records that are not looked up yet, and returns the offset of the first. A failure changes nothing.
+    fn drop_superseded(
+        &mut self,
+        disk: &Disk,
+        layout: &Layout,
+        segments_end_offset: u64,
+    ) -> Result<Option<u64>, ReadError> {
+        let stored_count = self.records.partition_point(|(_, record)| record.offset < segments_end_offset);
+        let deadline = disk.file_system.read_clock() + disk.config.scan_lookup_duration;
+        let mut latest_flags = Vec::new();
+        let mut next_offset = None;
+        while latest_flags.len() < stored_count {
+            let start = latest_flags.len();
+            if start > 0 && disk.file_system.read_clock() >= deadline {
+                next_offset = Some(self.records[start].1.offset);
+                self.records.truncate(start);
+                break;
             }
-            Err(_) => true,
-        });
-        Ok(())
+            let end = stored_count.min(2 * start + FIRST_LOOKUP_COUNT);
+            latest_flags.extend(find_latest_flags(disk, layout, &self.records[start..end])?);
+        }
+        let mut latest_flags = latest_flags.into_iter();
+        self.records.retain(|_| latest_flags.next().unwrap_or(true));
+        Ok(next_offset)
     }
+}
+
+/// Returns for each of `records` whether it is the latest of its key in `layout`.
+fn find_latest_flags(disk: &Disk, layout: &Layout, records: &[(KeyHash, Record)]) -> Result<Vec<bool>, ReadError> {
+    let mut hashes: Vec<KeyHash> = records.iter().map(|(hash, _)| *hash).collect();
+    // Sorted hashes share the pages of a run.
+    hashes.sort_unstable();
+    let versions = find_versions(disk, &layout.runs, &hashes)?;
+    let is_latest = |(hash, record): &(KeyHash, Record)| {
+        let indexed_version = versions[hashes.partition_point(|other| other < hash)];
+        let key = layout.losses.hash_key(IndexKey::Record(&record.key));
+        let version = layout.resolve_version(disk, &key, *hash, indexed_version, TrimPoint::default());
+        version.ok().flatten().and_then(Version::get_live_offset) == Some(record.offset)
+    };
+    Ok(records.iter().map(is_latest).collect())
 }
 
 /// Collects [`Candidates`] within the limits of a page. It stops only after it has passed at least one offset.
@@ -366,7 +396,7 @@ impl<'a> CandidateCollector<'a> {
         ControlFlow::Continue(())
     }
 
-    /// Breaks if the page has no room for `record`.
+    /// Breaks if the page has no capacity for `record`.
     fn push_record(&mut self, record: Record) -> ControlFlow<()> {
         self.examined_record_count += 1;
         if record.key.is_empty() || !record.key.starts_with(&self.query.key_prefix) {

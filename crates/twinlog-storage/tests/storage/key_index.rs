@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{BootId, MonotonicTime, NodeId};
-use twinlog_storage::{DiskImage, NodeFile, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
+use twinlog_storage::{DiskImage, NodeFile, OpenOptions, ReadLimits, SimulatedFileSystem, Storage, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
+use crate::scans::ModelScan;
 
 const KEY_COUNT: u64 = 10_000;
 const LOOKUP_COUNT: u64 = 1000;
@@ -54,6 +55,27 @@ fn count_lookup_reads(node: &mut TestNode, disk: &SimulatedFileSystem, first_num
         assert_eq!(record.map(|record| record.value), (number < KEY_COUNT).then(|| number.to_string().into()));
     }
     disk.get_read_count() - previous_read_count
+}
+
+#[test]
+fn scan_page_ends_early_when_its_lookups_are_slow() {
+    let (disk, log) = create_disk(KEY_COUNT);
+    // A simulated read takes 100 µs.
+    for (scan_lookup_duration, expected_page_counts, max_read_count) in
+        [(Duration::from_millis(5), 40..=250, 150), (Duration::from_secs(60), 1..=1, 3000)]
+    {
+        let mut node = open_node(&disk, StorageConfig { scan_lookup_duration, ..create_config(1 << 20) });
+        let mut scan = ModelScan::new("", ReadLimits { max_records: 16_384, max_bytes: 3 << 20 });
+        let mut read_counts = Vec::new();
+        let mut is_complete = false;
+        while !is_complete {
+            let previous_read_count = disk.get_read_count();
+            is_complete = scan.apply_page(node.scan_keys(GROUP, scan.get_query()).unwrap(), &log);
+            read_counts.push(disk.get_read_count() - previous_read_count);
+        }
+        assert!(expected_page_counts.contains(&read_counts.len()), "{read_counts:?}");
+        assert!(read_counts.iter().all(|count| *count <= max_read_count), "{read_counts:?}");
+    }
 }
 
 #[test]
