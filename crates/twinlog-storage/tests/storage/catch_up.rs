@@ -107,9 +107,10 @@ fn transfer_keeps_to_its_rate() {
     // The rate needs some time to reach its limit.
     pair.run_rounds(300);
     let previous_bytes = pair.nodes[1].get_metric("transfer_received_bytes");
-    pair.run_rounds(100);
-    let byte_count = pair.nodes[1].get_metric("transfer_received_bytes") - previous_bytes;
-    assert!((6000..=10_500).contains(&byte_count), "{byte_count}");
+    // The receiver frees its buffer 4 KiB at a time, so one second is too short a sample.
+    pair.run_rounds(500);
+    let bytes_per_second = (pair.nodes[1].get_metric("transfer_received_bytes") - previous_bytes) / 5;
+    assert!((6000..=10_500).contains(&bytes_per_second), "{bytes_per_second}");
 }
 
 #[test]
