@@ -43,3 +43,9 @@ faster to run, but would put unsafe branches into the product's source.
   input, and the test gave none. They do now.
 - Several mutations are caught only by scripted or unit tests. Some need three replicas and a long exact sequence. Others
   are harmless by themselves, because a second rule covers the same case.
+
+## A property that was too strict
+
+Walk 302,353 reported a commit in an earlier generation. A delayed `Synchronize` had created a learner of generation 2 after the
+recovery to generation 3, and a delayed `Append` let it apply entries that the recovery had kept. Such a replica cannot vote or
+serve. The property now allows exactly that, and still compares each of those entries with the commit order.

@@ -11,6 +11,7 @@ use tonic_reflection::pb::v1::{
     ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
     server_reflection_request::MessageRequest,
 };
+use twinlog_cluster::{InitOptions, initialize_cluster};
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
 use twinlog_proto::v1::{ClusterMetadata, GetMetadataRequest, SubscribeRequest, admin_client::AdminClient};
@@ -142,6 +143,18 @@ async fn fields_that_an_edit_has_dropped_are_kept_and_return_to_the_store() {
         Box::pin(async { witness.get_metadata().await.unwrap().unwrap().metadata == expected })
     })
     .await;
+}
+
+#[tokio::test]
+async fn initialization_with_another_prefix_than_the_nodes_is_refused_and_can_be_repeated() {
+    let mut cluster = TestCluster::start_uninitialized(2, false).await;
+    let endpoints = cluster.witness.get_addresses();
+    let config = WitnessConfig { endpoints, prefix: "mistyped".into(), ..WitnessConfig::default() };
+    let witness = config.connect(&Network::default()).unwrap();
+    let options = InitOptions::new(cluster.nodes.iter().map(|node| node.info.client_address.clone()).collect(), 1);
+    let error = initialize_cluster(&cluster.admin, &witness, &options).await.unwrap_err();
+    assert!(error.to_string().contains("does not find store_id"), "{error}");
+    cluster.initialize_metadata().await;
 }
 
 #[tokio::test]
