@@ -263,6 +263,8 @@ impl ScanRead {
             }
             Step::LookUp { candidates, segments_end_offset, page } => {
                 if let Some(next_offset) = candidates.drop_superseded(disk, layout, *segments_end_offset)? {
+                    // The first phase continues, although `page` may have ended it.
+                    page.end_offset = self.query.position.map_or(page.end_offset, |position| position.end_offset);
                     page.next_position =
                         Some(ScanPosition { next_offset, end_offset: page.end_offset, is_catching_up: false });
                 }
