@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "The wall clock of {{ $labels.instance }} disagrees with its peers. The same error in the other rack could delete data early."
 
+      - alert: TwinlogCertificateExpires
+        expr: (twinlog_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its CA, expires in {{ $value | humanizeDuration }}."
+
       - alert: TwinlogSlowAppends
         expr: >-
           sum(rate(twinlog_call_duration_seconds_bucket{method="append",le="0.01"}[5m]))

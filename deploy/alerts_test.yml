@@ -42,3 +42,14 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname="TwinlogSlowNode"})
         eval_time: 2m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: one certificate expires within a day, one in 100 days, and one process has none
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_certificate_expiry_timestamp_seconds{instance="a"}', values: "86400"}
+      - {series: 'twinlog_certificate_expiry_timestamp_seconds{instance="b"}', values: "8640000"}
+      - {series: 'twinlog_certificate_expiry_timestamp_seconds{instance="c"}', values: "0"}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TwinlogCertificateExpires"})
+        eval_time: 1m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]

@@ -10,7 +10,7 @@ use axum::{
     routing::get,
 };
 use prometheus_client::{
-    encoding::text::encode,
+    encoding::text::{encode, encode_registry},
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
@@ -26,10 +26,11 @@ const CONTENT_TYPE_VALUE: &str = "application/openmetrics-text; version=1.0.0; c
 /// Serves the endpoints on `listener`, if there is one, until it fails.
 pub async fn serve_monitoring<S: Service>(listener: Option<Listener>, service: Arc<S>) -> Result<(), ServerError> {
     let Some(listener) = listener else { return Ok(()) };
+    let network = listener.get_network().clone();
     let router = Router::new()
         .route("/healthz", get(async || "healthy\n"))
         .route("/readyz", get(serve_readiness::<S>))
-        .route("/metrics", get(serve_metrics::<S>))
+        .route("/metrics", get(move |state| serve_metrics::<S>(state, network.get_certificate_expiry_s())))
         .with_state(service);
     let result =
         create_grpc_server().accept_http1(true).serve_with_incoming(router, listener.close_silent_connections()).await;
@@ -44,8 +45,15 @@ async fn serve_readiness<S: Service>(State(service): State<Arc<S>>) -> (StatusCo
     (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.problem))
 }
 
-async fn serve_metrics<S: Service>(State(service): State<Arc<S>>) -> Result<impl IntoResponse, StatusCode> {
+async fn serve_metrics<S: Service>(
+    State(service): State<Arc<S>>,
+    certificate_expiry_s: u64,
+) -> Result<impl IntoResponse, StatusCode> {
+    let mut process_metrics = Registry::with_prefix("twinlog");
+    let expiry_time = ConstGauge::new(certificate_expiry_s as f64);
+    process_metrics.register("certificate_expiry_timestamp_seconds", "A Unix time, or 0 without TLS", expiry_time);
     let mut text = String::new();
+    encode_registry(&mut text, &process_metrics).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     encode(&mut text, &service.collect_metrics()).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     Ok(([(CONTENT_TYPE, CONTENT_TYPE_VALUE)], text))
 }

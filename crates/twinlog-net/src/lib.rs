@@ -7,6 +7,7 @@
 mod certificates;
 mod config;
 mod connection;
+mod credentials;
 mod error;
 pub mod fault;
 mod grpc;

@@ -48,12 +48,18 @@ impl Default for ConnectionLimits {
 
 /// A stream of authenticated connections. Dropping it closes the listening socket.
 pub struct Listener {
+    network: Network,
     local_address: SocketAddr,
     connections: mpsc::Receiver<Connection>,
     _accept_task: JoinSet<()>,
 }
 
 impl Listener {
+    /// Returns the network that has created this listener.
+    pub fn get_network(&self) -> &Network {
+        &self.network
+    }
+
     /// Returns the bound address, with the port that the kernel chose if the requested one was 0.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
@@ -89,13 +95,13 @@ impl Network {
         let (sender, connections) = mpsc::channel(64);
         let mut accept_task = JoinSet::new();
         accept_task.spawn(accept_connections(authenticator, socket, limits, sender));
-        Ok(Listener { local_address, connections, _accept_task: accept_task })
+        Ok(Listener { network: self.clone(), local_address, connections, _accept_task: accept_task })
     }
 
     /// Resolves `address`, and checks that this network may listen on it.
     pub async fn check_listen_address(&self, address: &str) -> Result<SocketAddr, NetError> {
         let socket_address = resolve_listen_address(address).await?;
-        match &self.tls {
+        match self.get_tls_context() {
             Some(tls) if tls.acceptor.is_none() => {
                 Err(NetError::InvalidTls("a server needs --tls-cert and --tls-key".into()))
             }
@@ -122,7 +128,7 @@ impl Authenticator {
             _ => self.network.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
         let mut info = ConnectionInfo { remote_address, role: None, certificate_name: None };
-        let acceptor = self.network.tls.as_ref().and_then(|tls| tls.acceptor.clone());
+        let acceptor = self.network.get_tls_context().and_then(|tls| tls.acceptor.clone());
         let stream = match self.handshake_thread.as_ref().zip(acceptor) {
             None => wrap_socket(socket),
             Some((thread, acceptor)) => {

@@ -1,6 +1,11 @@
 //! The credentials and injected faults of a process, and its outgoing connections.
 
-use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fmt, io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -10,6 +15,7 @@ use tokio::{
 
 use crate::{
     Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions,
+    credentials::Credentials,
     tls::{TlsContext, explain_handshake_error},
 };
 
@@ -21,15 +27,15 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 /// The default has no TLS and no fault injection, and listens on loopback addresses only.
 #[derive(Clone, Default)]
 pub struct Network {
-    pub(crate) tls: Option<Arc<TlsContext>>,
+    pub(crate) tls: Option<Arc<Credentials>>,
     pub(crate) faults: FaultInjector,
     pub(crate) is_insecure: bool,
 }
 
 impl Network {
-    /// Loads the credentials that `tls` names, if any.
+    /// Loads the credentials that `tls` names, if any, and again whenever their files change.
     pub fn new(tls: &TlsOptions) -> Result<Self, NetError> {
-        Ok(Self { tls: TlsContext::load(tls)?.map(Arc::new), ..Self::default() })
+        Ok(Self { tls: Credentials::load_and_watch(tls)?, ..Self::default() })
     }
 
     /// Applies the link faults of `faults` to every later connection.
@@ -47,9 +53,19 @@ impl Network {
         &self.faults
     }
 
+    /// Returns the Unix time at which this process's certificate or its CA expires, or 0 if TLS is off.
+    pub fn get_certificate_expiry_s(&self) -> u64 {
+        let unix_time = self.get_tls_context().and_then(|tls| tls.expiry_time.duration_since(UNIX_EPOCH).ok());
+        unix_time.unwrap_or_default().as_secs()
+    }
+
+    pub(crate) fn get_tls_context(&self) -> Option<Arc<TlsContext>> {
+        self.tls.as_deref().map(Credentials::get_context)
+    }
+
     /// Checks that this process's own certificate has the role `expected`, if TLS is on.
     pub fn check_own_role(&self, expected: Role) -> Result<(), NetError> {
-        match &self.tls {
+        match self.get_tls_context() {
             Some(tls) if tls.role != Some(expected) => Err(NetError::InvalidTls(format!(
                 "--tls-cert must be a certificate with the role {expected}, but its role is {}",
                 tls.role.map_or("missing".into(), |role| role.to_string())
@@ -81,7 +97,7 @@ impl Network {
         address: &str,
         identity: ServerIdentity,
     ) -> io::Result<Connection> {
-        if let Some(tls) = &self.tls {
+        if let Some(tls) = self.get_tls_context() {
             let handshake = tls.get_connector(address).connect(identity.get_server_name(address)?, connection.stream);
             connection.stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         }

@@ -5,6 +5,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
+    time::{Duration, SystemTime},
 };
 
 use rustls::{
@@ -79,6 +80,8 @@ pub(crate) struct TlsContext {
     pub acceptor: Option<TlsAcceptor>,
     /// The role of the process's own certificate.
     pub role: Option<Role>,
+    /// When the own certificate chain, or the last of the CAs, expires.
+    pub expiry_time: SystemTime,
 }
 
 impl TlsContext {
@@ -92,7 +95,9 @@ impl TlsContext {
             _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
         };
         let mut roots = RootCertStore::empty();
+        let mut expiry_time = SystemTime::UNIX_EPOCH;
         for certificate in load_certificates(ca_path)? {
+            expiry_time = expiry_time.max(read_expiry_time(ca_path, &certificate)?);
             roots.add(certificate).map_err(|error| create_file_error(ca_path, error))?;
         }
         let roots = Arc::new(roots);
@@ -104,13 +109,22 @@ impl TlsContext {
             .with_root_certificates(roots.clone());
         let Some((cert_path, key_path)) = identity_paths else {
             let client_config = client_builder.with_no_client_auth();
-            return Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor: None, role: None }));
+            return Ok(Some(Self {
+                client_config,
+                connectors: Mutex::default(),
+                acceptor: None,
+                role: None,
+                expiry_time,
+            }));
         };
 
         let chain = load_certificates(cert_path)?;
         if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
             let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
             return Err(create_file_error(cert_path, format!("its certificate {cause}")));
+        }
+        for certificate in &chain {
+            expiry_time = expiry_time.min(read_expiry_time(cert_path, certificate)?);
         }
         let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
             .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
@@ -128,7 +142,7 @@ impl TlsContext {
         server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
-        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role }))
+        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role, expiry_time }))
     }
 
     /// Each address has its own session cache. All nodes have one server name, and none accepts another's tickets.
@@ -200,6 +214,13 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetErr
         .ok()
         .filter(|certificates| !certificates.is_empty())
         .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
+}
+
+fn read_expiry_time(path: &Path, certificate: &CertificateDer<'_>) -> Result<SystemTime, NetError> {
+    let (_, certificate) =
+        x509_parser::parse_x509_certificate(certificate).map_err(|error| create_file_error(path, error))?;
+    let unix_s = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
+    Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s))
 }
 
 /// Returns the common name of the subject of `certificate`, if it has one that is text. Fails if the certificate has

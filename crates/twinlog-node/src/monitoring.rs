@@ -23,8 +23,9 @@ type Failure = (StatusCode, String);
 
 /// Serves the endpoints until it is dropped.
 pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listener) {
+    let network = listener.get_network().clone();
     let router = Router::new()
-        .route("/metrics", get(serve_metrics))
+        .route("/metrics", get(move |state| serve_metrics(state, network.get_certificate_expiry_s())))
         .route("/healthz", get(serve_health))
         .route("/readyz", get(serve_readiness))
         .with_state(context);
@@ -34,8 +35,12 @@ pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listen
     }
 }
 
-async fn serve_metrics(State(context): State<Arc<NodeContext>>) -> Result<Response, Failure> {
-    let status = get_status(&context, GetNodeStatusRequest::default()).await?;
+async fn serve_metrics(
+    State(context): State<Arc<NodeContext>>,
+    certificate_expiry_s: u64,
+) -> Result<Response, Failure> {
+    let mut status = get_status(&context, GetNodeStatusRequest::default()).await?;
+    status.gauges.insert("certificate_expiry_timestamp_seconds".into(), certificate_expiry_s);
     let text = context.metrics.encode_with_status(&status).map_err(create_failure)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text).into_response())
 }

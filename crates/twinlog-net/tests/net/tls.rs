@@ -1,4 +1,4 @@
-use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc, time::Duration};
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
@@ -152,4 +152,34 @@ async fn sessions_are_resumed_with_each_of_many_servers_of_one_name() {
             assert_eq!(connection.read_u8().await.unwrap(), expected_byte);
         }
     }
+}
+
+#[tokio::test]
+async fn running_listener_adopts_valid_new_files_and_ignores_invalid_ones() {
+    let (old_authority, new_directory) = (TestAuthority::new(), TempDir::new().unwrap());
+    let options = old_authority.issue_options(Role::Node);
+    let network = Network::new(&options).unwrap();
+    let old_expiry_s = network.get_certificate_expiry_s();
+    let (mut listener, _) = create_listener(&network).await;
+
+    let new_authority = CertificateAuthority::create(new_directory.path(), 30).unwrap();
+    let new_options = new_authority.issue_certificate("node", Role::Node, &[], 90).unwrap();
+    let replace_file = |get_path: fn(&TlsOptions) -> &Option<PathBuf>| {
+        fs::copy(get_path(&new_options).as_ref().unwrap(), get_path(&options).as_ref().unwrap()).unwrap();
+    };
+    replace_file(|options| &options.cert);
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    connect_to_listener(&old_authority.create_network(Role::Client), &mut listener).await;
+
+    replace_file(|options| &options.ca);
+    replace_file(|options| &options.key);
+    let wait_for_reload = async {
+        while network.get_certificate_expiry_s() == old_expiry_s {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_reload).await.unwrap();
+    assert_eq!((network.get_certificate_expiry_s() - old_expiry_s + 3600) / 86_400, 29, "the CA expires first");
+    let client = Network::new(&new_authority.issue_certificate("client", Role::Client, &[], 1).unwrap()).unwrap();
+    assert_eq!(connect_to_listener(&client, &mut listener).await.1.get_info().role, Some(Role::Client));
 }

@@ -1,0 +1,82 @@
+//! Keeps the TLS credentials of a process current, and warns before they expire.
+
+use std::{
+    fs,
+    sync::{Arc, PoisonError, RwLock, Weak},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use crate::{
+    NetError, TlsOptions,
+    tls::{TlsContext, create_tls_error},
+};
+
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(14 * 24);
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
+
+/// The last valid contents of the credential files. New connections use them, and open ones continue.
+pub(crate) struct Credentials {
+    context: RwLock<Arc<TlsContext>>,
+}
+
+impl Credentials {
+    /// Loads the files of `options`, and again whenever they change. Returns `None` if TLS is off.
+    pub fn load_and_watch(options: &TlsOptions) -> Result<Option<Arc<Self>>, NetError> {
+        let contents = read_files(options);
+        let Some(context) = TlsContext::load(options)? else { return Ok(None) };
+        let credentials = Arc::new(Self { context: RwLock::new(Arc::new(context)) });
+        let (weak_credentials, options) = (Arc::downgrade(&credentials), options.clone());
+        // A thread, because a read can block, and a client may be created outside a runtime.
+        let builder = thread::Builder::new().name("certificates".into());
+        builder.spawn(move || watch_files(&weak_credentials, &options, contents)).map_err(create_tls_error)?;
+        Ok(Some(credentials))
+    }
+
+    pub fn get_context(&self) -> Arc<TlsContext> {
+        self.context.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn reload_files(&self, options: &TlsOptions) -> Result<(), NetError> {
+        let Some(context) = TlsContext::load(options)? else { return Ok(()) };
+        let expected_role = self.get_context().role;
+        if context.role != expected_role {
+            return Err(create_tls_error(format!("the role is {:?}, expected {expected_role:?}", context.role)));
+        }
+        if context.expiry_time < SystemTime::now() {
+            return Err(create_tls_error("the certificate or its CA has expired"));
+        }
+        *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
+        Ok(())
+    }
+}
+
+type FileContents = [Option<Vec<u8>>; 3];
+
+fn read_files(options: &TlsOptions) -> FileContents {
+    [&options.ca, &options.cert, &options.key].map(|path| fs::read(path.as_ref()?).ok())
+}
+
+/// Runs until the credentials are dropped.
+fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut previous_contents: FileContents) {
+    let mut next_warning_time = Instant::now();
+    loop {
+        thread::sleep(FILE_CHECK_INTERVAL);
+        let Some(credentials) = credentials.upgrade() else { return };
+        let contents = read_files(options);
+        if contents != previous_contents {
+            previous_contents = contents;
+            match credentials.reload_files(options) {
+                Ok(()) => tracing::info!("reloaded the TLS certificates"),
+                Err(error) => tracing::warn!(%error, "cannot use the changed TLS files; the previous ones stay in use"),
+            }
+        }
+        let remaining = credentials.get_context().expiry_time.duration_since(SystemTime::now()).unwrap_or_default();
+        if remaining < EXPIRY_WARNING_PERIOD && Instant::now() >= next_warning_time {
+            next_warning_time = Instant::now() + EXPIRY_WARNING_INTERVAL;
+            let remaining_hours = remaining.as_secs() / 3600;
+            tracing::warn!(remaining_hours, "the TLS certificate or its CA expires soon; replace its files");
+        }
+    }
+}
