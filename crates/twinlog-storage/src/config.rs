@@ -28,6 +28,8 @@ pub struct StorageConfig {
     pub segment_merge_count: usize,
     /// Key runs of one partition and similar size are merged once there are this many.
     pub small_run_merge_count: usize,
+    /// From this many segments on, the manifest is written as an edit of a base.
+    pub min_base_segment_count: usize,
     /// How long a file must stay mostly unused before its extents are moved. It should exceed one round of retention.
     pub move_delay: Duration,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
@@ -63,6 +65,7 @@ impl Default for StorageConfig {
             key_cache_bytes: None,
             segment_merge_count: 32,
             small_run_merge_count: 4,
+            min_base_segment_count: 2048,
             move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
             compaction_bytes_per_second: 32 << 20,
@@ -92,6 +95,7 @@ impl StorageConfig {
             key_cache_bytes: Some(2 << 10),
             segment_merge_count: 3,
             small_run_merge_count: 4,
+            min_base_segment_count: 8,
             move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
             step_bytes: 8 << 10,

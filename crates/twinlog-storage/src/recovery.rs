@@ -49,7 +49,7 @@ pub(crate) fn recover_directory(
     let last_file_id = list_numbered(data_file::FILE_EXTENSION).map(|(file_id, _)| file_id).max();
 
     let describe_damage = |error| OpenError::Damaged { file_name: manifest::FILE_NAME.to_owned(), error };
-    let manifest = Manifest::read(&*file_system)?;
+    let (manifest, manifest_base) = Manifest::read(&*file_system)?;
     let has_manifest = manifest.is_some();
     if !has_manifest && (last_file_id.is_some() || !wal_files.is_empty()) {
         return Err(describe_damage(DecodeError("it is missing")));
@@ -93,6 +93,7 @@ pub(crate) fn recover_directory(
     let disk = Arc::new(Disk {
         file_system,
         node_file,
+        manifest_base,
         key_cache: KeyCache::new(config.get_key_cache_bytes(u64::MAX), config.get_key_cache_bytes(0)),
         config,
         key_hasher,

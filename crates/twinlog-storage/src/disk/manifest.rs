@@ -1,5 +1,6 @@
 //! The manifest: everything that recovery needs besides the end of the WAL.
 
+pub(crate) mod base;
 mod layout_v2;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -13,9 +14,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use prost::Message;
 use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 
-use super::atomic_file::{read_atomic_file, write_atomic_file};
+use self::base::{BaseField, BaseReference, BaseWriter};
+use super::atomic_file::{FileCondition, inspect_file, read_atomic_file, write_atomic_file};
 use super::data_file::{self, Extent};
 use super::layout::Layout;
 use super::pacing::PacedDisk;
@@ -86,7 +89,7 @@ pub(crate) struct WalStart {
     pub sequence: WriteSequence,
 }
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
     pub wal_start: WalStart,
     /// The WAL was durable up to this write before the manifest was written.
@@ -109,9 +112,40 @@ pub(crate) struct FileUsage {
     pub sparse_group_ids: Vec<GroupId>,
 }
 
+fn decode_base_reference(version: FormatVersion, payload: &[u8]) -> Result<Option<BaseReference>, DecodeError> {
+    if version < FormatVersion::V3 {
+        return Ok(None);
+    }
+    Ok(BaseField::decode(payload).map_err(|_| DecodeError("the reference to its base is malformed"))?.reference)
+}
+
+/// Verifies the manifest and its base.
+pub(super) fn inspect_files(file_system: &dyn FileSystem) -> Result<FileCondition, OpenError> {
+    let condition = inspect_file(file_system, FILE_NAME)?;
+    if condition != FileCondition::Readable {
+        return Ok(condition);
+    }
+    let reference = read_atomic_file(file_system, FILE_NAME, decode_base_reference)?.flatten();
+    match reference.map(|reference| reference.read_base(file_system)).transpose() {
+        Err(OpenError::Damaged { .. }) => Ok(FileCondition::Unreadable),
+        result => result.map(|_| condition),
+    }
+}
+
 impl Manifest {
-    pub fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, OpenError> {
-        read_atomic_file(file_system, FILE_NAME, Self::decode)
+    /// Returns the manifest if there is one, and the writer of its successors.
+    pub fn read(file_system: &dyn FileSystem) -> Result<(Option<Self>, BaseWriter), OpenError> {
+        let decode_edit =
+            |version, payload: &[u8]| Ok((Self::decode(version, payload)?, decode_base_reference(version, payload)?));
+        match read_atomic_file(file_system, FILE_NAME, decode_edit)? {
+            Some((mut manifest, Some(reference))) => {
+                let base = reference.read_base(file_system)?;
+                base.restore_segments(&reference, &mut manifest)
+                    .map_err(|error| OpenError::Damaged { file_name: FILE_NAME.to_owned(), error })?;
+                Ok((Some(manifest), BaseWriter::new(Some(base))))
+            }
+            edit => Ok((edit.map(|(manifest, _)| manifest), BaseWriter::new(None))),
+        }
     }
 
     fn decode(version: FormatVersion, bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -126,13 +160,18 @@ impl Manifest {
         let version = disk.node_file.persist_format_version()?;
         // The open handle keeps the rename from freeing all blocks of the previous manifest at once.
         let previous = disk.file_system.open_file(FILE_NAME, OpenMode::Write).ok();
-        let mut payload = Vec::from(v2::encode_manifest(self));
+        let mut payload = if version >= FormatVersion::V3 {
+            disk.manifest_base.encode_edit(disk, self).await?
+        } else {
+            v2::encode_manifest(self).into()
+        };
         payload.extend(disk.node_file.encode_backup());
         let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, disk.get_meter()).await?;
         disk.written_bytes.fetch_add(size, Relaxed);
         if let Some(file) = previous {
             disk.empty_file(file).await?;
         }
+        disk.manifest_base.finish_edit(disk).await?;
         Ok(size)
     }
 

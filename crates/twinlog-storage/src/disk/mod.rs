@@ -31,6 +31,7 @@ use losses::LostOffsets;
 pub(crate) struct Disk {
     pub file_system: SharedFileSystem,
     pub node_file: NodeFile,
+    pub manifest_base: manifest::base::BaseWriter,
     pub config: StorageConfig,
     pub key_hasher: KeyHasher,
     pub key_cache: KeyCache,

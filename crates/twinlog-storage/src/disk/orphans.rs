@@ -14,7 +14,13 @@ use super::{data_file, manifest, parse_file_number, reserve_file};
 use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
 const SUFFIX: &str = ".orphan";
-const FIXED_NAMES: [&str; 3] = [manifest::FILE_NAME, node_file::FILE_NAME, reserve_file::FILE_NAME];
+const FIXED_NAMES: [&str; 5] = [
+    manifest::FILE_NAME,
+    manifest::base::FILE_NAMES[0],
+    manifest::base::FILE_NAMES[1],
+    node_file::FILE_NAME,
+    reserve_file::FILE_NAME,
+];
 
 pub(crate) fn is_orphan(name: &str) -> bool {
     name.ends_with(SUFFIX)
@@ -66,7 +72,7 @@ fn find_lost_file(
     if names.is_empty() {
         return Ok(None);
     }
-    let manifest_condition = atomic_file::inspect_file(&**file_system, manifest::FILE_NAME)?;
+    let manifest_condition = manifest::inspect_files(&**file_system)?;
     if atomic_file::inspect_file(&**file_system, node_file::FILE_NAME)? != FileCondition::Readable {
         let is_restored =
             manifest_condition == FileCondition::Readable && NodeFile::restore_from_manifest(file_system, options)?;

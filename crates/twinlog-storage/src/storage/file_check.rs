@@ -145,7 +145,10 @@ impl ExpectedFiles {
             }
         }
         // A replaced manifest is emptied, so a handle that was opened just before the rename can show a short file.
-        let is_manifest_complete = || atomic_file::has_complete_size(&*disk.file_system, manifest::FILE_NAME);
+        let is_manifest_complete = || {
+            let has_base = disk.manifest_base.is_file_complete(&*disk.file_system)?;
+            io::Result::Ok(has_base && atomic_file::has_complete_size(&*disk.file_system, manifest::FILE_NAME)?)
+        };
         findings.is_manifest_defective = !is_manifest_complete()? && !is_manifest_complete()?;
         if let Err(error) = disk.node_file.restore_if_incomplete() {
             tracing::warn!(%error, "the check or the repair of the node file failed and will be tried again");

@@ -25,7 +25,7 @@ fn create_config(key_filter_bytes: u64) -> StorageConfig {
 }
 
 /// Opens the directory without raising its format version, and loads its filters.
-fn open_node(disk: &SimulatedFileSystem, config: StorageConfig) -> TestNode {
+pub fn open_node(disk: &SimulatedFileSystem, config: StorageConfig) -> TestNode {
     let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(1), random_seed: [0; 32] };
     let (storage, recovery) = Storage::open(Arc::new(disk.clone()), config, options).unwrap();
     let mut node = TestNode { storage, recovery, now: MonotonicTime(0), jobs: Vec::new(), events: Default::default() };

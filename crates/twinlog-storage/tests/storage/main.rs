@@ -5,6 +5,7 @@ mod directory;
 mod disk_faults;
 mod key_index;
 mod lost_ranges;
+mod manifest_edits;
 mod missing_files;
 mod model;
 mod node;
