@@ -64,7 +64,7 @@ impl Default for StorageConfig {
             key_filter_bytes: None,
             key_cache_bytes: None,
             segment_merge_count: 32,
-            small_run_merge_count: 4,
+            small_run_merge_count: 12,
             min_base_segment_count: 2048,
             move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
