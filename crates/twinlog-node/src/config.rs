@@ -124,7 +124,7 @@ impl StorageSettings {
         let mut config = StorageConfig::default();
         if self.small_files {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
-            (config.small_run_merge_count, config.min_base_segment_count) = (4, 8);
+            (config.unmerged_segment_count, config.small_run_merge_count, config.min_base_segment_count) = (0, 4, 8);
             (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
             config.transfer_chunk_bytes = 16 << 10;
             config.move_delay = Duration::from_millis(200);

@@ -26,6 +26,8 @@ pub struct StorageConfig {
     pub key_cache_bytes: Option<u64>,
     /// Small segments of similar size are merged once there are between this many and twice as many, by group.
     pub segment_merge_count: usize,
+    /// Raises `segment_merge_count` to this many divided by the number of replicas, as far as the memory budget allows.
+    pub unmerged_segment_count: usize,
     /// Key runs of one partition and similar size are merged once there are this many.
     pub small_run_merge_count: usize,
     /// From this many segments on, the manifest is written as an edit of a base.
@@ -64,6 +66,7 @@ impl Default for StorageConfig {
             key_filter_bytes: None,
             key_cache_bytes: None,
             segment_merge_count: 32,
+            unmerged_segment_count: 100_000,
             small_run_merge_count: 12,
             min_base_segment_count: 2048,
             move_delay: Duration::from_secs(8),
@@ -94,6 +97,7 @@ impl StorageConfig {
             key_filter_bytes: Some(2 << 10),
             key_cache_bytes: Some(2 << 10),
             segment_merge_count: 3,
+            unmerged_segment_count: 0,
             small_run_merge_count: 4,
             min_base_segment_count: 8,
             move_delay: Duration::from_millis(200),
@@ -106,9 +110,20 @@ impl StorageConfig {
         }
     }
 
-    /// Returns the size from which a segment has a file of its own and is no longer merged.
+    /// Returns the size from which a segment has a file of its own.
     pub(crate) fn get_large_segment_bytes(&self) -> u64 {
         self.segment_bytes / 4
+    }
+
+    /// Returns the size from which a segment is no longer merged. Its metadata is then 0.01% of it.
+    pub(crate) fn get_final_segment_bytes(&self) -> u64 {
+        self.get_large_segment_bytes().min(1 << 20)
+    }
+
+    /// Returns the least number of small segments that a group merges, on a node with `replica_count` replicas.
+    pub(crate) fn get_segment_merge_count(&self, replica_count: usize) -> usize {
+        let total_count = self.unmerged_segment_count.min((self.memory_budget_bytes / 10_000) as usize);
+        self.segment_merge_count.max((total_count / replica_count).min(4 * self.segment_merge_count))
     }
 
     pub(crate) fn get_key_filter_bytes(&self) -> u64 {

@@ -219,7 +219,9 @@ impl Storage {
                 task = plan_dead_row_drop(layout);
             }
             task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(&mut fits_on_disk));
-            task = task.or_else(|| plan_segment_merge(layout, group_id, config).filter(&mut fits_on_disk));
+            let replica_count = self.replicas.get_logs().len();
+            task =
+                task.or_else(|| plan_segment_merge(layout, group_id, replica_count, config).filter(&mut fits_on_disk));
         }
         if let Some(task) = task {
             state.add_task(log, task);

@@ -151,21 +151,33 @@ fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {
 }
 
 /// Merges adjacent small segments once they fill half a segment, or are many and at least double the first.
-pub(super) fn plan_segment_merge(layout: &Layout, group_id: GroupId, config: &StorageConfig) -> Option<Task> {
+pub(super) fn plan_segment_merge(
+    layout: &Layout,
+    group_id: GroupId,
+    replica_count: usize,
+    config: &StorageConfig,
+) -> Option<Task> {
+    let min_merge_count = config.get_segment_merge_count(replica_count);
     // Each checkpoint adds a segment to every group, so with one threshold all groups would be rewritten at once.
-    let jitter = xxhash_rust::xxh3::xxh3_64(&group_id.0.to_le_bytes()) as usize % config.segment_merge_count;
-    let merge_count = config.segment_merge_count + jitter;
+    let jitter = xxhash_rust::xxh3::xxh3_64(&group_id.0.to_le_bytes()) as usize % min_merge_count;
+    let merge_count = min_merge_count + jitter;
     let segments = &layout.segments;
-    let is_small = |position: usize| segments[position].extent.length < config.get_large_segment_bytes();
-    (0..segments.len()).filter(|start| is_small(*start)).find_map(|start| {
+    let is_small = |position: usize| segments[position].extent.length < config.get_final_segment_bytes();
+    let mut start = 0;
+    loop {
+        start = (start..segments.len()).find(|position| is_small(*position))?;
         let positions = select_step(layout, start, config, |position| {
             is_small(position) && can_merge(layout, &segments[start], &segments[position])
         });
-        let (segment_count, task) = (positions.len(), Task::MergeSegments(positions));
+        let task = Task::MergeSegments(positions.clone());
         let byte_count = task.get_input_bytes(layout);
-        let are_many = segment_count >= merge_count && byte_count >= 2 * segments[start].extent.length;
-        (are_many || byte_count >= config.segment_bytes / 2).then_some(task)
-    })
+        let are_many = positions.len() >= merge_count;
+        if (are_many && byte_count >= 2 * segments[start].extent.length) || byte_count >= config.segment_bytes / 2 {
+            return Some(task);
+        }
+        // At the end of the log, no later start selects more.
+        start = if are_many || positions.end < segments.len() { start + 1 } else { positions.end };
+    }
 }
 
 /// Moves extents out of mostly unused files, so that those can be deleted.
