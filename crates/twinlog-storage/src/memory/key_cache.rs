@@ -105,12 +105,11 @@ impl KeyCache {
         }
     }
 
-    /// Starts to load the entry of a key, after [`Self::prefetch_key`].
-    pub fn prefetch_entry(&self, cache_id: CacheId, hash: KeyHash) {
+    /// Starts to load the entry of a key, after [`Self::prefetch_key`]. Returns whether the key is probably cached.
+    pub fn prefetch_entry(&self, cache_id: CacheId, hash: KeyHash) -> bool {
         let key = cache_id.derive_key(hash);
-        if let Ok(partition) = self.get_partition(key).try_lock() {
-            partition.list_candidates(key).for_each(|position| partition.prefetch_position(position));
-        }
+        let Ok(partition) = self.get_partition(key).try_lock() else { return false };
+        partition.list_candidates(key).next().inspect(|position| partition.prefetch_position(*position)).is_some()
     }
 
     fn get_partition(&self, key: KeyHash) -> &Mutex<Partition> {
@@ -147,7 +146,9 @@ impl KeyCache {
         while rows.peek().is_some() {
             batch.extend(rows.by_ref().take(UPDATE_BATCH_SIZE));
             batch.iter().for_each(|row| self.prefetch_key(cache_id, row.hash));
-            batch.iter().filter(|row| !row.command.is_empty()).for_each(|row| self.prefetch_entry(cache_id, row.hash));
+            for row in batch.iter().filter(|row| !row.command.is_empty()) {
+                self.prefetch_entry(cache_id, row.hash);
+            }
             batch.drain(..).for_each(|row| self.update_row(cache_id, row));
         }
     }

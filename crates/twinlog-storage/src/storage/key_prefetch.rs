@@ -15,26 +15,26 @@ type KeyBatch<'a> = SmallVec<[(&'a GroupLog, KeyHash); 64]>;
 impl Storage {
     /// Prefetches for the lookups of `keys`, each in a log of this storage.
     pub fn prefetch_lookups<'a>(&self, keys: impl Iterator<Item = (&'a GroupLog, IndexKey<'a>)>) {
-        let mut stored_keys = KeyBatch::new();
+        let mut hashed_keys = SmallVec::<[_; 64]>::new();
         keys.for_each(|(log, key)| {
             let hash = self.disk.key_hasher.hash_index_key(key);
+            let is_cacheable = matches!(key, IndexKey::Record(_));
             log.keys.prefetch_slot(hash);
             prefetch_value(&*log.stored.layout);
-            if matches!(key, IndexKey::Record(_)) {
+            if is_cacheable {
                 self.disk.key_cache.prefetch_key(log.cache_id, hash);
             }
-            stored_keys.push((log, hash));
+            hashed_keys.push((log, hash, is_cacheable));
         });
-        let mut memtable_keys = KeyBatch::new();
-        stored_keys.retain(|&mut (log, hash)| {
-            let is_in_memtable = log.keys.prefetch_row(hash);
-            if is_in_memtable {
+        let (mut memtable_keys, mut stored_keys) = (KeyBatch::new(), KeyBatch::new());
+        for &(log, hash, is_cacheable) in &hashed_keys {
+            if log.keys.prefetch_row(hash) {
                 memtable_keys.push((log, hash));
-            } else {
+            } else if !is_cacheable || !self.disk.key_cache.prefetch_entry(log.cache_id, hash) {
                 prefetch_value(&log.stored.layout.runs[..]);
+                stored_keys.push((log, hash));
             }
-            !is_in_memtable
-        });
+        }
         for (log, _) in &stored_keys {
             log.stored.layout.runs.iter().for_each(KeyRun::prefetch_summaries);
         }
