@@ -1,5 +1,6 @@
 //! Benchmarks of storage alone, without network and consensus.
 
+mod background;
 mod driver;
 mod flush;
 mod payments;
@@ -32,6 +33,8 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
+    /// The CPU time and the bytes of checkpoints and merges, per payment
+    Background(background::Arguments),
     /// Append latency under an open-loop load
     Flush(flush::Arguments),
     /// The memory and the reads of payments among very many keys
@@ -46,6 +49,7 @@ fn main() {
     config.checkpoint_bytes = arguments.checkpoint_bytes.unwrap_or(config.checkpoint_bytes);
     config.segment_bytes = arguments.segment_bytes.unwrap_or(config.segment_bytes);
     match &arguments.benchmark {
+        Benchmark::Background(background) => background::run(&arguments.dir, &config, background),
         Benchmark::Flush(flush) => flush::run(&arguments.dir, &config, flush),
         Benchmark::Payments(payments) => payments::run(&arguments.dir, &config, payments),
         Benchmark::Scale(scale) => scale::run(&arguments.dir, &config, scale),
