@@ -123,7 +123,7 @@ impl Storage {
                         // The manifest of many thousand groups is large, and must not take much of the disk's time.
                         let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
                         publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
-                        publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 32);
+                        publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 128);
                         (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
                         let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
                         let sparse_files = &mut storage.compaction.sparse_files;
