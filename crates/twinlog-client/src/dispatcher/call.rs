@@ -9,18 +9,25 @@ use crate::{AppendRequest, Error, ErrorCode, Outcome, Request};
 /// A node gives up on a call up to this much earlier than the client, so that its error arrives in
 /// time. That error can say "not applied" where a local timeout must say "unknown".
 const REPLY_MARGIN_MS: u64 = 100;
+const WAITING_FLAG: u64 = 1 << u8::BITS;
+const CALL_ID_SHIFT: u32 = u8::BITS + 1;
 
 /// Increases in submission order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-/// The `id` on the wire: the call ID, followed by the low 8 bits of the attempt count.
+/// The `id` on the wire: the call ID, [`WAITING_FLAG`], and the low 8 bits of the attempt count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AttemptId(pub u64);
 
 impl AttemptId {
     pub fn get_call_id(self) -> CallId {
-        CallId(self.0 >> u8::BITS)
+        CallId(self.0 >> CALL_ID_SHIFT)
+    }
+
+    /// Returns false for a read that waits for records, which says nothing about the node's load.
+    pub fn uses_window(self) -> bool {
+        self.0 & WAITING_FLAG == 0
     }
 }
 
@@ -139,7 +146,8 @@ impl PendingCall {
 
     pub fn start_attempt(&mut self, call_id: CallId, node_id: u32, round: u32) -> AttemptId {
         self.attempt_count = self.attempt_count.wrapping_add(1);
-        let id = AttemptId(call_id.0 << u8::BITS | u64::from(self.attempt_count));
+        let flag = if self.get_wait_ms() > 0 { WAITING_FLAG } else { 0 };
+        let id = AttemptId(call_id.0 << CALL_ID_SHIFT | flag | u64::from(self.attempt_count));
         self.attempt = Some(Attempt { id, node_id, round, node_deadline_ms: None, follows_gap: false });
         id
     }

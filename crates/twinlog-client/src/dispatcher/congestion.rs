@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use super::Dispatcher;
-use super::call::CallId;
+use super::call::{AttemptId, CallId};
 use crate::{CallResult, Error, ErrorCode};
 
-const MIN_WINDOW: usize = 32;
+/// Small, because a node can have thousands of clients.
+const MIN_WINDOW: usize = 4;
 /// The window grows by 1 after this many successes, which is a quarter per round trip.
 const SUCCESSES_PER_GROWTH: usize = 4;
 /// The most calls that a group sends in one turn.
@@ -37,12 +38,15 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn record_attempt_start(&mut self) {
-        self.outstanding_count += 1;
+    pub fn record_attempt_start(&mut self, attempt_id: AttemptId) {
+        self.outstanding_count += usize::from(attempt_id.uses_window());
     }
 
     /// Records that an attempt was answered, or discarded before it was sent.
-    pub fn record_attempt_end(&mut self) {
+    pub fn record_attempt_end(&mut self, attempt_id: AttemptId) {
+        if !attempt_id.uses_window() {
+            return;
+        }
         self.outstanding_count = self.outstanding_count.saturating_sub(1);
         self.attempts_before_reduction = self.attempts_before_reduction.saturating_sub(1);
     }
@@ -54,12 +58,10 @@ impl Congestion {
         }
     }
 
-    /// Records a decided call. A node that has decided none for `stall_ms` was stalled, and not overloaded.
+    /// Records a decided call. The time beyond `stall_ms` since the previous one was a stall, and no overload.
     pub fn record_success(&mut self, now_ms: u64, stall_ms: u64) {
-        let silence_ms = now_ms.saturating_sub(self.progress_time_ms);
-        if silence_ms >= stall_ms {
-            self.backlog_start_ms = self.backlog_start_ms.map(|start_ms| (start_ms + silence_ms).min(now_ms));
-        }
+        let stalled_ms = now_ms.saturating_sub(self.progress_time_ms + stall_ms);
+        self.backlog_start_ms = self.backlog_start_ms.map(|start_ms| (start_ms + stalled_ms).min(now_ms));
         self.progress_time_ms = now_ms;
         self.scaled_window = self.scaled_window.map(|window| window.saturating_add(1));
     }
@@ -100,6 +102,16 @@ impl Dispatcher {
             }
         }
         false
+    }
+
+    /// Admits one more call to a node that answers pings and has long decided no call. The calls of one unavailable
+    /// group would otherwise fill the window, and block all groups.
+    pub(super) fn reopen_window(&mut self, node_id: u32) {
+        let congestion = &mut self.links.entry(node_id).or_default().congestion;
+        if !congestion.is_window_open() && self.now_ms > congestion.progress_time_ms + self.hedge_delay_ms {
+            congestion.scaled_window = Some((congestion.outstanding_count + 1) * SUCCESSES_PER_GROWTH);
+            self.resume_blocked_groups(node_id);
+        }
     }
 
     /// Gives turns to the groups that wait for `node_id`, while its window has room.

@@ -124,6 +124,7 @@ impl Dispatcher {
         if let Some(round_trip_ms) = self.record_contact(node_id) {
             self.links.entry(node_id).or_default().health.record_round_trip(round_trip_ms);
         }
+        self.reopen_window(node_id);
     }
 
     /// Returns for how long a ping has waited for bytes from `node_id`.

@@ -105,7 +105,7 @@ impl Dispatcher {
     pub(super) fn enqueue_attempt(&mut self, node_id: u32, attempt_id: AttemptId) {
         let link = self.links.entry(node_id).or_default();
         link.queue.push_back(attempt_id);
-        link.congestion.record_attempt_start();
+        link.congestion.record_attempt_start(attempt_id);
         match link.state {
             ConnectionState::Established => link.wake_sender(),
             ConnectionState::Connecting | ConnectionState::Handshaking => {}
@@ -126,7 +126,7 @@ impl Dispatcher {
         {
             let call = self.calls.get_mut(&attempt_id.get_call_id());
             let Some(call) = call.filter(|call| call.is_current_attempt(attempt_id, node_id)) else {
-                link.congestion.record_attempt_end();
+                link.congestion.record_attempt_end(attempt_id);
                 continue;
             };
             if batch.is_empty() {

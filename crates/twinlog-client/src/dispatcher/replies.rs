@@ -58,7 +58,7 @@ impl Dispatcher {
                 CallResult::Error(Error::outcome_unknown(ErrorCode::Unspecified, message))
             });
             let congestion = &mut self.links.entry(node_id).or_default().congestion;
-            congestion.record_attempt_end();
+            congestion.record_attempt_end(attempt_id);
             match &result {
                 CallResult::Error(error) if error.code() == ErrorCode::Overloaded => congestion.record_overload(),
                 CallResult::Error(error) if !error.logged => {}

@@ -153,3 +153,36 @@ fn group_that_waits_for_the_window_of_a_silent_node_is_hedged() {
     let is_probe_of_group_1 = |call: &Call| matches!(call.request, Some(Request::Read(ReadRequest { group: 1, .. })));
     assert!(client.receive_calls(NODE_B).iter().any(is_probe_of_group_1));
 }
+
+#[test]
+fn backlog_is_shed_early_if_each_round_trip_is_long() {
+    let mut client = TestClient::new();
+    for _ in 0..20 {
+        for _ in 0..100 {
+            client.submit(create_append(0).with_idempotency_key("payment"));
+        }
+        let calls = client.receive_calls(NODE_A);
+        client.advance_time(200);
+        for (index, call) in calls.iter().enumerate() {
+            let result = if index < 10 { create_success(NODE_A, 1) } else { create_refusal(ErrorCode::Overloaded) };
+            client.send_reply(NODE_A, call, result);
+        }
+    }
+    client.assert_error(1000, ErrorCode::Overloaded, Outcome::NotApplied);
+}
+
+#[test]
+fn held_calls_do_not_block_other_groups_after_an_overload() {
+    let waiting_read = ReadRequest { wait_ms: 1000, ..Default::default() };
+    for (held_request, delay_ms) in [(Request::from(waiting_read), 1), (create_append(0).into(), 500)] {
+        let mut client = TestClient::new();
+        for _ in 0..100 {
+            client.submit(held_request.clone());
+        }
+        client.submit(create_append(1));
+        let refused_call = client.receive_calls(NODE_A).pop().unwrap();
+        client.send_reply(NODE_A, &refused_call, create_refusal(ErrorCode::Overloaded));
+        client.advance_time(delay_ms);
+        assert_eq!(client.receive_one_call(NODE_A).request, refused_call.request);
+    }
+}
