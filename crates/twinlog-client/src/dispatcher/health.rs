@@ -2,6 +2,8 @@
 //!
 //! A node is pinged only while it leaves calls unanswered, so an idle connection carries no traffic.
 
+/// A node is pinged only after this much silence, so that an overloaded one spends no time on pings.
+const MIN_SILENCE_MS: u64 = 70;
 /// A node is silent if it answers no ping within this time plus two of its shortest round trips.
 const PING_TIMEOUT_MS: u64 = 75;
 /// The slowest link on which a ping behind a large batch does not time out.
@@ -24,6 +26,7 @@ pub struct Health {
     state: State,
     /// The start and the deadline of the ping, while nothing has arrived since its start.
     ping_times_ms: Option<(u64, u64)>,
+    contact_time_ms: Option<u64>,
     min_round_trip_ms: Option<u64>,
     /// A sent batch may be in transit until this time.
     transfer_end_ms: u64,
@@ -61,7 +64,8 @@ impl Health {
 
     /// Returns the deadline of a new ping, or `None` if the node needs none.
     pub fn start_ping(&mut self, now_ms: u64) -> Option<u64> {
-        if self.ping_times_ms.is_some() || !self.is_reachable() {
+        let has_recent_contact = self.contact_time_ms.is_some_and(|time_ms| now_ms < time_ms + MIN_SILENCE_MS);
+        if has_recent_contact || self.ping_times_ms.is_some() || !self.is_reachable() {
             return None;
         }
         let deadline_ms = now_ms.max(self.transfer_end_ms) + PING_TIMEOUT_MS + 2 * self.min_round_trip_ms.unwrap_or(0);
@@ -88,6 +92,7 @@ impl Health {
         if !self.is_reachable() {
             self.state = State::Healthy;
         }
+        self.contact_time_ms = Some(now_ms);
         self.ping_times_ms.take().map(|(start_ms, _)| now_ms - start_ms)
     }
 

@@ -88,6 +88,7 @@ fn run_overload(load_factor: usize) -> OverloadResult {
         client.results.lock().unwrap().iter().flatten().filter(|result| is_counted(result)).count()
     };
     let success_count = count_results(&client, |result| matches!(result, CallResult::Append(_)));
+    assert_eq!(client.ping_count, 0, "a node that answers calls needs no ping");
     let mut recovery_ms = 0;
     while client.dispatcher.calls.len() > CAPACITY_PER_MS && recovery_ms < BURST_MS {
         run_one_ms(&mut client, CAPACITY_PER_MS / 5);
