@@ -90,6 +90,7 @@ impl LoadPlacement {
         };
         let mut machines = try_join_all(links.into_iter().zip(1..).map(prepare_machine)).await?;
         let mut context = LoadContext::new(plan, network)?;
+        context.reserve_history_buffers()?;
         let start = Instant::now() + self.get_start_delay(machines.is_empty())?;
         for RemoteMachine { link, offset_us, .. } in &mut machines {
             link.send_message(&((start - link.origin).as_micros() as i64 + *offset_us)).await?;
@@ -157,6 +158,7 @@ pub async fn join_fleet(address: &str, network: Network) -> Result<usize> {
         MessageLink { connection: connection.context("the wait ends with a connection")?, origin: Instant::now() };
     link.send_message(&GREETING).await?;
     let mut context = LoadContext::new(link.receive_message().await?, network)?;
+    context.reserve_history_buffers()?;
     link.send_message(&()).await?;
     link.answer_clock_requests().await?;
     context.clock =

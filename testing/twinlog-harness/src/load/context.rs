@@ -1,21 +1,34 @@
 //! What the streams of one load share.
 
-use std::{ops::Range, sync::Arc, time::Instant};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Instant,
+};
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
+use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tokio_util::sync::CancellationToken;
 use twinlog_client::{Client, ClientConfig};
 use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 
-use super::{GroupCursor, KeySpace, Progress, repeats::RepeatPool, thread_share::MAX_THREADS_PER_CLIENT};
+use super::{
+    ArrivalTimes, GroupCursor, KeySpace, Progress,
+    repeats::RepeatPool,
+    thread_share::{MAX_THREADS_PER_CLIENT, ThreadShare},
+};
 use crate::{
     clock::RunClock,
-    history::{Stream, StreamRole},
+    history::{Operation, Stream, StreamRole},
+    lock_mutex,
     workload::Workload,
 };
+
+/// A record ID has 31 bits for the index of its call.
+const MAX_STREAM_CALLS: usize = 1 << 30;
 
 /// Everything that determines one machine's share of a load.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +56,7 @@ pub struct LoadContext {
     pub clock: RunClock,
     pub progress: Progress,
     pub(super) repeat_pool: RepeatPool,
+    history_buffers: Mutex<Vec<Vec<Operation>>>,
     /// Ends the load early.
     pub cancellation: CancellationToken,
 }
@@ -92,8 +106,36 @@ impl LoadContext {
             clock,
             progress: Progress::default(),
             repeat_pool: RepeatPool::default(),
+            history_buffers: Mutex::default(),
             cancellation,
         })
+    }
+
+    /// Allocates and touches the history of each thread. A copy or a page fault during the run would count as latency.
+    pub fn reserve_history_buffers(&self) -> Result<()> {
+        let workload = &self.plan.workload;
+        let arrival_count = ArrivalTimes::new(workload, 0, workload.load.clients).get_expected_count();
+        let call_count = (arrival_count * (1.02 + workload.load.mix.transfer)) as usize + 1000;
+        ensure!(
+            call_count < MAX_STREAM_CALLS,
+            "one client would make {call_count} calls, but the limit is {MAX_STREAM_CALLS}"
+        );
+        let create_buffer = |share: ThreadShare| {
+            let mut buffer = Vec::new();
+            let reservation = buffer.try_reserve_exact(call_count);
+            reservation
+                .with_context(|| format!("there is no memory for the history of {call_count} calls of one client"))?;
+            buffer.resize_with(call_count / share.thread_count as usize, Operation::default);
+            std::hint::black_box(&mut buffer).clear();
+            Ok(buffer)
+        };
+        let shares = ThreadShare::list_shares(&self.plan, std::thread::available_parallelism()?.get() as u32);
+        *lock_mutex(&self.history_buffers) = shares.into_par_iter().map(create_buffer).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    pub(super) fn take_history_buffer(&self) -> Vec<Operation> {
+        lock_mutex(&self.history_buffers).pop().unwrap_or_default()
     }
 
     /// Returns true until the end of the load.

@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
@@ -54,8 +54,6 @@ use crate::{
 pub const MIN_WAKE_INTERVAL_US: u64 = 100;
 /// A client that is behind its schedule handles replies after this many operations.
 const MAX_BURST_OPERATIONS: usize = 512;
-/// A record ID has 31 bits for the index of its call.
-const MAX_STREAM_CALLS: usize = 1 << 30;
 /// How long after the timeout of its last call a client waits for the result.
 const DRAIN_MARGIN: Duration = Duration::from_secs(30);
 
@@ -167,14 +165,7 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
     let client = RecordingClient::new(context, StreamRole::Load, share.get_stream_index(), submitter);
     let mut generator = OperationGenerator::new(workload, &context.key_space, client_index);
     let arrivals = ArrivalTimes::new(workload, client_index, workload.load.clients);
-    // A growing vector would be copied during the run, and that pause would count as latency.
-    let call_count = (arrivals.get_expected_count() * (1.02 + workload.load.mix.transfer)) as usize;
-    ensure!(
-        call_count < MAX_STREAM_CALLS,
-        "one client would make {call_count} calls, but the limit is {MAX_STREAM_CALLS}"
-    );
-    let reservation = client.lock_recorder().stream.operations.try_reserve_exact(call_count + 1000);
-    reservation.with_context(|| format!("there is no memory for the history of {call_count} calls of one client"))?;
+    client.lock_recorder().stream.operations = context.take_history_buffer();
     let mut arrivals = arrivals.peekable();
     // Holds at most one element for each call in flight.
     let (transfer_sender, mut transfer_receiver) = mpsc::unbounded_channel();
@@ -220,7 +211,9 @@ fn read_thread_cpu_time() -> Duration {
 
 impl<S: Submitter> RecordingClient<S> {
     fn new(context: &LoadContext, role: StreamRole, index: u32, client: S) -> Self {
-        let cursors = if role == StreamRole::Subscriber { Vec::new() } else { context.plan.cursors.clone() };
+        let mix = &context.plan.workload.load.mix;
+        let needs_cursors = role == StreamRole::Load && mix.read + mix.transfer > 0.0;
+        let cursors = if needs_cursors { context.plan.cursors.clone() } else { Vec::new() };
         let recorder = Recorder::new(context, context.create_stream(role, index), cursors);
         Self { client, recorder: Arc::new(Mutex::new(recorder)), timeout: context.plan.workload.get_timeout() }
     }

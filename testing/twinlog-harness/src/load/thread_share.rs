@@ -19,7 +19,7 @@ const MAX_UNARY_THREAD_RATE: f64 = 7_500.0;
 pub struct ThreadShare {
     pub client_index: u32,
     pub thread_index: u32,
-    thread_count: u32,
+    pub thread_count: u32,
 }
 
 impl ThreadShare {
