@@ -125,7 +125,6 @@ impl Group {
 impl Dispatcher {
     pub(super) fn submit_routed_call(&mut self, group: u32, mut call: Box<PendingCall>) {
         let call_id = self.allocate_call_id();
-        self.hedge_limits.record_call();
         let state = &mut self.groups[group as usize];
         // The group is fixed here, so that the node does not hash the keys again.
         match call.get_request_mut() {

@@ -1,6 +1,6 @@
 //! Keeps a client from multiplying its load when all nodes, or the client itself, are slow.
 
-/// The client may send one probe for this many calls.
+/// The client may send one probe for this many answered calls.
 const CALLS_PER_PROBE: u64 = 10;
 /// It may also send this many probes per period.
 const MIN_PROBES_PER_PERIOD: u64 = 20;
@@ -31,7 +31,7 @@ impl HedgeLimits {
         self.period_index = period_index;
     }
 
-    pub fn record_call(&mut self) {
+    pub fn record_answered_call(&mut self) {
         self.probe_tokens += 1;
     }
 

@@ -78,6 +78,7 @@ impl Dispatcher {
         let header = result.get_header();
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
+        self.hedge_limits.record_answered_call();
         if let Some(header) = header {
             self.record_leader_answer(group, node_id, &header);
         }
