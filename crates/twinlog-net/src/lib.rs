@@ -19,6 +19,7 @@ mod network;
 mod process;
 mod role;
 mod runtime;
+mod socket;
 mod tls;
 
 #[cfg(feature = "program")]

@@ -24,6 +24,7 @@ use crate::{
     fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
     handshake::{HANDSHAKE_TIMEOUT, HandshakeThread},
     parse_address,
+    socket::Socket,
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -124,7 +125,7 @@ impl Authenticator {
         let remote_address = socket.peer_addr()?;
         // A cluster member applies the faults of the connections that it opens.
         let wrap_socket = |socket| match remote_address.ip() {
-            MEMBER_SOURCE_ADDRESS => Box::new(socket),
+            MEMBER_SOURCE_ADDRESS => Box::new(Socket::new(socket)),
             _ => self.network.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
         let mut info = ConnectionInfo { remote_address, role: None, certificate_name: None };

@@ -1,20 +1,174 @@
-//! Optional threads for the gRPC services, which take HTTP/2, TLS and protobuf off the shard's thread.
+//! Decides on which thread the gRPC services run.
+//!
+//! Threads of their own take HTTP/2, TLS and protobuf off the shard's thread, but cost two wake-ups per call, which
+//! dominate at a low rate. So their tasks stay on the shard's thread until the process is busy (journal/front-end.md).
 
-use std::io;
+use std::{
+    future::poll_fn,
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::{Duration, Instant},
+};
 
+use futures::{
+    FutureExt,
+    future::{BoxFuture, RemoteHandle},
+};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use twinlog_net::BackgroundRuntime;
 
-/// The runtime of the client connections. Dropping it closes them.
-pub(crate) struct ClientThreads(Option<BackgroundRuntime>);
+/// The share of one CPU above which the process accumulates excess time.
+const MAX_IDLE_CPU_SHARE: f64 = 0.4;
+/// The process is busy from this excess until the excess is 0 again.
+const BUSY_EXCESS: Duration = Duration::from_millis(20);
+/// Bounds how long a process stays busy after its load has ended.
+const MAX_EXCESS: Duration = Duration::from_millis(300);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Owns the threads. Dropping it ends the tasks that run on them.
+pub(crate) struct ClientThreads {
+    spawner: ClientSpawner,
+    _runtime: Option<BackgroundRuntime>,
+}
 
 impl ClientThreads {
-    /// Starts `thread_count` threads. With 0, clients are served on the caller's runtime.
+    /// Starts `thread_count` threads. With 0, clients are always served on the caller's runtime.
     pub fn start(thread_count: usize) -> io::Result<Self> {
-        (thread_count > 0).then(|| BackgroundRuntime::start("client", thread_count)).transpose().map(Self)
+        let runtime = (thread_count > 0).then(|| BackgroundRuntime::start("client", thread_count)).transpose()?;
+        let placement = Placement {
+            shard_runtime: Handle::current(),
+            client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
+            is_busy: AtomicBool::new(false),
+            load: Mutex::new(LoadMeter::new(Instant::now(), read_cpu_time())),
+        };
+        Ok(Self { spawner: ClientSpawner(Arc::new(placement)), _runtime: runtime })
     }
 
-    pub fn get_handle(&self) -> Handle {
-        self.0.as_ref().map_or_else(Handle::current, |runtime| runtime.get_handle().clone())
+    /// Returns the runtime of a busy process.
+    pub fn get_handle(&self) -> &Handle {
+        self.spawner.0.get_runtime(true)
+    }
+
+    pub fn get_spawner(&self) -> ClientSpawner {
+        self.spawner.clone()
+    }
+}
+
+/// Starts the long tasks of the gRPC services. A short one stays on the thread of the task that starts it.
+#[derive(Clone)]
+pub(crate) struct ClientSpawner(Arc<Placement>);
+
+struct Placement {
+    shard_runtime: Handle,
+    client_runtime: Option<Handle>,
+    is_busy: AtomicBool,
+    load: Mutex<LoadMeter>,
+}
+
+impl ClientSpawner {
+    /// Runs `task`. Whenever it wakes on the wrong thread, it moves to the right one.
+    pub fn spawn_task(&self, task: impl Future + Send + 'static) {
+        self.0.clone().place_task(task.map(drop).boxed());
+    }
+
+    /// Like [`Self::spawn_task`], until the returned handle is dropped.
+    pub fn spawn_owned_task(&self, task: impl Future + Send + 'static) -> RemoteHandle<()> {
+        let (task, handle) = task.map(drop).remote_handle();
+        self.spawn_task(task);
+        handle
+    }
+}
+
+impl Placement {
+    fn get_runtime(&self, is_busy: bool) -> &Handle {
+        self.client_runtime.as_ref().filter(|_| is_busy).unwrap_or(&self.shard_runtime)
+    }
+
+    fn place_task(self: Arc<Self>, mut task: BoxFuture<'static, ()>) {
+        let was_busy = self.check_load();
+        self.get_runtime(was_busy).clone().spawn(async move {
+            let must_move = poll_fn(|context| {
+                if self.check_load() == was_busy { task.poll_unpin(context).map(|()| false) } else { Poll::Ready(true) }
+            });
+            if must_move.await {
+                self.place_task(task);
+            }
+        });
+    }
+
+    /// Returns whether the tasks belong on their own threads.
+    fn check_load(&self) -> bool {
+        if self.client_runtime.is_some()
+            && let Ok(mut load) = self.load.try_lock()
+            && load.sample_time.elapsed() >= SAMPLE_INTERVAL
+        {
+            self.is_busy.store(load.add_sample(Instant::now(), read_cpu_time()), Relaxed);
+        }
+        self.is_busy.load(Relaxed)
+    }
+}
+
+struct LoadMeter {
+    sample_time: Instant,
+    cpu_time: Duration,
+    excess: Duration,
+    is_busy: bool,
+}
+
+impl LoadMeter {
+    fn new(sample_time: Instant, cpu_time: Duration) -> Self {
+        Self { sample_time, cpu_time, excess: Duration::ZERO, is_busy: false }
+    }
+
+    /// Returns whether the process is busy.
+    fn add_sample(&mut self, sample_time: Instant, cpu_time: Duration) -> bool {
+        let allowance = (sample_time - self.sample_time).mul_f64(MAX_IDLE_CPU_SHARE);
+        let excess = (self.excess + cpu_time.saturating_sub(self.cpu_time)).saturating_sub(allowance).min(MAX_EXCESS);
+        let is_busy = if self.is_busy { !excess.is_zero() } else { excess >= BUSY_EXCESS };
+        *self = Self { sample_time, cpu_time, excess, is_busy };
+        is_busy
+    }
+}
+
+fn read_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_is_busy_soon_after_a_load_starts_and_idle_within_two_seconds_of_its_end() {
+        let mut meter = LoadMeter::new(Instant::now(), Duration::ZERO);
+        let mut run_samples = |sample_count, cpu_share| {
+            let add_sample = |_| {
+                meter.add_sample(
+                    meter.sample_time + SAMPLE_INTERVAL,
+                    meter.cpu_time + SAMPLE_INTERVAL.mul_f64(cpu_share),
+                )
+            };
+            (0..sample_count).map(add_sample).filter(|is_busy| *is_busy).count()
+        };
+        assert_eq!([run_samples(1000, 0.3), run_samples(1000, 1.0), run_samples(1000, 0.2)], [0, 997, 149]);
+    }
+
+    #[tokio::test]
+    async fn task_of_a_busy_process_moves_to_the_client_thread() {
+        let threads = ClientThreads::start(1).unwrap();
+        let task = threads.get_spawner().spawn_owned_task(async {
+            while std::thread::current().name() != Some("client") {
+                tokio::task::yield_now().await;
+            }
+        });
+        tokio::task::yield_now().await;
+        // A busy machine may not give this process enough of a CPU.
+        threads.spawner.0.load.lock().unwrap().excess = Duration::from_secs(3600);
+        tokio::time::timeout(Duration::from_secs(60), task).await.unwrap();
     }
 }

@@ -12,6 +12,7 @@ use twinlog_witness::Witness;
 
 use crate::{
     budget::ClientBudgets,
+    client_threads::ClientSpawner,
     event::{Event, EventSender},
     grpc::{Forwarder, PagePermits},
     metadata::MetadataCache,
@@ -27,6 +28,7 @@ pub(crate) struct NodeContext {
     pub witness: Witness,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
+    pub spawner: ClientSpawner,
     pub shard_queue: ShardQueue,
     pub page_permits: PagePermits,
     pub unready_reason: watch::Sender<Option<UnreadyReason>>,

@@ -19,7 +19,7 @@ use twinlog_witness::Witness;
 use crate::{
     NodeConfig, NodeError,
     budget::ClientBudgets,
-    client_threads::ClientThreads,
+    client_threads::{ClientSpawner, ClientThreads},
     context::NodeContext,
     controller::start_controller,
     data_directory::watch_data_directory,
@@ -93,7 +93,7 @@ impl Node {
         // Listening starts after recovery, so that peers and clients are refused until the node can answer.
         let client_threads = ClientThreads::start(config.client_threads.into()).map_err(NodeError::SpawnThread)?;
         let client_listener = listen_on_runtime(
-            &client_threads.get_handle(),
+            client_threads.get_handle(),
             &network,
             client_listen_address,
             config.limits.get_connection_limits(),
@@ -119,7 +119,7 @@ impl Node {
             metadata.clone(),
             &network,
             witness.clone(),
-            &client_threads.get_handle(),
+            client_threads.get_spawner(),
         ));
         let mut metrics_address = None;
         if let Some(address) = &config.metrics_address {
@@ -205,11 +205,12 @@ fn create_context(
     metadata: Arc<MetadataCache>,
     network: &Network,
     witness: Witness,
-    client_runtime: &Handle,
+    spawner: ClientSpawner,
 ) -> NodeContext {
     NodeContext {
-        forwarder: Forwarder::new(info.node_id, network.clone(), config.shard.fence_timeout),
-        shard_queue: ShardQueue::start(events.clone(), client_runtime),
+        forwarder: Forwarder::new(info.node_id, network.clone(), config.shard.fence_timeout, spawner.clone()),
+        shard_queue: ShardQueue::start(events.clone(), &spawner),
+        spawner,
         info,
         events,
         metadata,

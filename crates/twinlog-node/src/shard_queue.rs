@@ -12,7 +12,6 @@ use std::{
 
 use slab::Slab;
 use tokio::{
-    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::timeout_at,
 };
@@ -20,6 +19,7 @@ use twinlog_proto::v1::{Call, CallReply, Error, ErrorCode, call_reply};
 use twinlog_shard::ClientId;
 
 use crate::{
+    client_threads::ClientSpawner,
     context::create_stopped_error,
     event::{Event, EventSender},
 };
@@ -57,11 +57,11 @@ pub(crate) fn estimate_work_units(encoded_bytes: usize) -> usize {
 }
 
 impl ShardQueue {
-    /// Starts a task on `client_runtime` that delivers replies until the event loop ends.
-    pub fn start(events: EventSender, client_runtime: &Handle) -> Self {
+    /// Starts a task that delivers replies until the event loop ends.
+    pub fn start(events: EventSender, spawner: &ClientSpawner) -> Self {
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         let receivers = Arc::<Mutex<Receivers>>::default();
-        client_runtime.spawn(deliver_replies(reply_receiver, receivers.clone(), events.clone()));
+        spawner.spawn_task(deliver_replies(reply_receiver, receivers.clone(), events.clone()));
         Self { events, capacity: Arc::new(Semaphore::new(CAPACITY_UNITS)), receivers, replies }
     }
 

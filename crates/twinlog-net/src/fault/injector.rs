@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::{FaultFile, schema::Direction, stream::FaultyStream};
-use crate::{NetError, connection::ByteStream};
+use crate::{NetError, connection::ByteStream, socket::Socket};
 
 /// Holds the current [`FaultFile`]. Clones share it. The default is disabled, and adds no cost to a connection.
 #[derive(Clone, Debug, Default)]
@@ -99,6 +99,7 @@ impl FaultInjector {
     }
 
     pub(crate) fn wrap_socket(&self, socket: TcpStream, remote: &str) -> Box<dyn ByteStream> {
+        let socket = Socket::new(socket);
         if self.is_enabled() { Box::new(FaultyStream::new(socket, self.clone(), remote)) } else { Box::new(socket) }
     }
 }

@@ -11,10 +11,6 @@ use bytes::{Buf, Bytes};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
     runtime::Handle,
     sync::{mpsc, watch},
     task::JoinHandle,
@@ -23,6 +19,7 @@ use tokio::{
 use tokio_util::sync::PollSender;
 
 use super::{DirectionFaults, FaultFile, FaultInjector, schema::Direction};
+use crate::socket::Socket;
 
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 /// The most chunks that one direction holds, in place of the kernel's socket buffer.
@@ -57,9 +54,9 @@ impl Link {
 }
 
 enum Writer {
-    Direct(OwnedWriteHalf),
-    /// A task owns the socket's write half, and returns it after the sender closes and the queue is empty.
-    Queued(PollSender<Chunk>, JoinHandle<io::Result<OwnedWriteHalf>>),
+    Direct,
+    /// A task writes to a second descriptor. It ends after the sender closes and the queue is empty.
+    Queued(PollSender<Chunk>, JoinHandle<io::Result<()>>),
     Failed,
 }
 
@@ -69,24 +66,23 @@ pub(super) struct FaultyStream {
     outbound: DirectionFaults,
     inbound: DirectionFaults,
     writer: Writer,
-    reader: OwnedReadHalf,
+    socket: Socket,
     received_chunks: VecDeque<Chunk>,
     /// Completes when the first of `received_chunks` may be delivered.
     delivery: Option<BoxFuture<'static, ()>>,
 }
 
 impl FaultyStream {
-    pub fn new(socket: TcpStream, injector: FaultInjector, remote: &str) -> Self {
+    pub fn new(socket: Socket, injector: FaultInjector, remote: &str) -> Self {
         let mut fault_file = injector.subscribe();
         fault_file.mark_changed();
-        let (reader, writer) = socket.into_split();
         Self {
             link: Link { injector, remote: remote.into() },
             fault_file,
             outbound: DirectionFaults::default(),
             inbound: DirectionFaults::default(),
-            writer: Writer::Direct(writer),
-            reader,
+            writer: Writer::Direct,
+            socket,
             received_chunks: VecDeque::new(),
             delivery: None,
         }
@@ -100,19 +96,15 @@ impl FaultyStream {
         }
     }
 
-    /// Moves the socket's write half to a task if an outbound fault is active.
+    /// Passes further writes to a task if an outbound fault is active.
     fn start_write_queue(&mut self) {
         self.refresh_faults();
-        if !self.outbound.is_active() {
-            return;
-        }
-        self.writer = match std::mem::replace(&mut self.writer, Writer::Failed) {
-            Writer::Direct(socket) => {
+        if self.outbound.is_active() && matches!(self.writer, Writer::Direct) {
+            self.writer = self.socket.duplicate_descriptor().map_or(Writer::Failed, |socket| {
                 let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
                 Writer::Queued(PollSender::new(sender), tokio::spawn(write_chunks(socket, chunks, self.link.clone())))
-            }
-            writer => writer,
-        };
+            });
+        }
     }
 
     /// Prepares `self.writer` for one write: either direct, or with a reserved slot in the queue.
@@ -127,7 +119,8 @@ impl FaultyStream {
             sender.close();
             let result = ready!(task.poll_unpin(context));
             self.writer = Writer::Failed;
-            self.writer = Writer::Direct(result??);
+            result??;
+            self.writer = Writer::Direct;
         }
     }
 
@@ -138,7 +131,7 @@ impl FaultyStream {
             && self.received_chunks.back().is_none_or(|chunk| !chunk.bytes.is_empty())
         {
             let mut buffer = ReadBuf::new(&mut storage);
-            if Pin::new(&mut self.reader).poll_read(context, &mut buffer).is_pending() {
+            if Pin::new(&mut self.socket).poll_read(context, &mut buffer).is_pending() {
                 return;
             }
             self.received_chunks.push_back(Chunk::new(Bytes::copy_from_slice(buffer.filled()), self.inbound));
@@ -146,18 +139,14 @@ impl FaultyStream {
     }
 }
 
-async fn write_chunks(
-    mut socket: OwnedWriteHalf,
-    mut chunks: mpsc::Receiver<Chunk>,
-    link: Link,
-) -> io::Result<OwnedWriteHalf> {
+async fn write_chunks(mut socket: Socket, mut chunks: mpsc::Receiver<Chunk>, link: Link) -> io::Result<()> {
     while let Some(chunk) = chunks.recv().await {
         link.clone().wait_until_deliverable(chunk.delivery_time, Direction::Outbound).await;
         if chunk.bytes.is_empty() { socket.shutdown().await } else { socket.write_all(&chunk.bytes).await }?;
     }
     // If the stream was dropped, returning closes the socket, which the remote must not see during a cut.
     link.wait_until_deliverable(Instant::now(), Direction::Outbound).await;
-    Ok(socket)
+    Ok(())
 }
 
 impl AsyncRead for FaultyStream {
@@ -167,7 +156,7 @@ impl AsyncRead for FaultyStream {
         if stream.inbound.is_active() {
             stream.receive_chunks(context);
         } else if stream.received_chunks.is_empty() {
-            return Pin::new(&mut stream.reader).poll_read(context, buffer);
+            return Pin::new(&mut stream.socket).poll_read(context, buffer);
         }
         let Some(chunk) = stream.received_chunks.front_mut() else { return Poll::Pending };
         let delivery = stream.delivery.get_or_insert_with(|| {
@@ -198,7 +187,7 @@ impl AsyncWrite for FaultyStream {
         let stream = self.get_mut();
         ready!(stream.poll_writer(context))?;
         match &mut stream.writer {
-            Writer::Direct(socket) => Pin::new(socket).poll_write_vectored(context, slices),
+            Writer::Direct => Pin::new(&mut stream.socket).poll_write_vectored(context, slices),
             Writer::Queued(sender, _) => {
                 let mut bytes = Vec::new();
                 for slice in slices {
@@ -226,7 +215,7 @@ impl AsyncWrite for FaultyStream {
         let stream = self.get_mut();
         ready!(stream.poll_writer(context))?;
         match &mut stream.writer {
-            Writer::Direct(socket) => Pin::new(socket).poll_shutdown(context),
+            Writer::Direct => Pin::new(&mut stream.socket).poll_shutdown(context),
             Writer::Queued(sender, _) => Poll::Ready(
                 sender.send_item(Chunk::new(Bytes::new(), stream.outbound)).map_err(create_broken_pipe_error),
             ),

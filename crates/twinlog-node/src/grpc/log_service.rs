@@ -26,7 +26,7 @@ use super::{
     subscription::serve_subscription,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{budget::Priority, metrics::CallKind};
+use crate::{budget::Priority, client_threads::ClientSpawner, metrics::CallKind};
 
 pub(super) const LOG_PATH_PREFIX: &str = "/twinlog.v1.Log/";
 
@@ -39,6 +39,7 @@ pub(super) struct CallStream {
 
 /// Refuses `request`, or starts the task that serves it.
 pub(super) fn serve_log_request(
+    spawner: &ClientSpawner,
     connection: Arc<ClientConnection>,
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
@@ -56,8 +57,8 @@ pub(super) fn serve_log_request(
         "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms))),
         "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms))),
         "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms))),
-        "Subscribe" => drop(tokio::spawn(serve_subscription(stream))),
-        "Batch" => drop(tokio::spawn(serve_batch(stream, Origin::from_request(&head.headers, role)))),
+        "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
+        "Batch" => spawner.spawn_task(serve_batch(stream, Origin::from_request(&head.headers, role))),
         "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
         method => {
             let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));

@@ -20,7 +20,7 @@ mod writer;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use tokio::task::JoinSet;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::service::{Routes, interceptor::InterceptedService};
 use tonic_health::{
     ServingStatus,
@@ -70,18 +70,17 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
 }
 
 async fn serve_connections(context: &Arc<NodeContext>, other_services: Routes, mut listener: Listener) {
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            Some(Ok(socket)) = listener.next() => {
-                connections.spawn(serve_connection(context.clone(), other_services.clone(), socket));
-            }
-            Some(_) = connections.join_next() => {}
-            () = context.draining.cancelled() => break,
-        }
+    let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
+    let _close_on_drop = closing.drop_guard_ref();
+    while let Some(Some(Ok(socket))) = context.draining.run_until_cancelled(listener.next()).await {
+        let connection = serve_connection(context.clone(), other_services.clone(), socket);
+        context
+            .spawner
+            .spawn_task(connections.track_future(closing.child_token().run_until_cancelled_owned(connection)));
     }
     drop(listener);
-    while connections.join_next().await.is_some() {}
+    connections.close();
+    connections.wait().await;
 }
 
 /// Keeps the health status current until the node stops.

@@ -8,8 +8,8 @@ use std::{
     time::Instant,
 };
 
+use futures::future::RemoteHandle;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio_util::task::AbortOnDropHandle;
 use twinlog_proto::v1::{NodeDescriptor, call::Request, call_reply::Result as CallResult};
 
 use super::{
@@ -49,7 +49,7 @@ pub(super) struct Link {
     address: String,
     attempts: mpsc::UnboundedSender<QueuedAttempt>,
     state: watch::Receiver<LinkState>,
-    _task: AbortOnDropHandle<()>,
+    _task: RemoteHandle<()>,
 }
 
 impl Link {
@@ -58,13 +58,14 @@ impl Link {
             own_node_id: forwarder.node_id,
             node: node.clone(),
             network: forwarder.network.clone(),
+            spawner: forwarder.spawner.clone(),
             // Waiting reads keep a link pinging all the time.
             tick_interval: forwarder.fence_timeout / if kind == LinkKind::Calls { 20 } else { 5 },
         };
         let (attempts, attempt_receiver) = mpsc::unbounded_channel();
         let (state_sender, state) = watch::channel(LinkState::Responsive);
-        let task = tokio::spawn(keep_stream_open(settings, attempt_receiver, state_sender));
-        Self { address: node.client_address.clone(), attempts, state, _task: AbortOnDropHandle::new(task) }
+        let _task = forwarder.spawner.spawn_owned_task(keep_stream_open(settings, attempt_receiver, state_sender));
+        Self { address: node.client_address.clone(), attempts, state, _task }
     }
 
     pub fn get_address(&self) -> &str {

@@ -20,6 +20,7 @@ use twinlog_proto::v1::ClusterMetadata;
 
 use self::link::{Link, LinkKind};
 pub(super) use self::routing::{is_routing_error, route_call};
+use crate::client_threads::ClientSpawner;
 
 /// What a node knows about the other nodes. It connects to one when a call first needs it.
 pub(crate) struct Forwarder {
@@ -27,6 +28,7 @@ pub(crate) struct Forwarder {
     network: Network,
     /// The shard's setting. All timeouts of forwarding are in proportion to it.
     fence_timeout: Duration,
+    spawner: ClientSpawner,
     tables: Mutex<Tables>,
 }
 
@@ -40,8 +42,8 @@ struct Tables {
 }
 
 impl Forwarder {
-    pub fn new(node_id: u32, network: Network, fence_timeout: Duration) -> Self {
-        Self { node_id, network, fence_timeout, tables: Mutex::default() }
+    pub fn new(node_id: u32, network: Network, fence_timeout: Duration, spawner: ClientSpawner) -> Self {
+        Self { node_id, network, fence_timeout, spawner, tables: Mutex::default() }
     }
 
     /// Returns the node that probably leads `group`, which must exist in `metadata`.

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::RemoteHandle, stream};
 use h2::{Ping, PingPong};
 use http::header::{CONTENT_TYPE, TE, USER_AGENT};
 use prost::{
@@ -21,7 +21,6 @@ use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use twinlog_net::{HANDSHAKE_TIMEOUT, Network, ServerIdentity, create_http2_client};
 use twinlog_proto::{
@@ -32,6 +31,7 @@ use twinlog_proto::{
 use super::link::{LinkState, QueuedAttempt};
 use crate::{
     budget::Budget,
+    client_threads::ClientSpawner,
     grpc::{
         decoding::CALLS_FIELD,
         framing::{MessageReader, PREFIX_BYTES, write_prefix},
@@ -59,6 +59,7 @@ pub(super) struct StreamSettings {
     pub own_node_id: u32,
     pub node: NodeDescriptor,
     pub network: Network,
+    pub spawner: ClientSpawner,
     pub tick_interval: Duration,
 }
 
@@ -66,7 +67,7 @@ struct OpenStream {
     writer: MessageWriter,
     reader: MessageReader,
     pings: PingPong,
-    _connection_task: AbortOnDropHandle<Result<(), h2::Error>>,
+    _connection_task: RemoteHandle<()>,
 }
 
 struct LinkTask<'a> {
@@ -111,7 +112,7 @@ async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectErr
     let socket = settings.network.start_tls(socket, address, ServerIdentity::Node).await?;
     let (client, mut connection) = create_http2_client().handshake(socket).await?;
     let pings = connection.ping_pong().expect("nothing else sends pings");
-    let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
+    let _connection_task = settings.spawner.spawn_owned_task(connection);
     let request = http::Request::post(format!("http://{address}{LOG_PATH_PREFIX}Batch"))
         .header(CONTENT_TYPE, "application/grpc")
         .header(TE, "trailers")
