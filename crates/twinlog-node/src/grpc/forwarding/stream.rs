@@ -52,6 +52,8 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
+/// All other sockets are served before each reply of this size is decoded.
+const LARGE_REPLY_BYTES: usize = 16 << 10;
 
 type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -259,7 +261,12 @@ impl LinkTask<'_> {
 async fn read_batch(reader: &mut MessageReader) -> Result<BatchReply, Error> {
     let create_error = |message: String| Error::outcome_unknown(ErrorCode::Unavailable, message);
     match reader.read_message().await.map_err(|error| create_error(error.message))? {
-        Some((message, _charge)) => BatchReply::decode(message).map_err(|error| create_error(error.to_string())),
+        Some((message, _charge)) => {
+            if message.len() > LARGE_REPLY_BYTES {
+                tokio::task::yield_now().await;
+            }
+            BatchReply::decode(message).map_err(|error| create_error(error.to_string()))
+        }
         None => {
             Err(reader.read_status().await.map_or_else(|| create_error("the stream has ended".into()), Error::from))
         }
