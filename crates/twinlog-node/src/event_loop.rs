@@ -153,6 +153,9 @@ impl EventLoop {
 
     fn perform_output(&mut self, output: Output) -> Result<(), NodeError> {
         match output {
+            Output::ReadReply { client_id, call_id, reply } => {
+                self.context.shard_queue.send_read_reply(client_id, call_id, reply)
+            }
             Output::Replies { client_id, replies } => self.context.shard_queue.send_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,

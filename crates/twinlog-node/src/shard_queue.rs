@@ -16,7 +16,7 @@ use tokio::{
     time::timeout_at,
 };
 use twinlog_proto::v1::{Call, CallReply, Error, ErrorCode, call_reply};
-use twinlog_shard::ClientId;
+use twinlog_shard::{ClientId, UnbuiltReadReply};
 
 use crate::{
     client_threads::ClientSpawner,
@@ -44,11 +44,16 @@ struct Receivers {
     single_calls: Slab<oneshot::Sender<call_reply::Result>>,
 }
 
+enum Replies {
+    Built(Vec<CallReply>),
+    Read { call_id: u64, reply: Box<UnbuiltReadReply> },
+}
+
 pub(crate) struct ShardQueue {
     events: EventSender,
     capacity: Arc<Semaphore>,
     receivers: Arc<Mutex<Receivers>>,
-    replies: mpsc::UnboundedSender<(ClientId, Vec<CallReply>)>,
+    replies: mpsc::UnboundedSender<(ClientId, Replies)>,
 }
 
 /// Returns the work of a call whose encoding has `encoded_bytes`.
@@ -100,7 +105,12 @@ impl ShardQueue {
 
     /// Passes the replies of the shard to their callers.
     pub fn send_replies(&self, client_id: ClientId, replies: Vec<CallReply>) {
-        let _stopped = self.replies.send((client_id, replies));
+        let _stopped = self.replies.send((client_id, Replies::Built(replies)));
+    }
+
+    /// Like [`Self::send_replies`]. The clients' thread builds the records.
+    pub fn send_read_reply(&self, client_id: ClientId, call_id: u64, reply: Box<UnbuiltReadReply>) {
+        let _stopped = self.replies.send((client_id, Replies::Read { call_id, reply }));
     }
 }
 
@@ -131,12 +141,16 @@ impl Drop for ShardStream<'_> {
 }
 
 async fn deliver_replies(
-    mut batches: mpsc::UnboundedReceiver<(ClientId, Vec<CallReply>)>,
+    mut batches: mpsc::UnboundedReceiver<(ClientId, Replies)>,
     receivers: Arc<Mutex<Receivers>>,
     events: EventSender,
 ) {
     let deliver_batches = async {
         while let Some((client_id, replies)) = batches.recv().await {
+            let replies = match replies {
+                Replies::Built(replies) => replies,
+                Replies::Read { call_id, reply } => vec![reply.build_call_reply(call_id)],
+            };
             lock_receivers(&receivers).deliver_batch(client_id, replies);
         }
     };

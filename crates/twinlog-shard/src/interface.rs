@@ -104,6 +104,11 @@ pub enum Output {
         client_id: ClientId,
         replies: Vec<api::CallReply>,
     },
+    ReadReply {
+        client_id: ClientId,
+        call_id: u64,
+        reply: Box<crate::UnbuiltReadReply>,
+    },
     /// The driver keeps connections of both kinds to these nodes, and accepts them from any node.
     SetPeers(Vec<NodeId>),
     /// The shard bounds the bytes in flight. The driver drops a frame whose link has ended.

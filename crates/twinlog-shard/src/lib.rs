@@ -31,7 +31,7 @@ mod status;
 mod status_requests;
 mod time;
 
-pub use calls::UnreadyReason;
+pub use calls::{UnbuiltReadReply, UnreadyReason};
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;
 pub use peers::frame::{FrameError, verify_frame};

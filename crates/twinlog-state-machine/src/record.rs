@@ -87,7 +87,7 @@ impl Record {
 }
 
 /// The size of the records of one reply.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReplySize {
     content_bytes: usize,
     max_encoded_bytes: usize,
@@ -96,8 +96,11 @@ pub struct ReplySize {
 impl ReplySize {
     /// Counts a further record.
     pub fn add_record(&mut self, record: &Record) {
-        let RecordAttributes { writer, headers, .. } = &record.attributes;
-        let mut content_bytes = record.key.len() + record.value.len();
+        self.add_parts(record.key.len() + record.value.len(), &record.attributes.headers, &record.attributes.writer);
+    }
+
+    /// Counts a further record whose key and value have `content_bytes`.
+    pub(crate) fn add_parts(&mut self, mut content_bytes: usize, headers: &[u8], writer: &[u8]) {
         for (key, value) in iterate_headers(headers) {
             content_bytes += key.len() + value.len();
             self.max_encoded_bytes += MAX_HEADER_OVERHEAD_BYTES;

@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use twinlog_consensus::Entry;
 
-use twinlog_state_machine::{ReplySize, iterate_records};
+use twinlog_state_machine::RecordPage;
 
 use crate::codec::get_payload_bytes;
-use crate::{ReadLimits, Record, RecordLimits};
+use crate::{ReadLimits, RecordLimits};
 
 /// Collects at least one entry, and then entries up to a number of payload bytes.
 pub(crate) struct EntryCollector<'a> {
@@ -34,33 +34,28 @@ impl<'a> EntryCollector<'a> {
 
 /// Collects the records of at least one append, and then of whole appends within [`ReadLimits`] and the size of a reply.
 pub(crate) struct RecordCollector {
-    pub records: Vec<Record>,
+    pub records: RecordPage,
     pub next_offset: u64,
     pub limits: ReadLimits,
     may_cut_append: bool,
-    size: ReplySize,
 }
 
 impl RecordCollector {
     pub fn new(from_offset: u64, limits: impl Into<RecordLimits>) -> Self {
         let RecordLimits { limits, may_cut_append } = limits.into();
-        Self { records: Vec::new(), next_offset: from_offset, limits, may_cut_append, size: ReplySize::default() }
+        Self { records: RecordPage::new(from_offset), next_offset: from_offset, limits, may_cut_append }
     }
 
     pub fn push_entry(&mut self, entry: &Entry) -> ControlFlow<()> {
-        let previous_count = self.records.len();
-        let max_count = if self.may_cut_append { self.limits.max_records.saturating_add(1) } else { usize::MAX };
-        self.records.extend(iterate_records(entry, self.next_offset).take(max_count));
-        let mut size = self.size;
-        self.records[previous_count..].iter().for_each(|record| size.add_record(record));
-        let is_within_limits = self.records.len() <= self.limits.max_records && size.is_within(self.limits.max_bytes);
-        if previous_count > 0 && !is_within_limits {
-            self.records.truncate(previous_count);
-            return ControlFlow::Break(());
-        }
-        self.size = size;
-        self.next_offset = self.records.last().map_or(self.next_offset, |record| record.offset + 1);
-        let is_full = !is_within_limits || self.records.len() == self.limits.max_records;
+        let ReadLimits { max_records, max_bytes } = self.limits;
+        let max_count = if self.may_cut_append { max_records.saturating_add(1) } else { usize::MAX };
+        let (is_first_append, mut is_full) = (self.records.is_empty(), false);
+        self.records.add_entry(entry, max_count, |record_count, size| {
+            let is_within_limits = record_count <= max_records && size.is_within(max_bytes);
+            is_full = !is_within_limits || record_count == max_records;
+            is_within_limits || is_first_append
+        });
+        self.next_offset = self.records.get_next_offset();
         if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }

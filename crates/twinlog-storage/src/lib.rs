@@ -33,6 +33,6 @@ pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
 pub use storage::{LayoutTotals, ScanPage, ScanPosition, ScanQuery, Storage};
 pub use twinlog_format::FormatVersion;
-pub use twinlog_state_machine::{LatestRecord, Record};
+pub use twinlog_state_machine::{LatestRecord, Record, RecordPage};
 pub use types::*;
 pub use wal::fuzzing::replay_wal_bytes;

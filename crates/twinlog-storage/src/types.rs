@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
 use twinlog_state_machine::IndexValue;
 
-use crate::{LatestRecord, NodeFile, Record, ScanPage, StorageError};
+use crate::{LatestRecord, NodeFile, RecordPage, ScanPage, StorageError};
 
 /// Numbers the writes of a node, over all groups. Writes become durable in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ pub enum Event {
     },
     RecordsRead {
         read_id: ReadId,
-        result: Result<Vec<Record>, StorageError>,
+        result: Result<RecordPage, StorageError>,
     },
     KeysScanned {
         read_id: ReadId,

@@ -382,6 +382,7 @@ impl Simulation {
         let node_id = key.node_id;
         let Some(process) = self.find_process(key) else { return Ok(()) };
         match output {
+            Output::ReadReply { call_id, reply, .. } => self.send_reply(key, reply.build_call_reply(call_id))?,
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
             Output::SetPeers(peer_ids) => {
                 process.peer_ids.clone_from(&peer_ids);

@@ -171,7 +171,7 @@ impl Group {
         }
         // The lowest limits select exactly one append.
         match context.storage.read_records(self.id, first_offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
-            Ok(Lookup::Ready(records)) => Ok(records),
+            Ok(Lookup::Ready(page)) => Ok(page.iterate_records().collect()),
             Ok(Lookup::Pending(read_id)) => Err(EarlyExit::ReadDisk(read_id)),
             Err(_) => Ok(Vec::new()),
         }

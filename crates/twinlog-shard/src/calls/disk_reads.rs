@@ -2,7 +2,7 @@
 
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{Append, IndexValue, LatestRecord, Record};
+use twinlog_state_machine::{Append, IndexValue, LatestRecord, RecordPage};
 use twinlog_storage::{ReadId, StorageError};
 
 use super::errors::convert_storage_error;
@@ -103,11 +103,11 @@ impl Shard {
         error
     }
 
-    pub(crate) fn handle_records_read(&mut self, read_id: ReadId, result: Result<Vec<Record>, StorageError>) {
+    pub(crate) fn handle_records_read(&mut self, read_id: ReadId, result: Result<RecordPage, StorageError>) {
         match self.context.calls.disk_reads.remove(&read_id) {
             Some((_, DiskRead::Records { call, reply })) => self.context.finish_read(call, reply, result),
             Some((group_id, DiskRead::Append(mut append))) => {
-                append.reads.logged_records = Some(result.unwrap_or_default());
+                append.reads.logged_records = Some(result.unwrap_or_default().iterate_records().collect());
                 self.resume_append(group_id, append, Ok(()));
             }
             _ => {}

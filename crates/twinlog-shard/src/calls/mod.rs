@@ -14,6 +14,7 @@ mod errors;
 mod log_tail;
 mod producer_memory;
 mod read;
+mod read_reply;
 mod readiness;
 mod release;
 mod scan;
@@ -30,6 +31,7 @@ use twinlog_witness_scheduler::ProbeSequence;
 
 use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};
+pub use self::read_reply::UnbuiltReadReply;
 pub use self::readiness::UnreadyReason;
 use self::release::PendingReply;
 use crate::context::ShardContext;

@@ -6,15 +6,14 @@ use std::time::Duration;
 use twinlog_consensus::{GroupId, MonotonicTime, ReadRound, ReadStatus};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_CALL_TIMEOUT_MS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as Reply};
-use twinlog_state_machine::ReplySize;
-use twinlog_storage::{KeyDetail, Lookup, ReadLimits, Record, RecordLimits, StorageError};
+use twinlog_storage::{KeyDetail, Lookup, ReadLimits, RecordLimits, RecordPage, StorageError};
 
 use super::disk_reads::KeyLookupResult;
 use super::errors::convert_storage_error;
-use super::{Call, Caller, DiskRead, Expiry};
-use crate::Shard;
+use super::{Call, Caller, DiskRead, Expiry, UnbuiltReadReply};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::{Output, Shard};
 
 /// A get or a read that waits for its proof of leadership.
 pub(super) struct UnconfirmedRead {
@@ -72,21 +71,20 @@ impl ShardContext {
     pub(super) fn finish_read(
         &mut self,
         Call { caller, request }: Call<api::ReadRequest>,
-        mut reply: api::ReadReply,
-        result: Result<Vec<Record>, StorageError>,
+        reply: api::ReadReply,
+        result: Result<RecordPage, StorageError>,
     ) {
-        let mut records = match result {
-            Ok(records) => records,
+        let reply = match result {
+            Ok(page) => UnbuiltReadReply::new(request, reply, page),
             Err(error) => {
                 return self.refuse_call(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
             }
         };
-        records.truncate(records.partition_point(|record| record.offset < reply.end_offset));
-        records.truncate(count_allowed_records(&request, &records));
-        reply.starts_inside_append = records.first().is_some_and(|record| !record.attributes.is_first_in_append);
-        reply.incomplete = records.last().is_some_and(|record| !record.attributes.is_last_in_append);
-        reply.records = records.into_iter().map(api::Record::from).collect();
-        self.send_reply(caller, Reply::Read(reply));
+        let Some(client_id) = caller.client_id else {
+            return self.send_reply(caller, Reply::Read(reply.build_reply()));
+        };
+        self.calls.pending_bytes -= caller.charged_bytes;
+        self.outputs.push(Output::ReadReply { client_id, call_id: caller.call_id, reply: Box::new(reply) });
     }
 }
 
@@ -202,18 +200,6 @@ impl Group {
         let offset = log.get_end_offset_at(self.replica.get_two_copy_index().min(log.get_applied_index()));
         self.find_first_damaged_offset(context).map_or(offset, |damaged_offset| offset.min(damaged_offset))
     }
-}
-
-/// Returns how many of `records` the limits that `request` sets itself allow. Storage exceeds them only to complete the
-/// first append, which a default limit never cuts.
-fn count_allowed_records(request: &api::ReadRequest, records: &[Record]) -> usize {
-    let get_limit = |limit: u32| if limit == 0 { usize::MAX } else { limit as usize };
-    let mut size = ReplySize::default();
-    let allowed_records = records.iter().take(get_limit(request.max_records)).take_while(|record| {
-        size.add_record(record);
-        size.is_within(get_limit(request.max_bytes))
-    });
-    allowed_records.count().max(1)
 }
 
 /// Returns the limits of a request, in which 0 selects the default.

@@ -140,6 +140,7 @@ impl ShardPair {
         for output in outputs.drain(..) {
             let node = &mut self.nodes[node_index];
             match output {
+                Output::ReadReply { call_id, reply, .. } => self.replies.push(reply.build_call_reply(call_id)),
                 Output::Replies { replies, .. } => self.replies.extend(replies),
                 Output::SendFrame { link_id, frame } => {
                     self.delayed_frames[node_index].push(Input::Frame { link_id, frame });

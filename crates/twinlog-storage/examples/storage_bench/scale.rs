@@ -147,7 +147,7 @@ fn measure_scan(node: &mut Driver, arguments: &Arguments) {
             let Event::RecordsRead { read_id, result } = event else { continue };
             let (records, (group_id, offset)) =
                 (result.expect("the data is intact"), pending.remove(&read_id).expect("the read is pending"));
-            byte_count += records.iter().map(|record| record.key.len() + record.value.len()).sum::<usize>();
+            byte_count += records.iterate_records().map(|record| record.key.len() + record.value.len()).sum::<usize>();
             cursors.push((group_id, offset + records.len() as u64));
         }
     }

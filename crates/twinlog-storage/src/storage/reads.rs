@@ -12,7 +12,8 @@ use crate::collector::{EntryCollector, RecordCollector};
 use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
 use crate::{
-    Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, Record, RecordLimits, StorageError, WriteSequence,
+    Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, StorageError,
+    WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -119,7 +120,7 @@ impl Storage {
         group_id: GroupId,
         from_offset: u64,
         limits: impl Into<RecordLimits>,
-    ) -> Result<Lookup<Vec<Record>>, StorageError> {
+    ) -> Result<Lookup<RecordPage>, StorageError> {
         let limits = limits.into();
         match self.read_memory_records(group_id, from_offset, limits)? {
             Some(records) => Ok(Lookup::Ready(records)),
@@ -170,7 +171,7 @@ impl Storage {
         group_id: GroupId,
         offset: u64,
         limits: RecordLimits,
-    ) -> Result<Option<Vec<Record>>, StorageError> {
+    ) -> Result<Option<RecordPage>, StorageError> {
         let log = self.replicas.get_log(group_id)?;
         let (start_offset, end_offset) = (log.get_readable_offset(offset), log.get_state().get_next_offset());
         if !(start_offset..=end_offset).contains(&offset) {

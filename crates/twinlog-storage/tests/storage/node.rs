@@ -164,9 +164,10 @@ impl TestNode {
         limits: ReadLimits,
     ) -> Result<Vec<Record>, StorageError> {
         let lookup = self.storage.read_records(group_id, from_offset, limits)?;
-        self.wait_for_read(lookup, |event| {
+        let page = self.wait_for_read(lookup, |event| {
             if let Event::RecordsRead { result, .. } = event { Some(result.clone()) } else { None }
-        })
+        })?;
+        Ok(page.iterate_records().collect())
     }
 
     pub fn scan_keys(&mut self, group_id: GroupId, query: ScanQuery) -> Result<ScanPage, StorageError> {

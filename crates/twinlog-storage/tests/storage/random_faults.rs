@@ -347,7 +347,7 @@ impl Simulation {
                 }
             }
             (Read::Records(offset), Event::RecordsRead { result: Ok(records), .. }) => {
-                assert!(expected.records[offset as usize..].starts_with(&records));
+                assert!(expected.records[offset as usize..].starts_with(&Vec::from_iter(records.iterate_records())));
                 assert!(!records.is_empty() || offset == expected.state.get_next_offset());
             }
             (Read::Entries(index), Event::EntriesRead { result: Ok(entries), .. }) => {
