@@ -117,3 +117,7 @@ attempts failed in the simulator:
   of the previous one, which frees one segment. So a pending trim counts as worth any price.
 - "Every failed rewrite gets the reserve" left a node 12 of about 70 KB of it, after a program had taken all free space
   four times before any trim existed. Without a trim or a repair, the job must now free more than the file holds.
+
+A third failed the test on real processes in 4 runs of 12. A checkpoint counted the WAL files that it frees, and after a
+burst those are up to 40 MB each and mostly in segments already. So it got the whole reserve before any trim, still did not
+fit, and the other program took the space. WAL files now count only after a trim, and a blocked flush gets only its own pages.

@@ -66,6 +66,8 @@ pub(super) struct CheckpointState {
     pub delay_timer: Timer,
     pub retry_timer: Timer,
     is_requested: bool,
+    /// True if a trim has arrived since the disk became full.
+    follows_trim: bool,
     /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
     has_large_unapplied_entries: bool,
     /// The payload bytes of the memtable that are in segments already.
@@ -139,6 +141,8 @@ impl Storage {
     }
 
     pub(super) fn poll_checkpoint(&mut self) {
+        self.checkpoint.follows_trim =
+            self.space.is_full() && (self.checkpoint.follows_trim || self.replicas.has_new_trim);
         if std::mem::take(&mut self.replicas.has_new_trim) {
             self.request_checkpoint();
             if self.space.is_full() {
@@ -200,9 +204,10 @@ impl Storage {
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let growth_bytes = 2 * self.estimate_manifest_growth(&captures);
         let peak_bytes = data_bytes + growth_bytes + 2 * PAGE_BYTES as u64;
-        // One WAL file is kept for reuse.
+        // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
+        self.checkpoint.follows_trim |= omitted_bytes > 0;
         let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
-        let freed_bytes = omitted_bytes.max(wal_bytes.saturating_sub(self.disk.config.max_wal_file_bytes));
+        let freed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
         if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
             let trim_points: Vec<_> = captures.iter().map(|capture| self.find_new_trim_point(capture)).collect();
             if trim_points.iter().any(Option::is_some) {

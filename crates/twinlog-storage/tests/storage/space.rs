@@ -112,6 +112,35 @@ fn trim_frees_records_that_are_only_in_the_wal() {
 }
 
 #[test]
+fn reserve_outlasts_small_writes_and_a_blocked_checkpoint_without_a_trim() {
+    let disk = SimulatedFileSystem::default();
+    let config =
+        StorageConfig { checkpoint_bytes: 2 << 20, segment_bytes: 256 << 10, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config.clone(), 0);
+    let mut log = node.create_group(GROUP);
+    // The first WAL file is far larger than the entries of it that are in no segment.
+    for value_bytes in [1_000_000, 100_000, 100_000] {
+        node.commit_entry(GROUP, log.push_records(&[(format_key(0), Some(vec![0; value_bytes]))], None));
+        if value_bytes > 100_000 {
+            node.storage.remove_replica(GROUP).unwrap();
+            log = node.create_group(GROUP);
+        }
+    }
+    node.run_for(Duration::from_millis(900));
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let get_reserve_bytes =
+        || disk.list_files().unwrap().iter().find(|(name, _)| name == "reserve").map_or(0, |file| file.1);
+    let initial_bytes = get_reserve_bytes();
+    for _ in 0..10 {
+        set_free_bytes(&disk, 0);
+        node.storage.save_hard_state(GROUP, vec![0; PAGE_BYTES].into()).unwrap();
+        node.run_for(Duration::from_secs(3));
+    }
+    assert_eq!(node.storage.get_durable_sequence(), node.storage.get_last_sequence());
+    assert!((initial_bytes / 2..initial_bytes).contains(&get_reserve_bytes()), "{}", get_reserve_bytes());
+}
+
+#[test]
 fn receiver_without_space_compacts_the_entries_that_it_holds_for_a_peer() {
     let config = StorageConfig { min_free_disk_bytes: MIN_FREE_BYTES, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(300, config);

@@ -17,8 +17,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const TRIAL_WRITE_DELAY: Duration = Duration::from_millis(1500);
 /// The margin is this fraction of `min_free_disk_bytes`.
 const MARGIN_DIVISOR: u64 = 8;
-/// The reserve file is released in steps of at least this fraction.
-const RELEASE_STEP_DIVISOR: u64 = 8;
 
 /// What a job writes, in ascending order of the space that it may take.
 #[derive(Clone, Copy, Debug)]
@@ -155,8 +153,8 @@ impl SpaceMonitor {
     pub fn release_reserve(&mut self, peak_bytes: u64, freed_bytes: u64) {
         let reserve_bytes = self.measurement.reserve_bytes;
         if reserve_bytes > 0 && freed_bytes > peak_bytes.max(reserve_bytes) && !self.is_changing_reserve {
-            let byte_count = peak_bytes.max(self.target_reserve_bytes / RELEASE_STEP_DIVISOR);
-            self.planned_reserve_change = Some(ReserveChange::Release(byte_count));
+            // The first and the last page of a write are padded.
+            self.planned_reserve_change = Some(ReserveChange::Release(peak_bytes + 2 * PAGE_BYTES as u64));
         }
     }
 
