@@ -14,7 +14,7 @@ use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
 use crate::memory::key_cache::CacheId;
-use crate::{DecodeError, FormatVersion, OpenMode};
+use crate::{DecodeError, OpenMode};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -220,10 +220,10 @@ pub(crate) struct LayoutWriter<'a> {
 
 impl<'a> LayoutWriter<'a> {
     /// `segment_mode` decides whether the segments stay in the page cache. Key runs always do.
-    pub fn new(disk: &'a PacedDisk, segment_mode: OpenMode, format_version: FormatVersion) -> Self {
+    pub fn new(disk: &'a PacedDisk, segment_mode: OpenMode) -> Self {
         Self {
             segments: DataWriter::new(disk, segment_mode),
-            runs: RunWriter::new(DataWriter::new(disk, OpenMode::CreateCached), format_version),
+            runs: RunWriter { file: DataWriter::new(disk, OpenMode::CreateCached) },
             rows: RowBatch::default(),
         }
     }

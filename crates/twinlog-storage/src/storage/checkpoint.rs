@@ -20,7 +20,7 @@ use crate::disk::{Disk, manifest::WalStart, pacing::PacedDisk};
 use crate::memory::{Capture, memtable::Slot};
 use crate::recovery::RecoveredDirectory;
 use crate::timer::Timer;
-use crate::{FormatVersion, JobClass, OpenMode, PAGE_BYTES};
+use crate::{JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const PREFETCHED_ENTRY_COUNT: usize = 32;
@@ -219,11 +219,10 @@ impl Storage {
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
         let written_bytes = self.checkpoint.written_bytes.clone();
-        let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let write = move |disk: PacedDisk| async move {
             let result = match check_manifest_space(&disk, growth_bytes, data_bytes + metadata_bytes) {
-                Ok(()) => write_captures(&disk, metadata_bytes, format_version, &mut captures, &written_bytes).await,
+                Ok(()) => write_captures(&disk, metadata_bytes, &mut captures, &written_bytes).await,
                 Err(error) => Err(error),
             };
             (captures, result)
@@ -346,13 +345,12 @@ fn iterate_frozen_entries<'a>(
 async fn write_captures(
     disk: &PacedDisk,
     metadata_bytes: u64,
-    format_version: FormatVersion,
     captures: &mut [Capture],
     written_bytes: &AtomicU64,
 ) -> io::Result<Vec<WrittenCapture>> {
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
-    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
+    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached);
     let mut extensions = Vec::with_capacity(captures.len());
     for capture in &*captures {
         let entries = iterate_frozen_entries(&capture.slots, written_bytes);

@@ -24,7 +24,7 @@ use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{JobError, ReadError};
 use crate::timer::Timer;
-use crate::{FormatVersion, GroupLog, OpenMode, WriteSequence};
+use crate::{GroupLog, OpenMode, WriteSequence};
 
 const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
@@ -233,13 +233,12 @@ impl Storage {
         let batch_bytes = std::mem::take(&mut self.compaction.batch_bytes);
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
-        let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let is_disk_full = self.space.is_full();
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());
         let class = if has_repair || self.has_fragmented_key_index() { IoClass::Transfer } else { IoClass::Compaction };
         let run = move |disk: PacedDisk| async move {
-            let result = run_batch(&disk, metadata_bytes, format_version, &mut batch).await;
+            let result = run_batch(&disk, metadata_bytes, &mut batch).await;
             (batch, result)
         };
         self.start_paced_job(class, "rewrite segments", run, move |storage, (batch, result)| {
@@ -328,12 +327,11 @@ impl Storage {
 async fn run_batch(
     disk: &PacedDisk,
     metadata_bytes: u64,
-    format_version: FormatVersion,
     batch: &mut [PlannedTask],
 ) -> io::Result<Vec<Result<TaskOutput, ReadError>>> {
     // The small outputs come first, so that they share one file.
     batch.sort_by_cached_key(|planned| planned.task.get_input_bytes(&planned.layout));
-    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached, format_version);
+    let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached);
     let mut outputs = Vec::with_capacity(batch.len());
     for planned in &*batch {
         outputs.push(match planned.task.clone().run(&planned.layout, planned.trim_point, &mut writer).await {

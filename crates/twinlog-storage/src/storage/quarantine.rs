@@ -40,10 +40,9 @@ impl Storage {
             return;
         }
         self.quarantine.is_writing = true;
-        let format_version = self.format_version;
         let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let write = move |disk: PacedDisk| async move {
-            let mut writer = LayoutWriter::new(&disk, OpenMode::Create, format_version);
+            let mut writer = LayoutWriter::new(&disk, OpenMode::Create);
             let mut layout = Layout::clone(&replica.layout);
             let last_index = replica.entries.last().map_or(layout.last_index, |entry| entry.index);
             let extension = writer.write_extension(replica.entries.iter(), byte_count, last_index, None).await?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::BufMut;
 
 use super::filter::BLOCK_BYTES;
-use super::row::{HASH_BYTES, KeyHash, ROW_BYTES, RowRef, Version, decode_row, put_row};
+use super::row::{HASH_BYTES, KeyHash, ROW_BYTES, RowRef, Version, decode_row};
 use crate::FormatVersion;
 use crate::codec::{DecodeError, Decoder, compute_checksum, put_varint};
 
@@ -86,24 +86,9 @@ impl Geometry {
         summary_bytes + pages.start * self.page_bytes..summary_bytes + end
     }
 
-    /// Returns the most bytes of rows in a page.
+    /// Returns the most bytes of rows in a page of version 2.
     pub(super) fn get_page_capacity(&self) -> usize {
-        match self.format_version {
-            FormatVersion::V1 => self.page_bytes as usize - CHECKSUM_BYTES,
-            FormatVersion::V2 | FormatVersion::V3 => self.page_bytes as usize - V2_PAGE_FOOTER_BYTES,
-        }
-    }
-
-    pub(super) fn put_row(&self, output: &mut Vec<u8>, row: RowRef<'_>) {
-        if self.format_version == FormatVersion::V1 {
-            put_row(output, (row.hash, row.version));
-            return;
-        }
-        output.put_slice(&row.hash.to_bytes());
-        put_varint(output, row.version.to_bits() << 1 | u64::from(!row.command.is_empty()));
-        if !row.command.is_empty() {
-            twinlog_codec::put_prefixed_bytes(output, row.command);
-        }
+        self.page_bytes as usize - V2_PAGE_FOOTER_BYTES
     }
 
     #[inline]
@@ -118,15 +103,13 @@ impl Geometry {
         Ok(RowRef { hash, version: Version::from_bits(header >> 1), command })
     }
 
-    /// Turns the rows in `page` into a page.
+    /// Turns the rows in `page` into a page of version 2.
     pub(super) fn seal_page(&self, page: &mut Vec<u8>, is_last: bool) {
-        if self.format_version >= FormatVersion::V2 {
-            let row_bytes = page.len();
-            if !is_last {
-                page.resize(self.get_page_capacity(), 0);
-            }
-            page.put_u16_le(row_bytes as u16);
+        let row_bytes = page.len();
+        if !is_last {
+            page.resize(self.get_page_capacity(), 0);
         }
+        page.put_u16_le(row_bytes as u16);
         page.put_u32_le(compute_checksum(page));
     }
 
@@ -138,6 +121,16 @@ impl Geometry {
             rows = body.and_then(|(rows, length)| rows.get(..u16::from_le_bytes(*length).into()));
         }
         rows.filter(|rows| !rows.is_empty()).ok_or(DecodeError("the checksum of an index page does not match"))
+    }
+}
+
+/// Appends `row` in the encoding of version 2.
+#[inline]
+pub(super) fn put_page_row(page: &mut Vec<u8>, row: RowRef<'_>) {
+    page.extend_from_slice(&row.hash.to_bytes());
+    put_varint(page, row.version.to_bits() << 1 | u64::from(!row.command.is_empty()));
+    if !row.command.is_empty() {
+        twinlog_codec::put_prefixed_bytes(page, row.command);
     }
 }
 

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, collections::binary_heap::PeekM
 use bytes::Bytes;
 use twinlog_state_machine::TrimPoint;
 
-use super::format::Geometry;
+use super::format::{Geometry, put_page_row};
 use super::summary::{PartitionSummary, ResidentSummaries, SummaryBuilder};
 use super::{KeyRun, RowRef, SCAN_PAGE_COUNT, Version};
 use crate::FormatVersion;
@@ -21,17 +21,12 @@ pub(crate) enum Tombstones {
     Drop,
 }
 
-/// Writes runs in one format version.
+/// Writes runs in the encoding of version 2.
 pub(crate) struct RunWriter<'a> {
     pub file: DataWriter<'a>,
-    format_version: FormatVersion,
 }
 
 impl<'a> RunWriter<'a> {
-    pub fn new(file: DataWriter<'a>, format_version: FormatVersion) -> Self {
-        Self { file, format_version }
-    }
-
     /// Writes `rows`, whose hashes ascend strictly, as a run, unless there is none.
     pub async fn write_run<'r>(&mut self, rows: impl Iterator<Item = RowRef<'r>>) -> io::Result<Option<KeyRun>> {
         let mut builder = RunBuilder::new(self);
@@ -88,17 +83,14 @@ struct RunBuilder<'a, 'b> {
 }
 
 impl<'a, 'b> RunBuilder<'a, 'b> {
-    fn new(RunWriter { file, format_version }: &'a mut RunWriter<'b>) -> Self {
+    fn new(RunWriter { file }: &'a mut RunWriter<'b>) -> Self {
         file.start_extent();
         let config = &file.disk.config;
-        let geometry = match *format_version {
-            FormatVersion::V1 => Geometry::new_v1(0),
-            FormatVersion::V2 | FormatVersion::V3 => Geometry {
-                format_version: FormatVersion::V2,
-                page_bytes: config.index_page_bytes,
-                partition_page_count: config.index_partition_page_count,
-                total_page_bytes: 0,
-            },
+        let geometry = Geometry {
+            format_version: FormatVersion::V2,
+            page_bytes: config.index_page_bytes,
+            partition_page_count: config.index_partition_page_count,
+            total_page_bytes: 0,
         };
         Self {
             remaining_filter_bytes: config.get_key_filter_bytes() / 4,
@@ -113,11 +105,11 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
 
     fn push_row(&mut self, row: RowRef<'_>) -> io::Result<()> {
         let previous_length = self.page.len();
-        self.geometry.put_row(&mut self.page, row);
+        put_page_row(&mut self.page, row);
         if self.page.len() > self.geometry.get_page_capacity() {
             self.page.truncate(previous_length);
             self.finish_page(false)?;
-            self.geometry.put_row(&mut self.page, row);
+            put_page_row(&mut self.page, row);
         }
         self.summary.push_hash(row.hash);
         self.row_count += 1;
@@ -138,13 +130,11 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
 
     fn finish_partition(&mut self, is_last: bool) -> io::Result<()> {
         let mut summary = self.summary.finish_partition(&self.geometry, is_last && self.partitions.is_empty());
-        if self.geometry.has_stored_summaries() {
-            let mut bytes = summary.encode();
-            if !is_last {
-                bytes.resize(self.geometry.get_summary_space_bytes() as usize, 0);
-            }
-            self.file.append_bytes(&bytes)?;
+        let mut bytes = summary.encode();
+        if !is_last {
+            bytes.resize(self.geometry.get_summary_space_bytes() as usize, 0);
         }
+        self.file.append_bytes(&bytes)?;
         self.remaining_filter_bytes = self.remaining_filter_bytes.saturating_sub(summary.get_filter_bytes());
         if self.remaining_filter_bytes == 0 {
             summary.drop_filter();

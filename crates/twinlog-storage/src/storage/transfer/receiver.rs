@@ -19,7 +19,7 @@ use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
 use crate::storage::scheduler::IoClass;
 use crate::storage::space::SpaceClass;
-use crate::{DecodeError, Event, FormatVersion, OpenMode, Storage, WriteSequence};
+use crate::{DecodeError, Event, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
@@ -480,11 +480,10 @@ impl Storage {
         }
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
-        let format_version = self.format_version;
         let stage = move |disk: PacedDisk| async move {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
             let chunks = batch.into_iter().map(|(_, _, chunks)| chunks).collect();
-            (downloads, stage_downloads(&disk, format_version, chunks).await)
+            (downloads, stage_downloads(&disk, chunks).await)
         };
         self.start_paced_job(IoClass::Transfer, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
@@ -535,12 +534,8 @@ impl Storage {
 type StagedPart = (LayoutExtension, Option<Prefix>);
 
 /// Writes the chunks of each download. A download with an invalid chunk yields `None`.
-async fn stage_downloads(
-    disk: &PacedDisk,
-    format_version: FormatVersion,
-    downloads: Vec<Vec<Chunk>>,
-) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
-    let mut writer = LayoutWriter::new(disk, OpenMode::Create, format_version);
+async fn stage_downloads(disk: &PacedDisk, downloads: Vec<Vec<Chunk>>) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
+    let mut writer = LayoutWriter::new(disk, OpenMode::Create);
     let mut outputs = Vec::new();
     for chunks in downloads {
         outputs.push(stage_chunks(&mut writer, &chunks).await?);
