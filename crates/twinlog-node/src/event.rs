@@ -7,6 +7,8 @@ use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
 use crate::{peer::PeerEvent, shard_queue::AdmissionPermit};
 
 pub(crate) enum Event {
+    /// Only causes an iteration.
+    Poll,
     /// Goes to the shard unchanged.
     Input(Input),
     Peer(PeerEvent),

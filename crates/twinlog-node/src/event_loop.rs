@@ -1,15 +1,14 @@
-//! The task that owns the shard: it feeds it events and performs its outputs.
+//! One iteration of the event loop: feeds the shard events, and performs its outputs.
 
 use std::{
-    pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use slab::Slab;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
-    time::{Instant, sleep},
+    sync::{oneshot, watch},
+    time::Instant,
 };
 use twinlog_consensus::{MonotonicTime, NodeId};
 use twinlog_proto::v1::Error;
@@ -25,9 +24,6 @@ use crate::{
     storage_workers::StorageWorkers,
     time_file::TimeFile,
 };
-
-/// The most events that the shard handles before its outputs are performed.
-const MAX_EVENTS_PER_ITERATION: usize = 1024;
 
 /// Converts between Tokio's clock and the shard's.
 #[derive(Clone, Copy)]
@@ -52,6 +48,8 @@ impl Clock {
 
 pub(crate) struct EventLoop {
     shard: Shard,
+    /// Empty between iterations.
+    outputs: Vec<Output>,
     clock: Clock,
     time_file: TimeFile,
     context: Arc<NodeContext>,
@@ -75,6 +73,7 @@ impl EventLoop {
         context: Arc<NodeContext>,
         peers: PeerTransport,
         witness: Witness,
+        storage_workers: StorageWorkers,
     ) -> Self {
         // The task ends when the sender is dropped.
         let (generation_requests, receiver) = watch::channel(Generations::new());
@@ -84,7 +83,8 @@ impl EventLoop {
             shard,
             clock,
             time_file,
-            storage_workers: StorageWorkers::new(&context.events),
+            storage_workers,
+            outputs: Vec::new(),
             context,
             peers,
             peer_node_ids: Vec::new(),
@@ -94,49 +94,28 @@ impl EventLoop {
         }
     }
 
-    /// Runs until the shard fails. After a graceful stop it still answers calls, until the task is dropped.
-    pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
-        let (mut events, mut outputs) = (Vec::new(), Vec::new());
-        let mut timer = pin!(sleep(Duration::ZERO));
-        let mut is_due = true;
-        loop {
-            // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
-            tokio::select! {
-                biased;
-                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
-                () = std::future::ready(()), if is_due => {}
-                () = &mut timer => {}
-            }
-            let now = self.clock.read_time();
-            for event in events.drain(..) {
-                if let Some(input) = self.convert_event(event) {
-                    self.shard.handle_input(now, input);
-                }
-            }
-            self.shard.poll_outputs(now, &mut outputs);
-            outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
-            self.publish_readiness();
-
-            self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
-
-            let deadline = self.shard.get_next_deadline();
-            // The timer would round a deadline that has passed up to the next millisecond.
-            is_due = deadline <= now.monotonic;
-            // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
-            let deadline_instant = self.clock.convert_to_instant(deadline);
-            if timer.is_elapsed() || deadline_instant < timer.deadline() {
-                timer.as_mut().reset(deadline_instant);
-            }
-            if is_due || !receiver.is_empty() {
-                // The frames and replies of this iteration leave before the next one starts.
-                tokio::task::yield_now().await;
+    /// Returns when the next iteration is due if no event arrives.
+    pub fn run_iteration(&mut self, events: impl Iterator<Item = Event>) -> Result<Instant, NodeError> {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        let now = self.clock.read_time();
+        for event in events {
+            if let Some(input) = self.convert_event(event) {
+                self.shard.handle_input(now, input);
             }
         }
+        self.shard.poll_outputs(now, &mut outputs);
+        outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
+        self.publish_readiness();
+
+        self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
+        self.outputs = outputs;
+        Ok(self.clock.convert_to_instant(self.shard.get_next_deadline()))
     }
 
     /// Applies the driver's part of `event`, and returns the shard's part.
     fn convert_event(&mut self, event: Event) -> Option<Input> {
         match event {
+            Event::Poll => None,
             Event::Input(input) => {
                 if matches!(input, Input::Metadata(_)) {
                     self.update_peer_addresses();

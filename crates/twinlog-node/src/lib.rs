@@ -18,6 +18,7 @@ mod event;
 mod event_loop;
 mod generations;
 mod grpc;
+mod loop_driver;
 mod memory_usage;
 mod metadata;
 mod metrics;

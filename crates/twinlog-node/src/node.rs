@@ -28,6 +28,7 @@ use crate::{
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
     grpc::{Forwarder, serve_clients},
+    loop_driver::run_event_loop,
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
@@ -318,10 +319,12 @@ impl ShardLauncher {
         if let Some(unix_ms) = saved_unix_ms {
             shard.restore_saved_time(unix_ms);
         }
-        let event_loop = EventLoop::new(shard, clock, time_file, self.context, peers, witness);
+        let events = self.context.events.clone();
+        let create_event_loop =
+            |workers| EventLoop::new(shard, clock, time_file, self.context, peers, witness, workers);
         tokio::select! {
             biased;
-            result = event_loop.run(event_receiver) => result,
+            result = run_event_loop(create_event_loop, events, event_receiver) => result,
             result = metadata_task => convert_task_result(result),
             result = mount_task => convert_task_result(result),
         }

@@ -7,10 +7,10 @@ use std::{
     thread,
 };
 
-use twinlog_shard::Input;
-use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, JobClass, LOOKUP_THREAD_COUNT};
+use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
 
-use crate::event::{Event, EventSender};
+/// Takes the result of a job, on the job's thread.
+type ResultHandler = Arc<dyn Fn(JobResult) + Send + Sync>;
 
 const READ_THREAD_COUNT: usize = 4;
 
@@ -23,14 +23,14 @@ pub(crate) struct StorageWorkers {
 }
 
 impl StorageWorkers {
-    pub fn new(events: &EventSender) -> Self {
+    pub fn new(handle_result: ResultHandler) -> Self {
         let create_pool = |thread_name, max_thread_count| ThreadPool {
             thread_name,
             unstarted_thread_count: max_thread_count,
             shared: Arc::new(SharedQueue {
                 state: Mutex::default(),
                 job_available: Condvar::new(),
-                events: events.clone(),
+                handle_result: handle_result.clone(),
             }),
         };
         Self {
@@ -41,7 +41,7 @@ impl StorageWorkers {
         }
     }
 
-    /// Queues `job`. Its result returns as an event. Fails if a needed thread cannot be started.
+    /// Queues `job`. Fails if a needed thread cannot be started.
     pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
         match job.get_class() {
             JobClass::Wal => self.wal.submit_job(job),
@@ -61,7 +61,7 @@ struct ThreadPool {
 struct SharedQueue {
     state: Mutex<QueueState>,
     job_available: Condvar,
-    events: EventSender,
+    handle_result: ResultHandler,
 }
 
 #[derive(Default)]
@@ -103,7 +103,7 @@ impl SharedQueue {
 
     fn run_jobs(&self) {
         while let Some(job) = self.wait_for_job() {
-            self.events.send_event(Event::Input(Input::StorageJobCompleted(job.run())));
+            (self.handle_result)(job.run());
         }
     }
 

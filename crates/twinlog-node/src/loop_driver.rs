@@ -1,0 +1,114 @@
+//! Decides when, and on which thread, the event loop runs an iteration.
+//!
+//! A task runs it for queued events and for deadlines. While that task sleeps, a storage thread runs the iteration for
+//! its own result, which saves a wake-up on the commit path (journal/commit-path.md).
+
+use std::{
+    pin::pin,
+    sync::{Arc, Mutex, PoisonError, Weak},
+    time::Duration,
+};
+
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+use twinlog_shard::Input;
+
+use crate::{
+    NodeError,
+    event::{Event, EventSender},
+    event_loop::EventLoop,
+    storage_workers::StorageWorkers,
+};
+
+/// The most events that the shard handles before its outputs are performed.
+const MAX_EVENTS_PER_ITERATION: usize = 1024;
+/// A task that has run more recently than this is probably awake, and has the shard's state in its CPU's cache.
+const MIN_IDLE_TIME: Duration = Duration::from_micros(100);
+
+struct LoopState {
+    event_loop: EventLoop,
+    /// When the task's last iteration ended.
+    idle_since: Instant,
+    /// When the task's timer expires.
+    timer_deadline: Instant,
+    /// The failure of an iteration on another thread, which the task returns.
+    failure: Option<NodeError>,
+}
+
+/// Runs until the shard fails. After a graceful stop it still answers calls, until the task is dropped.
+pub(crate) async fn run_event_loop(
+    create_event_loop: impl FnOnce(StorageWorkers) -> EventLoop,
+    sender: EventSender,
+    mut receiver: mpsc::UnboundedReceiver<Event>,
+) -> Result<(), NodeError> {
+    let state = Arc::new_cyclic(|state| {
+        let runner = InlineRunner { state: state.clone(), runtime: Handle::current(), sender };
+        let workers =
+            StorageWorkers::new(Arc::new(move |result| runner.handle_input(Input::StorageJobCompleted(result))));
+        let now = Instant::now();
+        Mutex::new(LoopState {
+            event_loop: create_event_loop(workers),
+            idle_since: now,
+            timer_deadline: now,
+            failure: None,
+        })
+    });
+    let mut events = Vec::new();
+    let mut timer = pin!(sleep(Duration::ZERO));
+    let mut is_due = true;
+    loop {
+        // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
+        tokio::select! {
+            biased;
+            _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
+            () = std::future::ready(()), if is_due => {}
+            () = &mut timer => {}
+        }
+        {
+            let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
+            state.failure.take().map_or(Ok(()), Err)?;
+            let deadline = state.event_loop.run_iteration(events.drain(..))?;
+            state.idle_since = Instant::now();
+            // The timer would round a deadline that has passed up to the next millisecond.
+            is_due = deadline <= state.idle_since;
+            // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            state.timer_deadline = timer.deadline();
+        }
+        if is_due || !receiver.is_empty() {
+            // Sockets are read before the next iteration starts.
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Runs iterations on threads other than the task's.
+struct InlineRunner {
+    state: Weak<Mutex<LoopState>>,
+    runtime: Handle,
+    sender: EventSender,
+}
+
+impl InlineRunner {
+    /// Runs an iteration for `input` if the task is idle, and otherwise queues it.
+    fn handle_input(&self, input: Input) {
+        let Some(state) = self.state.upgrade() else { return };
+        let guard = state.try_lock().ok();
+        let Some(mut state) = guard.filter(|state| state.idle_since.elapsed() >= MIN_IDLE_TIME) else {
+            return self.sender.send_event(Event::Input(input));
+        };
+        let _runtime = self.runtime.enter();
+        match state.event_loop.run_iteration([Event::Input(input)].into_iter()) {
+            Ok(deadline) if deadline >= state.timer_deadline => return,
+            Ok(_) => {}
+            Err(error) => state.failure = Some(error),
+        }
+        drop(state);
+        self.sender.send_event(Event::Poll);
+    }
+}
