@@ -19,9 +19,6 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    allocator::defer_purging();
-    // A sandbox may refuse this, which only costs latency.
-    let _refused = cpu_affinity::avoid_disk_interrupt_cpu();
     #[cfg(feature = "tools")]
     twinlog_harness::local::exit_with_parent_if_requested();
     match CommandLine::parse().command.run() {

@@ -5,6 +5,9 @@ use twinlog_node::Node;
 pub use twinlog_node::NodeArguments as Arguments;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    crate::allocator::defer_purging();
+    // A sandbox may refuse this, which only costs latency.
+    let _refused = crate::cpu_affinity::avoid_disk_interrupt_cpu();
     let config = arguments.load_config()?;
     initialize_logging(&config.log)?;
     raise_open_file_limit();
