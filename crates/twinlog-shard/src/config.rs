@@ -53,7 +53,7 @@ pub struct ShardConfig {
     pub replication_window_bytes: u64,
     /// Limits the entries that the node sends to replicas that are behind, beyond the rate of new writes.
     pub catch_up_bytes_per_second: u64,
-    /// A replica that lacks this many bytes of segments receives the segments instead of entries.
+    /// A replica that lacks this many bytes receives them in a transfer, which bypasses its WAL and its memtable.
     pub bulk_transfer_threshold_bytes: u64,
 }
 
@@ -76,7 +76,7 @@ impl Default for ShardConfig {
             max_pending_call_bytes: 64 << 20,
             replication_window_bytes: 8 << 20,
             catch_up_bytes_per_second: 30_000_000,
-            bulk_transfer_threshold_bytes: 1 << 20,
+            bulk_transfer_threshold_bytes: 16 << 10,
         }
     }
 }

@@ -84,17 +84,9 @@ impl Group {
         self.append_command(context, command);
     }
 
-    /// Returns false, and starts a checkpoint, while the snapshot has more producer state than a transfer may carry.
+    /// Returns whether the group has more producer state than a transfer may carry.
     /// Only release 0.1 can have written such a state, which the leader's maintenance then reduces.
-    pub(crate) fn prepare_snapshot_state(&self, context: &mut ShardContext) -> bool {
-        let log = context.get_log(self.id);
-        let max_bytes = 2 * MAX_GROUP_BYTES as usize;
-        if log.get_checkpoint_state_bytes() <= max_bytes {
-            return true;
-        }
-        if log.get_state().get_producer_bytes() <= max_bytes {
-            context.storage.request_checkpoint();
-        }
-        false
+    pub(crate) fn has_oversized_state(&self, context: &ShardContext) -> bool {
+        context.get_log(self.id).get_state().get_producer_bytes() > 2 * MAX_GROUP_BYTES as usize
     }
 }

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, LogSummary, MonotonicTime, NodeId, ReplicaId, StorageId};
 use twinlog_storage::TransferOutcome;
 
-use super::{CatchUpScheduler, Phase, Streams};
+use super::{Phase, Streams};
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 
-/// The most outgoing transfers of a node. Several are needed to hide the flushes at the end of each.
-const MAX_TRANSFERS: usize = 8;
+/// Bounds the time of a loop iteration, on both nodes.
+const MAX_STARTS_PER_ITERATION: usize = 4;
 /// The pause after a failed transfer doubles up to the maximum. A follower without space refuses each offer.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
@@ -45,15 +45,10 @@ impl Streams {
 
 impl Shard {
     pub(super) fn start_transfers(&mut self) {
-        let context = &mut self.context;
-        // Storage runs one transfer per group, so a group's peer and its learner take turns.
-        while let CatchUpScheduler { transferring_groups, transfer_queue, .. } = &mut context.catch_up
-            && transferring_groups.len() < MAX_TRANSFERS
-            && let Some(position) = transfer_queue.iter().position(|(id, _)| !transferring_groups.contains(id))
-            && let Some((group_id, follower)) = transfer_queue.remove(position)
-        {
+        for _ in 0..MAX_STARTS_PER_ITERATION {
+            let Some((group_id, follower)) = self.context.catch_up.transfers.pop_next() else { break };
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.start_transfer(context, follower);
+                group.start_transfer(&mut self.context, follower);
             }
         }
     }
@@ -64,7 +59,7 @@ impl Shard {
         let mut streams = group.streams.streams.iter();
         let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
-        context.catch_up.transferring_groups.remove(&group_id);
+        context.catch_up.transfers.record_end(group_id);
         if let Some(transfer) = group.streams.find_last_transfer(follower) {
             transfer.retry_delay = match outcome {
                 TransferOutcome::Completed(_) => Duration::ZERO,
@@ -112,26 +107,24 @@ impl Group {
         {
             return next_index <= log.get_checkpoint_index();
         }
-        // New segments can appear during every transfer, whereas catch-up by entries always converges. So a further
+        // The log grows during every transfer, whereas catch-up by entries always converges. So a further
         // transfer must be at most half as large as the last one.
         let is_completed = |transfer: &&Transfer| transfer.follower == follower && transfer.next_index < next_index;
         let last_transfer = self.streams.last_transfers.iter().find(is_completed);
         let max_bytes = last_transfer.map_or(u64::MAX, |transfer| transfer.bytes / 2);
-        let segment_bytes = self.get_segment_bytes_from(context, next_index);
+        let unapplied_bytes = log.get_bytes_after(log.get_applied_index());
+        let backlog_bytes = log.get_bytes_after(next_index.get_previous()).saturating_sub(unapplied_bytes);
+        // A transfer also repeats what the follower has only in its memtable, which is about as large as this one.
+        let is_mostly_backlog = 2 * backlog_bytes >= log.get_bytes_after(log.get_checkpoint_index());
         next_index < log.get_first_sendable_index()
-            || (next_index <= log.get_checkpoint_index()
-                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&segment_bytes)
+            || (is_mostly_backlog
+                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes)
                 && !context.storage.may_have_lost_entries(self.id, follower.node_id))
-    }
-
-    fn get_segment_bytes_from(&self, context: &ShardContext, next_index: LogIndex) -> u64 {
-        let log = context.get_log(self.id);
-        log.get_bytes_after(next_index.get_previous()).saturating_sub(log.get_bytes_after(log.get_checkpoint_index()))
     }
 
     pub(super) fn queue_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         self.streams.set_phase(follower, Phase::AwaitingTransfer);
-        context.catch_up.transfer_queue.push_back((self.id, follower));
+        context.catch_up.transfers.push_transfer(self.id, follower);
     }
 
     fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
@@ -139,22 +132,29 @@ impl Group {
             return;
         }
         let Some(next_index) = self.get_next_index(follower) else { return };
-        // Segments that appeared while the stream was queued can put the transfer above its size limit.
+        // Entries that were appended while the stream was queued can put the transfer above its size limit.
         if !self.needs_transfer(context, follower, next_index) {
             self.streams.set_phase(follower, Phase::Behind);
             self.mark_ready(context);
             return;
         }
-        if !self.prepare_snapshot_state(context) {
-            self.restart_after_failure(context, follower, &"the producer state of the last checkpoint is too large");
+        if context.peers.nodes.get(&follower.node_id).is_none_or(|peer| peer.bulk_link_id.is_none()) {
+            // The offer would be dropped, and only a timeout would show that.
+            self.streams.set_phase(follower, Phase::Behind);
+            self.streams.retry_at = context.now.monotonic + context.config.heartbeat_interval;
+            self.request_reconcile_at_tick(context);
+            return;
+        }
+        if self.has_oversized_state(context) {
+            self.restart_after_failure(context, follower, &"the producer state is too large");
             return;
         }
         let snapshot_context = Bytes::copy_from_slice(&context.process_id.replica_id.storage_id.0.to_le_bytes());
         match context.storage.start_transfer(self.id, follower.node_id, snapshot_context) {
             Ok(()) => {
                 context.counters.bulk_transfers += 1;
-                context.catch_up.transferring_groups.insert(self.id);
-                let bytes = self.get_segment_bytes_from(context, next_index);
+                let bytes = context.get_log(self.id).get_bytes_after(next_index.get_previous());
+                context.catch_up.transfers.record_start(self.id, bytes);
                 let retry_delay =
                     self.streams.find_last_transfer(follower).map_or(Duration::ZERO, |last| last.retry_delay);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);

@@ -4,13 +4,13 @@
 //! is long. The node also spaces its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it
 //! is live, because a group is exposed until its last byte has arrived. The group with the most bytes on one copy is next.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
 use twinlog_storage::{ReadId, StorageError};
 
-use super::Phase;
+use super::{Phase, transfer_queue::TransferQueue};
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -39,8 +39,7 @@ pub(crate) struct CatchUpScheduler {
     /// The node of the last round, so that peers take turns.
     last_node_id: NodeId,
     pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
-    pub(super) transfer_queue: VecDeque<(GroupId, ReplicaId)>,
-    pub(super) transferring_groups: BTreeSet<GroupId>,
+    pub(super) transfers: TransferQueue,
     /// An empty buffer that is reused for reads of entries.
     pub(super) entry_buffer: Vec<Entry>,
 }
@@ -92,6 +91,9 @@ impl Shard {
     }
 
     pub(crate) fn get_next_catch_up_deadline(&self) -> Option<MonotonicTime> {
+        if self.context.catch_up.transfers.has_next() {
+            return Some(self.context.now.monotonic);
+        }
         self.list_round_times().map(|(_, time)| time.max(self.context.catch_up.next_round_at)).min()
     }
 

@@ -7,6 +7,7 @@ mod bulk;
 mod catch_up;
 mod commit_monitor;
 mod full_follower;
+mod transfer_queue;
 
 use std::mem;
 
@@ -206,7 +207,7 @@ impl Group {
     fn release_stream(&self, context: &mut ShardContext, stream: Stream) {
         if stream.phase == Phase::Transferring {
             context.storage.cancel_transfer(self.id);
-            context.catch_up.transferring_groups.remove(&self.id);
+            context.catch_up.transfers.record_end(self.id);
         }
     }
 

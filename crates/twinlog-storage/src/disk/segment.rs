@@ -244,8 +244,14 @@ impl Scan {
     ) -> Result<(), E> {
         let first = segments.partition_point(|segment| self.start.is_after(segment.last_index, segment.end_offset));
         for segment in &segments[first..] {
-            let mode = if self.expected_bytes == 0 { OpenMode::ReadRandom } else { OpenMode::Read };
-            let reader = ExtentReader::open_with_mode(disk, segment.extent, mode)?;
+            // Read-ahead would fetch the segments of other groups from a shared file.
+            let reads_ahead = self.expected_bytes > 0 && segment.extent.length >= disk.config.get_large_segment_bytes();
+            let mode = if reads_ahead { OpenMode::Read } else { OpenMode::ReadRandom };
+            let mut reader = ExtentReader::open_with_mode(disk, segment.extent, mode)?;
+            if segment.extent.length <= self.expected_bytes && segment.end_offset <= self.expected_end_offset {
+                // A failure may be in a block that the scan does not need.
+                let _read_by_block = reader.preload_extent();
+            }
             if self.visit_segment(&reader, &read_index(&reader, segment)?, &mut visit)?.is_break() {
                 break;
             }

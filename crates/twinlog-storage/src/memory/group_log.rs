@@ -253,11 +253,6 @@ impl GroupLog {
         last_indexes.filter(|last_index| !has_lost_entries(*last_index)).last().map(LogIndex::get_next)
     }
 
-    /// Returns the size of the encoded state that a snapshot would carry.
-    pub fn get_checkpoint_state_bytes(&self) -> usize {
-        self.stored.checkpoint.state.len()
-    }
-
     /// Returns the trim point at the end of the segments.
     pub(crate) fn get_checkpoint_trim_point(&self) -> TrimPoint {
         TrimPoint::from_encoded_state(&self.stored.checkpoint.state).expect("the state was decoded or encoded here")

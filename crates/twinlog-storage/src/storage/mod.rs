@@ -240,6 +240,7 @@ impl Storage {
             &self.quarantine.retry_timer,
             &self.space.timer,
             &self.transfers.tick_timer,
+            &self.transfers.receiver.staging_timer,
             self.scheduler.get_timer(),
         ];
         timers.into_iter().filter_map(|timer| timer.get_deadline(self.now)).min().filter(|_| !self.has_failed)

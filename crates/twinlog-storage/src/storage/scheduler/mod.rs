@@ -58,10 +58,13 @@ impl IoClass {
 pub(crate) struct StepPermit {
     class: IoClass,
     is_guaranteed: bool,
+    estimated_bytes: u64,
 }
 
 struct ClassQueue<T> {
     jobs: VecDeque<T>,
+    /// A moving average of the size of a step.
+    estimated_bytes: u64,
     guaranteed: TokenBucket,
     limit: TokenBucket,
 }
@@ -73,21 +76,23 @@ pub(crate) struct IoScheduler<T> {
     spare_rate: SpareRate,
     spare: TokenBucket,
     max_spare_bytes_per_second: u64,
-    step_bytes: u64,
     timer: Timer,
 }
 
 impl<T> IoScheduler<T> {
     pub fn new(config: &StorageConfig) -> Self {
-        let create_queue =
-            |_| ClassQueue { jobs: VecDeque::new(), guaranteed: TokenBucket::default(), limit: TokenBucket::default() };
+        let create_queue = |_| ClassQueue {
+            jobs: VecDeque::new(),
+            estimated_bytes: config.step_bytes,
+            guaranteed: TokenBucket::default(),
+            limit: TokenBucket::default(),
+        };
         let mut scheduler = Self {
             queues: IO_CLASSES.map(create_queue),
             waiting_job_count: 0,
             spare_rate: SpareRate::default(),
             spare: TokenBucket::default(),
             max_spare_bytes_per_second: config.transfer_bytes_per_second,
-            step_bytes: config.step_bytes,
             timer: Timer::Stopped,
         };
         scheduler.set_demand(MonotonicTime(0), config, 0);
@@ -137,11 +142,11 @@ impl<T> IoScheduler<T> {
             let start_time = limit_time.max(guaranteed_time.min(self.spare.get_ready_time()));
             if start_time <= now {
                 self.waiting_job_count -= 1;
-                let is_guaranteed = guaranteed_time <= now;
+                let (is_guaranteed, estimated_bytes) = (guaranteed_time <= now, queue.estimated_bytes);
                 let source = if is_guaranteed { &mut queue.guaranteed } else { &mut self.spare };
-                source.charge_bytes(now, self.step_bytes);
-                queue.limit.charge_bytes(now, self.step_bytes);
-                return queue.jobs.pop_front().map(|job| (job, StepPermit { class, is_guaranteed }));
+                source.charge_bytes(now, estimated_bytes);
+                queue.limit.charge_bytes(now, estimated_bytes);
+                return queue.jobs.pop_front().map(|job| (job, StepPermit { class, is_guaranteed, estimated_bytes }));
             }
             is_spare_rate_claimed |= limit_time < start_time;
             deadline = deadline.min(start_time);
@@ -156,8 +161,9 @@ impl<T> IoScheduler<T> {
     /// Charges the `byte_count` bytes of a step that has ended.
     pub fn finish_step(&mut self, permit: StepPermit, byte_count: u64) {
         let queue = &mut self.queues[permit.class as usize];
-        queue.limit.correct_charge(self.step_bytes, byte_count);
+        queue.estimated_bytes = (3 * queue.estimated_bytes + byte_count) / 4;
+        queue.limit.correct_charge(permit.estimated_bytes, byte_count);
         let source = if permit.is_guaranteed { &mut queue.guaranteed } else { &mut self.spare };
-        source.correct_charge(self.step_bytes, byte_count);
+        source.correct_charge(permit.estimated_bytes, byte_count);
     }
 }

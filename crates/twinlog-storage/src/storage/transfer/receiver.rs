@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,10 +20,14 @@ use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
 use crate::storage::scheduler::IoClass;
 use crate::storage::space::SpaceClass;
+use crate::timer::Timer;
 use crate::{DecodeError, Event, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const MAX_STAGING_JOB_COUNT: usize = 2;
+/// Small downloads wait this long after a job has started, so that many share its files. Each new file costs a commit of
+/// the file system's journal, which delays WAL flushes.
+const STAGING_INTERVAL: Duration = Duration::from_millis(100);
 /// The ticks after which a request is repeated. They double each time, for the sake of slow links.
 const INITIAL_TIMEOUT_TICK_COUNT: u32 = 4;
 
@@ -122,6 +127,7 @@ pub(in crate::storage) struct Receiver {
     confirmations: VecDeque<Confirmation>,
     /// The exclusive downloads in the order of their offers. Only the first requests chunks.
     exclusive_group_ids: VecDeque<GroupId>,
+    pub staging_timer: Timer,
 }
 
 impl Receiver {
@@ -426,6 +432,7 @@ impl Storage {
         }
         // A snapshot has its own, stricter limit. A repair must run on a full disk, because damage stops compaction.
         let has_disk_space = self.has_disk_space_for_chunks();
+        self.transfers.receiver.staging_timer.poll_expiry(self.now);
         if self.transfers.receiver.downloads.is_empty() {
             return self.transfers.receiver.peers.clear();
         }
@@ -461,6 +468,9 @@ impl Storage {
         let (is_buffer_full, segment_bytes) = (!self.has_buffer_space(), self.disk.config.segment_bytes);
         let receiver = &mut self.transfers.receiver;
         let is_stalled = is_buffer_full && receiver.staging_file_ids.is_empty();
+        if !is_stalled && !receiver.staging_timer.is_stopped() && receiver.buffered_bytes < segment_bytes / 2 {
+            return false;
+        }
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         receiver.buffered_group_ids.retain(|group_id| {
             let Some(download) = receiver.downloads.get_mut(group_id) else { return false };
@@ -480,6 +490,7 @@ impl Storage {
         }
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
+        receiver.staging_timer = Timer::Running(self.now + STAGING_INTERVAL);
         let stage = move |disk: PacedDisk| async move {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
             let chunks = batch.into_iter().map(|(_, _, chunks)| chunks).collect();

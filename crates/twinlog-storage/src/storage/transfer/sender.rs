@@ -21,7 +21,7 @@ use crate::{Event, GroupLog, Storage, StorageError, TransferOutcome};
 const PROBE_TICK_COUNT: u32 = 4;
 /// Further requests are dropped, and their senders repeat them.
 const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
-const MAX_RUNNING_JOB_COUNT: usize = 2;
+const MAX_RUNNING_JOB_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 struct OutgoingTransfer {
@@ -91,8 +91,8 @@ pub(super) fn get_generation(log: &GroupLog) -> Option<Generation> {
 }
 
 impl Storage {
-    /// Starts or resumes sending the group's segments to `peer`, which must have a replica. The snapshot ends at
-    /// [`GroupLog::get_checkpoint_index`]. `context` reaches the peer's [`Event::SnapshotStaged`]. Replaces an
+    /// Starts or resumes sending the group's log to `peer`, which must have a replica. The snapshot ends at
+    /// [`GroupLog::get_applied_index`]. `context` reaches the peer's [`Event::SnapshotStaged`]. Replaces an
     /// earlier transfer of the group. Fails while `peer` may have lost entries, which the snapshot would overwrite.
     pub fn start_transfer(&mut self, group_id: GroupId, peer: NodeId, context: Bytes) -> Result<(), StorageError> {
         if self.needs_to_ask(group_id, peer) {
@@ -100,11 +100,12 @@ impl Storage {
             return Err(StorageError::Damaged { group_id, detail });
         }
         let transfer_id = self.transfers.allocate_id();
-        let stored = &self.replicas.get_log(group_id)?.stored;
-        let mut summary = stored.checkpoint.summary.clone();
-        summary.compact(stored.layout.compacted_index);
-        let (state, prefix) = (stored.checkpoint.state.clone(), self.describe_prefix(&stored.layout));
-        let (offer, losses) = (Offer { transfer_id, summary, state, prefix, context }, &stored.layout.losses);
+        let log = self.replicas.get_log(group_id)?;
+        let layout = &log.stored.layout;
+        let mut summary = log.get_summary().clone();
+        summary.truncate(log.get_applied_index());
+        let (state, prefix) = (log.get_state().encode(), self.describe_prefix(layout));
+        let (offer, losses) = (Offer { transfer_id, summary, state, prefix, context }, &layout.losses);
         let message =
             if losses.is_empty() { Message::Offer(offer) } else { Message::OfferWithLosses(offer, losses.encode()) };
         self.send_message(group_id, peer, &message);
@@ -223,7 +224,6 @@ impl Storage {
         if request.first_index > request.last_index || !is_committed {
             return self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
         }
-        // Only a repair reaches into the memtable.
         let mut memory_entries = Vec::new();
         if request.first_index > log.get_checkpoint_index() {
             let mut collector =
@@ -281,7 +281,8 @@ fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(Lo
     let mut entries = Vec::new();
     // Damage in a later segment must not fail this chunk.
     let segments = &layout.segments[..layout.segments.partition_point(|segment| segment.first_index <= last_index)];
-    Scan::new_from_index(request.first_index).visit_entries::<ReadError>(disk, segments, |entry| {
+    let scan = Scan { expected_bytes: disk.config.step_bytes, ..Scan::new_from_index(request.first_index) };
+    scan.visit_entries::<ReadError>(disk, segments, |entry| {
         if entry.index <= last_index {
             put_entry(&mut entries, &entry);
             if entries.len() as u64 >= disk.config.transfer_chunk_bytes {
