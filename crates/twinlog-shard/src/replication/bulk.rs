@@ -38,6 +38,13 @@ impl Streams {
         !self.last_transfers.iter().any(is_waiting)
     }
 
+    /// Records that `follower` gets entries. Those reduce its backlog, which must not make a further transfer look small.
+    pub(super) fn end_transfer_series(&mut self, follower: ReplicaId) {
+        if let Some(transfer) = self.find_last_transfer(follower) {
+            transfer.bytes = 0;
+        }
+    }
+
     fn find_last_transfer(&mut self, follower: ReplicaId) -> Option<&mut Transfer> {
         self.last_transfers.iter_mut().find(|transfer| transfer.follower == follower)
     }

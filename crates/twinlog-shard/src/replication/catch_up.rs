@@ -200,6 +200,7 @@ impl Group {
             self.queue_transfer(context, follower);
             return None;
         }
+        self.streams.end_transfer_series(follower);
         let lag_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
         let sent_bytes = self.send_next_entries(context, follower, max_bytes);
         context.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;

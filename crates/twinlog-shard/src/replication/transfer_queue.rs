@@ -7,7 +7,7 @@ use twinlog_consensus::{GroupId, ReplicaId};
 /// Small transfers are many, so that the receiver stages them together.
 const MAX_TRANSFER_COUNT: usize = 128;
 /// Large transfers are few, so that the first groups get their second copy soon. Several hide the flushes of each.
-const MAX_LARGE_TRANSFER_COUNT: u64 = 16;
+const MAX_LARGE_TRANSFER_COUNT: u64 = 8;
 const LARGE_TRANSFER_BYTES: u64 = 1 << 20;
 
 /// The transfers that wait and those that run.

@@ -45,7 +45,8 @@ impl IoClass {
         let (guaranteed, limit) = match self {
             Self::Checkpoint => (demand.max(compaction / 2), (demand / 3 * 4).max(compaction)),
             Self::KeyFilters => (transfer / 8, transfer / 2),
-            Self::Transfer => (transfer / 16, transfer),
+            // A node may both send and receive, and each must outpace the appends.
+            Self::Transfer => (transfer / 16 + 2 * demand, transfer),
             // A rewrite reads and writes each byte, and can do so more than once.
             Self::Compaction => ((2 * demand).max(compaction), (4 * demand).max(compaction.saturating_mul(2))),
             Self::Scrub => (config.scrub_bytes_per_second / 4, config.scrub_bytes_per_second),

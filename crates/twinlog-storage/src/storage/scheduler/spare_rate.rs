@@ -7,31 +7,37 @@ use twinlog_consensus::MonotonicTime;
 const WINDOW: Duration = Duration::from_millis(50);
 /// A rate that no job has waited for during this time is no longer known to be safe.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(1);
-/// A write waits for up to two flushes, so longer ones endanger a commit latency of 10 ms.
-const SLOW_FLUSH_DURATION: Duration = Duration::from_millis(3);
-/// On a disk that is slow by itself, a flush is slow only above this multiple of the baseline.
-const SLOW_FLUSH_FACTOR: u32 = 2;
+/// A write waits for up to two flushes on each node, and its p99 is about six times this latency.
+const TARGET_LATENCY: Duration = Duration::from_micros(1500);
+/// On a disk that is slow by itself, background work may raise the latency by this factor.
+const MAX_LATENCY_FACTOR: f64 = 1.5;
 /// The rate is a whole number of increments.
 const MAX_INCREMENT_COUNT: u64 = 32;
 const MIN_INCREMENT_COUNT: u64 = 1;
-/// Each window moves the baseline by this fraction of its difference to the window's mean.
+/// Each window moves the baseline by this fraction of its difference to the window's latency.
 const BASELINE_SMOOTHING_DIVISOR: u32 = 16;
 
 #[derive(Default)]
 struct Window {
     start_time: MonotonicTime,
-    flush_count: u32,
-    flush_time: Duration,
-    slow_flush_time: Duration,
+    flush_seconds: f64,
+    squared_flush_seconds: f64,
     /// Whether a job has waited for this rate.
     has_backlog: bool,
+}
+
+impl Window {
+    /// Returns the mean duration of the flush that a write finds in progress, in which long flushes weigh more.
+    fn get_latency(&self) -> Option<Duration> {
+        (self.flush_seconds > 0.0).then(|| Duration::from_secs_f64(self.squared_flush_seconds / self.flush_seconds))
+    }
 }
 
 /// Additive increase while jobs wait and flushes are fast, and multiplicative decrease otherwise.
 #[derive(Default)]
 pub(super) struct SpareRate {
     extra_increment_count: u64,
-    /// The mean duration of a flush at the lowest rate. A disk that is slow for another reason raises it, and so still
+    /// The latency at the lowest rate. A disk that is slow for another reason raises it, and so still
     /// reaches a rate at which a second copy comes back.
     baseline: Duration,
     last_backlog_time: MonotonicTime,
@@ -40,11 +46,8 @@ pub(super) struct SpareRate {
 
 impl SpareRate {
     pub fn record_flush(&mut self, duration: Duration) {
-        self.window.flush_count += 1;
-        self.window.flush_time += duration;
-        if duration >= SLOW_FLUSH_DURATION.max(SLOW_FLUSH_FACTOR * self.baseline) {
-            self.window.slow_flush_time += duration;
-        }
+        self.window.flush_seconds += duration.as_secs_f64();
+        self.window.squared_flush_seconds += duration.as_secs_f64().powi(2);
     }
 
     pub fn record_backlog(&mut self) {
@@ -53,17 +56,17 @@ impl SpareRate {
     }
 
     pub fn advance_time(&mut self, now: MonotonicTime) {
-        let elapsed = now.duration_since(self.window.start_time);
-        if elapsed < WINDOW {
+        if now.duration_since(self.window.start_time) < WINDOW {
             return;
         }
         let window = mem::replace(&mut self.window, Window { start_time: now, ..Window::default() });
         if self.extra_increment_count == 0
-            && let Some(mean) = window.flush_time.checked_div(window.flush_count)
+            && let Some(latency) = window.get_latency()
         {
-            self.baseline = (self.baseline * (BASELINE_SMOOTHING_DIVISOR - 1) + mean) / BASELINE_SMOOTHING_DIVISOR;
+            self.baseline = (self.baseline * (BASELINE_SMOOTHING_DIVISOR - 1) + latency) / BASELINE_SMOOTHING_DIVISOR;
         }
-        self.extra_increment_count = if window.slow_flush_time > elapsed / 10 {
+        let max_latency = TARGET_LATENCY.max(self.baseline.mul_f64(MAX_LATENCY_FACTOR));
+        self.extra_increment_count = if window.get_latency() > Some(max_latency) {
             self.extra_increment_count * 3 / 4
         } else if window.has_backlog {
             (self.extra_increment_count + 1).min(MAX_INCREMENT_COUNT - MIN_INCREMENT_COUNT)
@@ -110,7 +113,7 @@ mod tests {
     fn disk_that_is_always_slow_reaches_the_limit_and_still_reacts() {
         let mut rate = SpareRate::default();
         assert_eq!(run_windows(&mut rate, 9, 20, true), 2);
-        assert_eq!(run_windows(&mut rate, 100, 20, true), 64);
+        assert_eq!(run_windows(&mut rate, 200, 20, true), 64);
         assert_eq!(run_windows(&mut rate, 1, 60, true), 48);
     }
 }
