@@ -1,6 +1,6 @@
 //! Where the checkpointed part of one group's log is on disk, and the reads of it.
 
-use std::{io, ops::ControlFlow, ops::Range};
+use std::{collections::BTreeSet, io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
@@ -39,7 +39,7 @@ pub(crate) struct Layout {
     pub full_compaction_offset: u64,
     pub losses: Losses,
     /// The segments that are known to be damaged. A restart would otherwise forget them until the next scrub.
-    pub damaged_extents: Vec<Extent>,
+    pub damaged_extents: BTreeSet<Extent>,
     /// While the key index is rebuilt, the runs that it had. If a segment turns out to be damaged too, their intact
     /// pages say which keys it had.
     pub retired_runs: Vec<KeyRun>,
@@ -94,6 +94,16 @@ impl Layout {
         segments.filter(|segment| segment.end_offset > offset).map(Segment::count_items).sum()
     }
 
+    /// Iterates over the positions of the damaged segments in ascending order.
+    pub fn find_damaged_segments(&self) -> impl Iterator<Item = usize> {
+        let segment_count = if self.damaged_extents.is_empty() { 0 } else { self.segments.len() };
+        (0..segment_count).filter(|position| self.damaged_extents.contains(&self.segments[*position].extent))
+    }
+
+    pub fn has_damaged_segments(&self) -> bool {
+        !self.damaged_extents.is_empty()
+    }
+
     pub fn is_indexed(&self) -> bool {
         self.indexed_index == self.last_index
     }
@@ -143,6 +153,7 @@ impl Layout {
     pub fn replace_segments(&mut self, positions: Range<usize>, segments: Vec<Segment>) {
         let mut end_offset = self.get_offset_before(positions.start);
         self.segments.splice(positions.clone(), segments);
+        self.damaged_extents = self.find_damaged_segments().map(|position| self.segments[position].extent).collect();
         // A segment without records has the end offset of its predecessor, which may have changed.
         for segment in &mut self.segments[positions.start..] {
             end_offset = end_offset.max(segment.end_offset);

@@ -199,6 +199,7 @@ impl TaskOutput {
                     current.drop_retired_runs();
                 }
             }
+            Self::LostRows(losses) if current.losses == planned.losses => current.losses = losses,
             _ => return false,
         }
         true

@@ -45,6 +45,18 @@ impl Segment {
         self.record_count + self.idempotency_keys.count
     }
 
+    /// Returns the segment without its entries up to `index`, which end at `end_offset`, if none of it can be read.
+    pub fn cut_if_unreadable(&self, disk: &Disk, index: LogIndex, end_offset: u64) -> Option<Self> {
+        let error = ExtentReader::open(disk, self.extent).and_then(|reader| read_index(&reader, self)).err()?;
+        error.is_damage.then(|| Self {
+            first_index: index.get_next(),
+            record_count: self.record_count.min(self.end_offset.saturating_sub(end_offset)),
+            // The extent still has the earlier entries, so it must stay unreadable even if its file returns.
+            index_checksum: self.index_checksum.wrapping_add(1),
+            ..*self
+        })
+    }
+
     /// Returns whether the segment has idempotency keys, and all of them are forgotten at `trim_point`.
     pub fn has_only_forgotten_keys(&self, trim_point: TrimPoint) -> bool {
         self.idempotency_keys.count > 0 && self.last_index < trim_point.idempotency_start_index

@@ -78,6 +78,14 @@ impl Replacement {
                     segments.push(*segment);
                     continue;
                 }
+                if segment.first_index < *indexes.start() {
+                    // The peer has only the start of this segment. A salvage gives up the rest.
+                    let end_offset = received.get_offset_before(received.segments.len());
+                    if let Some(rest) = segment.cut_if_unreadable(disk, received.last_index, end_offset) {
+                        segments.push(rest);
+                        continue;
+                    }
+                }
                 let old_entries = read_segments(disk, &[*segment]).await?;
                 let mut entries = old_entries.clone();
                 entries.retain(|entry| indexes.contains(&entry.index));

@@ -146,7 +146,7 @@ impl Storage {
         let (group_id, trim_offset) = (log.get_group_id(), self.get_known_trim_offset(log));
         let has_pass = self.compaction.passes.contains_key(&group_id)
             || plan_pass(&log.stored.layout, trim_offset, log.incarnation).is_some();
-        has_pass && !self.damage.has_damaged_segments(group_id)
+        has_pass && !log.stored.layout.has_damaged_segments()
     }
 
     /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
@@ -159,7 +159,7 @@ impl Storage {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let state = &mut self.compaction;
         if !state.has_task(group_id)
-            && !self.damage.has_damaged_segments(group_id)
+            && !log.stored.layout.has_damaged_segments()
             && let Some(task) = plan_move(&log.stored.layout, state.sparse_files.get_due_file_ids(), &self.disk.config)
         {
             state.add_task(log, task);
@@ -193,7 +193,7 @@ impl Storage {
         if was_fragmented && task.is_some() {
             state.fragmented_group_ids.insert(group_id);
         }
-        if task.is_none() && !self.damage.has_damaged_segments(group_id) {
+        if task.is_none() && !log.stored.layout.has_damaged_segments() {
             if !layout.is_indexed() {
                 task = Some(Task::IndexSegments(select_step(
                     layout,
@@ -288,7 +288,6 @@ impl Storage {
             }
             TaskOutput::Salvaged(salvaged) => return self.finish_salvage(group_id, &planned.layout, salvaged),
             TaskOutput::Filled(filled) => return self.finish_fill(group_id, &planned.layout, filled),
-            TaskOutput::LostRows(losses) => return self.finish_row_update(group_id, &planned.layout, losses),
             output => output,
         };
         let TaskOutput::Segments { compaction: Some(CompactedRange { last_index: compacted_index, .. }), .. } = output

@@ -11,7 +11,7 @@ use twinlog_state_machine::AppliedState;
 
 use super::Storage;
 use super::transfer::{LossSearch, SegmentRepair};
-use crate::disk::losses::{Losses, fill::Filled, salvage::Salvaged};
+use crate::disk::losses::{fill::Filled, salvage::Salvaged};
 use crate::disk::{ReadError, layout::Layout, rewrite::Task};
 use crate::{Event, GroupLog};
 
@@ -59,13 +59,13 @@ impl DamageTable {
     pub fn get_mut(&mut self, group_id: GroupId) -> Option<&mut GroupDamage> {
         self.groups.get_mut(&group_id)
     }
-
-    pub fn has_damaged_segments(&self, group_id: GroupId) -> bool {
-        self.get(group_id).is_some_and(|damage| damage.repair.has_segments())
-    }
 }
 
 impl Storage {
+    pub(super) fn has_damaged_segments(&self, group_id: GroupId) -> bool {
+        self.get_log(group_id).is_some_and(|log| log.stored.layout.has_damaged_segments())
+    }
+
     /// Returns whether the replica has data that it cannot read, and that a repair may still restore.
     pub fn is_damaged(&self, group_id: GroupId) -> bool {
         self.get_first_damaged_offset(group_id).is_some()
@@ -87,12 +87,9 @@ impl Storage {
             // Every record is there, but no key can be looked up.
             offsets.push(u64::MAX);
         }
-        if let Some(damage) = damage {
-            offsets
-                .extend(damage.repair.find_positions(layout).next().map(|position| layout.get_offset_before(position)));
-            if !damage.search.is_exhausted() {
-                offsets.extend(layout.losses.get_ranges().first().map(|range| range.offsets.start));
-            }
+        offsets.extend(layout.find_damaged_segments().next().map(|position| layout.get_offset_before(position)));
+        if damage.is_some_and(|damage| !damage.search.is_exhausted()) {
+            offsets.extend(layout.losses.get_ranges().first().map(|range| range.offsets.start));
         }
         offsets.into_iter().min()
     }
@@ -112,26 +109,30 @@ impl Storage {
 
     /// Starts the repair of a segment or the rebuild of the key index, if `error` shows damage to data in use.
     pub(super) fn report_read_error(&mut self, group_id: GroupId, error: &ReadError) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
         let layout = &log.stored.layout;
         if !error.is_damage {
             tracing::warn!(%group_id, %error, "a read failed");
         } else if layout.runs.iter().any(|run| run.extent == error.extent) {
             tracing::error!(%group_id, %error, "the key index is damaged, and is rebuilt from the log");
-            log.update_layout(Layout::reset_index);
+            self.update_layout(group_id, Layout::reset_index);
             self.counters.detected_damage += 1;
             self.watch_replica(group_id);
         } else if let Some(position) = layout.runs.iter().position(|run| run.extent.contains_start_of(error.extent)) {
             if !layout.runs[position].has_damaged_summary {
                 tracing::error!(%group_id, %error, "a key filter is damaged, and is rebuilt from its run");
-                log.update_layout(|layout| layout.runs[position].has_damaged_summary = true);
+                self.update_layout(group_id, |layout| layout.runs[position].has_damaged_summary = true);
                 self.counters.detected_damage += 1;
-                self.compaction.add_candidates([group_id]);
             }
         } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
-            let repair = &mut self.damage.groups.entry(group_id).or_default().repair;
-            let is_first = !repair.has_segments();
-            self.counters.detected_damage += u64::from(repair.add_segment(error.extent));
+            if layout.damaged_extents.contains(&error.extent) {
+                return;
+            }
+            let is_first = !layout.has_damaged_segments();
+            self.update_layout(group_id, |layout| layout.damaged_extents.insert(error.extent));
+            self.publisher.has_new_repair = true;
+            self.counters.detected_damage += 1;
+            self.damage.groups.entry(group_id).or_default().repair.restart_rounds();
             if is_first {
                 tracing::error!(%group_id, %error, "a segment is damaged, and is repaired from the peer");
                 self.watch_replica(group_id);
@@ -149,19 +150,13 @@ impl Storage {
 
     /// Brings the table up to date with the replica's layout, and asks for a repair if one is needed.
     pub(super) fn watch_replica(&mut self, group_id: GroupId) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else {
-            self.damage.groups.remove(&group_id);
-            return;
-        };
         let mut damage = self.damage.groups.remove(&group_id).unwrap_or_default();
-        let damaged_extents = damage.repair.update_segments(&log.stored.layout);
-        if damaged_extents != log.stored.layout.damaged_extents {
-            log.update_layout(|layout| layout.damaged_extents = damaged_extents);
-            self.publisher.is_dirty = true;
-            self.publisher.has_new_repair = true;
-        }
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
         let layout = &log.stored.layout;
-        if damage.repair.has_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
+        if !layout.has_damaged_segments() {
+            damage.repair = SegmentRepair::default();
+        }
+        if layout.has_damaged_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
             self.damage.groups.insert(group_id, damage);
             self.events.push_back(Event::RepairNeeded { group_id });
         }
@@ -196,18 +191,17 @@ impl Storage {
         if let Some(replacement) = self.get_replacement(group_id) {
             return Some(Task::Repair(replacement));
         }
-        let damage = self.damage.get_mut(group_id)?;
-        let log = self.replicas.get_log_mut(group_id).ok()?;
+        self.damage.get(group_id)?;
+        let log = self.get_log(group_id)?;
         let trim_point = log.get_checkpoint_trim_point();
         if log.stored.layout.has_obsolete_losses(trim_point) {
             tracing::info!(%group_id, "forgetting lost records that a trim has made obsolete");
-            log.update_layout(|layout| layout.forget_obsolete_losses(trim_point));
-            self.publisher.is_dirty = true;
+            self.update_layout(group_id, |layout| layout.forget_obsolete_losses(trim_point));
         }
+        let (damage, log) = (self.damage.get_mut(group_id)?, self.replicas.get_log(group_id).ok()?);
         let layout = &log.stored.layout;
-        if damage.repair.has_segments() {
-            let can_salvage = damage.repair.has_failed(layout);
-            return can_salvage.then(|| plan_salvage(log, damage));
+        if layout.has_damaged_segments() {
+            return damage.repair.has_failed(layout).then(|| plan_salvage(log));
         }
         // This comes second, because it may have to rewrite a damaged segment.
         if let Some(found) = damage.search.get_found_entries() {
@@ -215,6 +209,18 @@ impl Storage {
         }
         damage.has_updated_rows = !damage.has_updated_rows && layout.losses.needs_update(layout.last_index);
         damage.has_updated_rows.then_some(Task::UpdateLostRows)
+    }
+
+    /// Applies the result of a repair, salvage or fill. Returns false if `apply` does, because its inputs are gone.
+    pub(super) fn apply_repair(&mut self, group_id: GroupId, apply: impl FnOnce(&mut Layout) -> bool) -> bool {
+        let is_applied = self.update_layout(group_id, apply) == Some(true);
+        if is_applied {
+            self.replicas.clear_cache(group_id);
+            self.publisher.has_new_repair = true;
+            self.compaction.cancel_pass(group_id);
+            self.watch_replica(group_id);
+        }
+        is_applied
     }
 
     pub(super) fn finish_salvage(&mut self, group_id: GroupId, planned: &Layout, salvaged: Salvaged) {
@@ -226,8 +232,7 @@ impl Storage {
             damage.repair.needs_source = true;
             return;
         }
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        if !log.update_layout(|layout| salvaged.apply(planned, layout)) {
+        if !self.apply_repair(group_id, |layout| salvaged.apply(planned, layout)) {
             return;
         }
         for range in &salvaged.new_ranges {
@@ -240,45 +245,28 @@ impl Storage {
             );
         }
         self.counters.salvages += 1;
-        self.replicas.clear_cache(group_id);
-        self.publisher.has_new_repair = true;
-        self.compaction.cancel_pass(group_id);
         self.watch_new_losses(group_id);
     }
 
     pub(super) fn finish_fill(&mut self, group_id: GroupId, planned: &Layout, filled: Option<Filled>) {
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        let is_restored = filled.is_some();
-        let is_done = filled.is_none_or(|filled| {
-            let is_applied = log.update_layout(|layout| filled.apply(planned, layout));
-            self.counters.repairs += u64::from(is_applied);
-            is_applied
-        });
-        if is_restored && log.stored.staged.as_ref().is_some_and(|staged| !staged.layout.losses.is_empty()) {
+        let Some(filled) = filled else { return self.finish_found_entries(group_id, false) };
+        if !self.apply_repair(group_id, |layout| filled.apply(planned, layout)) {
+            return;
+        }
+        self.counters.repairs += 1;
+        self.finish_found_entries(group_id, true);
+        let staged = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref());
+        if staged.is_some_and(|staged| !staged.layout.losses.is_empty()) {
             // Its installation would lose the entries again.
             self.discard_snapshot(group_id);
-        }
-        if is_done {
-            self.finish_found_entries(group_id, is_restored);
-            self.publisher.has_new_repair = true;
-            self.compaction.cancel_pass(group_id);
-            self.watch_replica(group_id);
-        }
-    }
-
-    pub(super) fn finish_row_update(&mut self, group_id: GroupId, planned: &Layout, losses: Losses) {
-        if let Ok(log) = self.replicas.get_log_mut(group_id)
-            && log.stored.layout.losses == planned.losses
-        {
-            log.update_layout(|layout| layout.losses = losses);
         }
     }
 }
 
-fn plan_salvage(log: &GroupLog, damage: &GroupDamage) -> Task {
+fn plan_salvage(log: &GroupLog) -> Task {
     let state = AppliedState::decode(&log.stored.checkpoint.state).expect("the state of a checkpoint has been loaded");
     Task::Salvage {
-        positions: damage.repair.find_positions(&log.stored.layout).collect(),
+        positions: log.stored.layout.find_damaged_segments().collect(),
         expired_producer_count: state.get_expired_producer_count(),
     }
 }

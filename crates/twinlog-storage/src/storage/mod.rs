@@ -27,8 +27,8 @@ use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime};
 
-use crate::disk::manifest::StoredReplica;
 use crate::disk::{Disk, is_device_error, node_file::Identity};
+use crate::disk::{layout::Layout, manifest::StoredReplica};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
 use crate::wal::format::{NO_GROUP, WalRecord};
@@ -253,6 +253,15 @@ impl Storage {
             is_memory_full: self.is_memtable_full() || self.has_too_many_uncommitted_entries(),
             is_disk_full: self.space.is_exhausted() || self.wal.is_waiting_for_space,
         }
+    }
+
+    /// Changes a replica's layout, and schedules the manifest and the rewrites that follow from that.
+    fn update_layout<T>(&mut self, group_id: GroupId, update: impl FnOnce(&mut Layout) -> T) -> Option<T> {
+        let result = self.replicas.get_log_mut(group_id).ok()?.update_layout(update);
+        self.publisher.is_dirty = true;
+        self.compaction.add_candidates([group_id]);
+        self.needs_poll = true;
+        Some(result)
     }
 
     /// Queues a job that runs `work`. `complete_job` passes its output to `complete`.

@@ -190,7 +190,8 @@ fn full_disk_stalls_writes_across_a_restart_and_recovers() {
     node.put_keys(GROUP, &mut log, 0..50);
     disk.set_capacity(Some(disk.get_used_bytes()));
     let mut previous_sequences = Vec::new();
-    for key_number in 0..200 {
+    // These are more than the reserve file has space for.
+    for key_number in 0..1000 {
         // The entry is the next record of the WAL.
         previous_sequences.push(node.storage.get_last_sequence());
         node.put_keys(GROUP, &mut log, [key_number]);

@@ -376,6 +376,39 @@ fn file_with_more_keys_than_a_salvage_records_waits_for_the_peer() {
 }
 
 #[test]
+fn peer_that_has_the_start_of_a_missing_file_provides_it_before_the_salvage() {
+    let mut pair = NodePair::new(100, create_config_with_one_segment());
+    pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries[..91]).unwrap();
+    pair.disks[0].remove_file(&find_bytes(&pair.disks[0], "data", &format_value(GROUP, 5)).0).unwrap();
+    pair.disks[0].sync_directory().unwrap();
+    for _ in 0..SALVAGE_ROUND_COUNT {
+        pair.run_rounds(1);
+        assert!(pair.nodes[0].storage.list_lost_offsets(GROUP).iter().all(|offsets| *offsets == (90..100)));
+    }
+    pair.salvage_and_transfer();
+    pair.check_through_rewrites(|node| {
+        assert_eq!(read_offset(node, 89, ALL_VALUES), Ok(Some(89)));
+        assert_key_is_lost(node, 90, 90);
+    });
+}
+
+#[test]
+fn peer_that_is_behind_and_damaged_in_the_same_block_catches_up() {
+    let mut pair = create_pair(300);
+    pair.transfer_snapshot();
+    pair.damage_record(0, 250);
+    pair.nodes[0].run_for(Duration::from_secs(200));
+    pair.nodes[0].run_for(Duration::from_secs(200));
+    pair.delete_key_and_compact(10);
+    // Node 0 has this segment, but compacted for entries that node 1 lacks.
+    pair.damage_record(1, 20);
+    pair.damage_record(1, 250);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    pair.salvage_and_transfer();
+    assert_eq!(read_offset(&mut pair.nodes[1], 20, ALL_VALUES), Ok(Some(20)));
+}
+
+#[test]
 fn replica_that_asks_for_its_removal_is_a_source_of_repairs() {
     let mut pair = create_compacted_pair();
     pair.damage_record(0, 50);

@@ -109,7 +109,7 @@ struct LayoutV1 {
     #[serde(skip)]
     losses: crate::disk::losses::Losses,
     #[serde(skip)]
-    damaged_extents: Vec<Extent>,
+    damaged_extents: std::collections::BTreeSet<Extent>,
     #[serde(skip)]
     retired_runs: Vec<KeyRun>,
     #[serde(skip)]

@@ -183,6 +183,18 @@ impl Receiver {
         }
     }
 
+    /// Repeats the request of a repair for as much as the sender has. Returns false if the repair cannot use that.
+    fn request_available_part(&mut self, group_id: GroupId) -> bool {
+        let Some(Download { peer, goal, .. }) = self.downloads.get_mut(&group_id) else { return false };
+        let Goal::Repair { method: RepairMethod::FilterByIndex, scope: scope @ ChunkScope::Whole, .. } = goal else {
+            return false;
+        };
+        *scope = ChunkScope::Available;
+        self.peers.entry(*peer).or_default().waiting.push_front(group_id);
+        self.end_request(group_id);
+        true
+    }
+
     /// Takes a group that may request a chunk, from the peer with the fewest requests.
     fn take_waiting_group(&mut self) -> Option<GroupId> {
         loop {
@@ -312,15 +324,23 @@ impl Storage {
         self.send_message(group_id, peer, &reply);
     }
 
+    /// Returns whether `request` is the group's unanswered one, which the sender may have narrowed.
     fn is_expected_reply(&self, group_id: GroupId, peer: NodeId, request: ChunkRequest) -> bool {
-        self.transfers.receiver.get_download(group_id).is_some_and(|download| {
-            let sent = ChunkRequest { last_epoch: request.last_epoch, ..download.request };
-            (download.peer, sent) == (peer, request)
-        })
+        self.transfers.receiver.get_download(group_id).is_some_and(
+            |Download { peer: source, request: sent, .. }| {
+                (*source, sent.download_id) == (peer, request.download_id)
+                    && [sent.first_index, request.first_index, request.last_index, sent.last_index].is_sorted()
+            },
+        )
     }
 
     pub(super) fn handle_unavailable_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) {
-        if self.is_expected_reply(group_id, peer, request) {
+        if !self.is_expected_reply(group_id, peer, request) {
+            return;
+        }
+        // A peer that is behind may have the start of a segment.
+        let is_one_segment = self.damage.get(group_id).is_some_and(|damage| damage.repair.has_requested_one_segment());
+        if !is_one_segment || !self.transfers.receiver.request_available_part(group_id) {
             self.reject_download(group_id, "the sender cannot read a requested chunk");
         }
     }
@@ -338,13 +358,10 @@ impl Storage {
     pub(super) fn handle_chunk(&mut self, group_id: GroupId, peer: NodeId, chunk: Chunk) {
         let (header, request) = (chunk.header, chunk.header.request);
         if !self.is_expected_reply(group_id, peer, request) {
-            let is_narrowed = self.transfers.receiver.get_download(group_id).is_some_and(|download| {
-                download.request.download_id == request.download_id
-                    && download.request.first_index <= request.first_index
-            });
-            if is_narrowed {
-                self.reject_download(group_id, "the sender has only a part of the range");
-            }
+            return;
+        }
+        // The sender's lost ranges matter only if they overlap the request, and then it narrows the next one.
+        if chunk.is_partial && self.transfers.receiver.request_available_part(group_id) {
             return;
         }
         let own_generation = self.get_log(group_id).and_then(get_generation);
@@ -354,14 +371,11 @@ impl Storage {
         receiver.end_request(group_id);
         let Some(download) = receiver.downloads.get_mut(&group_id) else { return };
         let is_compacted = request.first_index <= header.prefix.compacted_index;
-        let mut is_valid = (request.first_index..=request.last_index).contains(&header.last_index)
+        let mut is_valid = request.first_index == download.request.first_index
+            && (request.last_index == download.request.last_index || download.get_scope() == ChunkScope::Available)
+            && (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
-        if let Goal::Repair { method, scope, .. } = &mut download.goal {
-            if chunk.is_partial && *method == RepairMethod::FilterByIndex {
-                // The sender's lost ranges matter only if they overlap the request, and then it narrows this one.
-                *scope = ChunkScope::Available;
-                return receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
-            }
+        if let Goal::Repair { method, .. } = &download.goal {
             is_valid &= header.generation == own_generation && !chunk.is_partial;
             if is_valid && is_compacted && *method == RepairMethod::Uncompacted {
                 let method = RepairMethod::WholePrefix;
@@ -379,6 +393,7 @@ impl Storage {
         }
         let byte_count = chunk.entries.len() as u64;
         download.chunks.push(chunk);
+        download.request = request;
         (download.request.first_index, download.silent_tick_count) = (header.last_index.get_next(), 0);
         // Finishing one group after another restores second copies soonest, and keeps few buffers open.
         receiver.peers.entry(peer).or_default().waiting.push_front(group_id);

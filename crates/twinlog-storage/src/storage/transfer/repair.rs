@@ -22,10 +22,9 @@ const MAX_SOURCELESS_TICK_COUNT: u32 = 600;
 /// Bounds the data that is staged beside the damaged segments.
 const MAX_SEGMENTS_PER_REQUEST: usize = 64;
 
-/// The damaged segments of one replica, and how their repair has gone.
+/// How the repair of the damaged segments of one replica has gone.
 #[derive(Default)]
 pub(in crate::storage) struct SegmentRepair {
-    extents: BTreeSet<Extent>,
     /// The segments that were refused in this round, each by itself.
     refused_extents: BTreeSet<Extent>,
     /// The segments of the running download.
@@ -41,39 +40,18 @@ pub(in crate::storage) struct SegmentRepair {
 }
 
 impl SegmentRepair {
-    pub fn has_segments(&self) -> bool {
-        !self.extents.is_empty()
+    /// Lets every source be asked again, for a segment that was not known to be damaged.
+    pub fn restart_rounds(&mut self) {
+        self.failed_round_count = 0;
     }
 
-    /// Returns false if the segment was known to be damaged.
-    pub fn add_segment(&mut self, extent: Extent) -> bool {
-        let is_new = self.extents.insert(extent);
-        if is_new {
-            self.failed_round_count = 0;
-        }
-        is_new
-    }
-
-    /// Iterates over the positions of the damaged segments in ascending order.
-    pub fn find_positions(&self, layout: &Layout) -> impl Iterator<Item = usize> {
-        let segment_count = if self.has_segments() { layout.segments.len() } else { 0 };
-        (0..segment_count).filter(|position| self.extents.contains(&layout.segments[*position].extent))
-    }
-
-    /// Adds the damaged segments that `layout` lists, forgets those that it no longer has, and returns the result.
-    pub fn update_segments(&mut self, layout: &Layout) -> Vec<Extent> {
-        self.extents.extend(&layout.damaged_extents);
-        let extents: Vec<_> = self.find_positions(layout).map(|position| layout.segments[position].extent).collect();
-        if extents.is_empty() {
-            *self = Self::default();
-        }
-        self.extents = extents.iter().copied().collect();
-        extents
+    pub fn has_requested_one_segment(&self) -> bool {
+        self.requested_extents.len() == 1
     }
 
     pub fn advance_tick(&mut self) {
         self.pause_tick_count = self.pause_tick_count.saturating_sub(1);
-        self.sourceless_tick_count += u32::from(self.has_segments());
+        self.sourceless_tick_count += 1;
     }
 
     /// Returns whether waiting longer for a repair would keep the rest of the replica from being copied or compacted.
@@ -95,7 +73,7 @@ impl SegmentRepair {
     /// Selects the next adjacent segments to request. Ends the round if there are none.
     fn select_segments<'a>(&mut self, layout: &'a Layout) -> &'a [Segment] {
         let is_due = |segment: &Segment| {
-            self.extents.contains(&segment.extent) && !self.refused_extents.contains(&segment.extent)
+            layout.damaged_extents.contains(&segment.extent) && !self.refused_extents.contains(&segment.extent)
         };
         let Some(start) = layout.segments.iter().position(is_due) else {
             self.refused_extents.clear();
@@ -133,7 +111,7 @@ impl Storage {
         self.advance_loss_search(group_id, &sources);
         let Some(repair) = self.damage.get_mut(group_id).map(|damage| &mut damage.repair) else { return };
         let Ok(log) = self.replicas.get_log(group_id) else { return };
-        if !repair.has_segments() || sources.is_empty() {
+        if !log.stored.layout.has_damaged_segments() || sources.is_empty() {
             return;
         }
         repair.sourceless_tick_count = 0;
@@ -219,11 +197,16 @@ impl Storage {
     pub(super) fn schedule_replacement(&mut self, group_id: GroupId) {
         if self.get_replacement(group_id).is_some() && self.damage.get(group_id).is_some() {
             self.compaction.add_candidates([group_id]);
-        } else {
-            // The peer dropped records for later ones that are not in the segments here yet.
-            self.request_checkpoint();
-            self.discard_snapshot(group_id);
+            return;
         }
+        // The peer dropped records for later ones that are not in the segments here yet.
+        let Some(log) = self.get_log(group_id) else { return };
+        if log.stored.staged.as_ref().is_some_and(|staged| staged.layout.reference_index > log.get_last_index()) {
+            // A leader with lost ranges sends those only after this replica has salvaged its segments.
+            self.refuse_repair(group_id);
+        }
+        self.request_checkpoint();
+        self.discard_snapshot(group_id);
     }
 
     pub(in crate::storage) fn finish_repair(
@@ -238,16 +221,10 @@ impl Storage {
             return;
         }
         self.discard_snapshot(group_id);
-        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
-        if !log.update_layout(|layout| replacement.apply(segments, planned, layout)) {
-            return;
+        if self.apply_repair(group_id, |layout| replacement.apply(segments, planned, layout)) {
+            let (first_index, last_index) = (replacement.first_index, replacement.layout.last_index);
+            tracing::info!(%group_id, %first_index, %last_index, "repaired entries from the peer");
+            self.counters.repairs += 1;
         }
-        let (first_index, last_index) = (replacement.first_index, replacement.layout.last_index);
-        tracing::info!(%group_id, %first_index, %last_index, "repaired entries from the peer");
-        self.counters.repairs += 1;
-        self.replicas.clear_cache(group_id);
-        self.publisher.has_new_repair = true;
-        self.compaction.cancel_pass(group_id);
-        self.watch_replica(group_id);
     }
 }
