@@ -51,7 +51,7 @@ pub(crate) struct Layout {
 pub(crate) struct LayoutExtension {
     pub segments: Vec<Segment>,
     run: Option<KeyRun>,
-    last_index: LogIndex,
+    pub last_index: LogIndex,
 }
 
 impl LayoutExtension {

@@ -11,7 +11,7 @@ use super::key_cache::CacheId;
 use super::memtable::Slot;
 use super::{Arena, GroupLog};
 use crate::disk::key_run::KeyHasher;
-use crate::disk::layout::LayoutExtension;
+use crate::disk::layout::{Layout, LayoutExtension};
 use crate::disk::manifest::{Checkpoint, Manifest, QuarantinedReplica, StoredReplica, WalStart};
 use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::{DecodeError, DiskStatus, StorageError, WriteSequence};
@@ -243,6 +243,20 @@ impl ReplicaTable {
         if let Some(log) = self.logs.get_mut(&group_id) {
             log.cache_id = cache_id;
         }
+    }
+
+    /// Returns an ID that nothing else uses, whose cached keys are right for `layout`. If that is the group's own layout
+    /// and no checkpoint is updating its keys, those move to the result.
+    pub fn take_cache_id(&mut self, group_id: GroupId, layout: &Layout) -> CacheId {
+        let new_id = self.allocate_cache_id();
+        let Some(log) = self.logs.get_mut(&group_id) else { return new_id };
+        let is_captured = log.memtable.get_frozen_index() > log.get_checkpoint_index();
+        let own_layout = &log.stored.layout;
+        let is_own = own_layout.last_index == layout.last_index && own_layout.segments == layout.segments;
+        if !is_own || is_captured || !own_layout.losses.is_empty() {
+            return new_id;
+        }
+        std::mem::replace(&mut log.cache_id, new_id)
     }
 
     fn allocate_cache_id(&mut self) -> CacheId {

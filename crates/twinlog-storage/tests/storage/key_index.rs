@@ -58,6 +58,27 @@ fn count_lookup_reads(node: &mut TestNode, disk: &SimulatedFileSystem, first_num
 }
 
 #[test]
+fn transfer_reaches_the_memtable_and_leaves_the_cache_and_the_filters_current() {
+    let mut pair = NodePair::new(0, StorageConfig { key_cache_bytes: Some(1 << 20), ..create_config(1 << 20) });
+    for (key_numbers, value) in [(0..100, Some(b"1")), (50..150, Some(b"2")), (90..110, None)] {
+        let records: Vec<_> =
+            key_numbers.map(|number| (format_key(number), value.map(|value| value.to_vec()))).collect();
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
+        pair.start_transfer();
+        pair.run_rounds(50);
+        assert_eq!(pair.nodes[1].get_last_index(GROUP), pair.log.get_last_index());
+    }
+    let node = &mut pair.nodes[1];
+    assert_eq!(node.get_metric("appended_entries"), 0);
+    for (number, expected_value) in [(0, Some("1")), (50, Some("2")), (149, Some("2")), (1000, None)] {
+        let record = node.read_keys(GROUP, &[format_key(number)], ALL_VALUES).unwrap().remove(0);
+        assert_eq!(record.map(|record| record.value), expected_value.map(Into::into));
+    }
+    assert_eq!(node.get_metric("disk_reads"), 0);
+    node.verify_group(GROUP, &pair.log);
+}
+
+#[test]
 fn scan_page_ends_early_when_its_lookups_are_slow() {
     let (disk, log) = create_disk(KEY_COUNT);
     // A simulated read takes 100 µs.

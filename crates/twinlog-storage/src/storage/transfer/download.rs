@@ -104,7 +104,7 @@ impl Storage {
     pub fn install_snapshot(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
         let log = self.replicas.get_log(group_id)?;
         let download = self.transfers.receiver.get_download(group_id);
-        let (Some(Download { peer, goal: Goal::Snapshot { offer, start_offset }, .. }), Some(staged)) =
+        let (Some(Download { peer, cache_id, goal: Goal::Snapshot { offer, start_offset }, .. }), Some(staged)) =
             (download, &log.stored.staged)
         else {
             return Err(StorageError::NoStagedSnapshot(group_id));
@@ -127,13 +127,16 @@ impl Storage {
             start_offset: *start_offset,
             unapplied_entries: Vec::new(),
         };
-        let (peer, transfer_id) = (*peer, offer.transfer_id);
+        let (peer, cache_id, transfer_id) = (*peer, *cache_id, offer.transfer_id);
         let sequence = self.replace_replica(StoredReplica {
             group_id,
             checkpoint: Arc::new(checkpoint),
             layout: Arc::new(layout),
             staged: None,
         })?;
+        if let Some(cache_id) = cache_id {
+            self.replicas.get_log_mut(group_id)?.cache_id = cache_id;
+        }
         self.transfers.receiver.confirm_when_durable(sequence, group_id, peer, transfer_id, last_index);
         self.cancel_transfer(group_id);
         self.counters.installed_snapshots += 1;

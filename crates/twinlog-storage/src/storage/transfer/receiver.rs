@@ -15,9 +15,10 @@ use super::MAX_SILENT_TICK_COUNT;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
 use super::sender::{ChunkScope, get_generation};
 use crate::codec::{compute_checksum, decode_entries};
-use crate::disk::layout::{LayoutExtension, LayoutWriter};
+use crate::disk::layout::{Layout, LayoutExtension, LayoutWriter};
 use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
+use crate::memory::key_cache::CacheId;
 use crate::storage::scheduler::IoClass;
 use crate::storage::space::SpaceClass;
 use crate::timer::Timer;
@@ -28,6 +29,9 @@ const MAX_STAGING_JOB_COUNT: usize = 2;
 /// Small downloads wait this long after a job has started, so that many share its files. Each new file costs a commit of
 /// the file system's journal, which delays WAL flushes.
 const STAGING_INTERVAL: Duration = Duration::from_millis(100);
+/// The last entries of a snapshot fill the key cache, so that the replica can lead at once. All of a long history would
+/// evict the keys of the other groups.
+const MAX_CACHED_ENTRY_COUNT: u64 = 1 << 21;
 /// The ticks after which a request is repeated. They double each time, for the sake of slow links.
 const INITIAL_TIMEOUT_TICK_COUNT: u32 = 4;
 
@@ -53,6 +57,8 @@ impl Chunk {
 pub(super) struct Download {
     pub peer: NodeId,
     pub goal: Goal,
+    /// Once set, every staged row updates the key cache under this ID, which the installed replica takes.
+    pub cache_id: Option<CacheId>,
     /// The next chunk.
     request: ChunkRequest,
     /// The sender's prefix, once a compacted chunk or the offer has named it.
@@ -86,6 +92,14 @@ impl Download {
             Goal::Snapshot { .. } => ChunkScope::Whole,
             Goal::Repair { scope, .. } => scope,
         }
+    }
+
+    /// Returns whether the chunks after `staged` are the first to update the key cache.
+    fn starts_caching(&self, staged: &Layout) -> bool {
+        self.cache_id.is_none()
+            && matches!(self.goal, Goal::Snapshot { .. })
+            && staged.losses.is_empty()
+            && self.request.last_index.0 - staged.last_index.0 <= MAX_CACHED_ENTRY_COUNT
     }
 
     fn get_buffered_bytes(&self) -> u64 {
@@ -257,6 +271,7 @@ impl Storage {
             goal,
             request,
             prefix,
+            cache_id: None,
             chunks: Vec::new(),
             is_staging: false,
             staging_bytes: 0,
@@ -497,7 +512,15 @@ impl Storage {
             download.is_staging = true;
             download.staging_bytes = byte_count;
             batch_bytes += byte_count;
-            batch.push((*group_id, download.request.download_id, std::mem::take(&mut download.chunks)));
+            let staged = self.replicas.get_log(*group_id).ok().and_then(|log| log.stored.staged.clone());
+            if let Some(staged) = staged.filter(|staged| download.starts_caching(&staged.layout)) {
+                download.cache_id = Some(self.replicas.take_cache_id(*group_id, &staged.layout));
+            }
+            batch.push((
+                *group_id,
+                download.request.download_id,
+                (std::mem::take(&mut download.chunks), download.cache_id),
+            ));
             false
         });
         if batch.is_empty() {
@@ -540,7 +563,9 @@ impl Storage {
         download.is_staging = false;
         download.staging_bytes = 0;
         for (extension, prefix) in parts {
-            staged.layout.apply_extension(extension.without_summaries());
+            // The last part is installed at once, and lookups need its filters.
+            let is_last = extension.last_index == download.request.last_index;
+            staged.layout.apply_extension(if is_last { extension } else { extension.without_summaries() });
             if let Some(prefix) = prefix {
                 (staged.layout.compacted_index, staged.layout.reference_index) =
                     (staged.layout.last_index, prefix.reference_index);
@@ -560,16 +585,23 @@ impl Storage {
 type StagedPart = (LayoutExtension, Option<Prefix>);
 
 /// Writes the chunks of each download. A download with an invalid chunk yields `None`.
-async fn stage_downloads(disk: &PacedDisk, downloads: Vec<Vec<Chunk>>) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
+async fn stage_downloads(
+    disk: &PacedDisk,
+    downloads: Vec<(Vec<Chunk>, Option<CacheId>)>,
+) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
     let mut writer = LayoutWriter::new(disk, OpenMode::Create);
     let mut outputs = Vec::new();
-    for chunks in downloads {
-        outputs.push(stage_chunks(&mut writer, &chunks).await?);
+    for (chunks, cache_id) in downloads {
+        outputs.push(stage_chunks(&mut writer, &chunks, cache_id).await?);
     }
     writer.finish().map(|()| outputs)
 }
 
-async fn stage_chunks(writer: &mut LayoutWriter<'_>, chunks: &[Chunk]) -> io::Result<Option<Vec<StagedPart>>> {
+async fn stage_chunks(
+    writer: &mut LayoutWriter<'_>,
+    chunks: &[Chunk],
+    cache_id: Option<CacheId>,
+) -> io::Result<Option<Vec<StagedPart>>> {
     let (compacted, uncompacted) = chunks.split_at(chunks.partition_point(Chunk::is_compacted));
     let mut parts = Vec::new();
     for part in [compacted, uncompacted] {
@@ -580,7 +612,7 @@ async fn stage_chunks(writer: &mut LayoutWriter<'_>, chunks: &[Chunk]) -> io::Re
             return Ok(None);
         }
         let byte_count = part.iter().map(|chunk| chunk.entries.len() as u64).sum();
-        let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, None).await?;
+        let extension = writer.write_extension(entries.iter(), byte_count, last.header.last_index, cache_id).await?;
         parts.push((extension, last.is_compacted().then_some(last.header.prefix)));
     }
     Ok(Some(parts))
