@@ -9,7 +9,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tonic::{Response, Status, transport::Channel};
+use tonic::{Code, Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
     CheckStoreRequest, ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor,
@@ -75,8 +75,14 @@ impl AdminClient {
     }
 
     /// Returns whether the node at `address` has now found the cluster's metadata in its store, and has written there.
+    /// A node of release 0.1.0 cannot be asked, and passes.
     pub(crate) async fn check_store(&self, address: &str) -> bool {
-        let call = |channel| async move { create_stub(channel).check_store(CheckStoreRequest {}).await };
+        let call = |channel| async move {
+            match create_stub(channel).check_store(CheckStoreRequest {}).await {
+                Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
+                result => result,
+            }
+        };
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         self.call_node(address, call_timeout, call).await.is_ok_and(|reply| reply.error.is_empty())
     }

@@ -45,6 +45,7 @@ impl ClusterEditor {
         cached_metadata: &ClusterMetadata,
         is_restored: bool,
     ) -> Result<StoreCondition, ClusterError> {
+        check_editable(cached_metadata)?;
         self.require_store_of_nodes(cached_metadata).await?;
         match self.witness.get_metadata().await? {
             Some(stored) if stored.metadata.cluster_id != cached_metadata.cluster_id => {
