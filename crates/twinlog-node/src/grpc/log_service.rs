@@ -51,12 +51,13 @@ pub(super) fn serve_log_request(
     };
     let (timeout_ms, role) = (parse_timeout_ms(&head.headers), caller.get_connection_info().role);
     let mut stream = CallStream { reader: MessageReader::new(body, caller.get_budget().clone()), caller, response };
+    let now = Instant::now();
     match head.uri.path().strip_prefix(LOG_PATH_PREFIX).unwrap_or_default() {
-        "Append" => drop(tokio::spawn(serve_unary::<api::AppendRequest, api::AppendReply>(stream, timeout_ms))),
-        "Get" => drop(tokio::spawn(serve_unary::<api::GetRequest, api::GetReply>(stream, timeout_ms))),
-        "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms))),
-        "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms))),
-        "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms))),
+        "Append" => drop(tokio::spawn(serve_unary::<api::AppendRequest, api::AppendReply>(stream, timeout_ms, now))),
+        "Get" => drop(tokio::spawn(serve_unary::<api::GetRequest, api::GetReply>(stream, timeout_ms, now))),
+        "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms, now))),
+        "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms, now))),
+        "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms, now))),
         "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
         "Batch" => spawner.spawn_task(serve_batch(stream, Origin::from_request(&head.headers, role))),
         "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
@@ -67,7 +68,7 @@ pub(super) fn serve_log_request(
     };
 }
 
-async fn serve_unary<T, R>(mut stream: CallStream, timeout_ms: u32) -> Result<(), StreamClosed>
+async fn serve_unary<T, R>(mut stream: CallStream, timeout_ms: u32, arrival_time: Instant) -> Result<(), StreamClosed>
 where
     T: HasSchema + Into<call::Request>,
     R: Message + TryFrom<call_reply::Result, Error = Error>,
@@ -80,7 +81,7 @@ where
         if response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready() {
             return Err(create_cancellation_error());
         }
-        let (call, arrival_time) = (Call { id: 0, timeout_ms, request }, Instant::now());
+        let call = Call { id: 0, timeout_ms, request };
         let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, arrival_time)?;
         let is_long_call = matches!(&call.request, call::Request::Read(read) if read.wait_ms > 0);
         let _permit = is_long_call.then(|| caller.admit_long_call()).transpose()?;

@@ -1,0 +1,41 @@
+# Forwarding to a leader that may be unreachable
+
+## Problem
+
+A node forwarded through the Rust client, which retries until the deadline. In a rack cut, a payment of a generated client
+lost its whole timeout of 2 s at each node on the wrong side. With four nodes and the loop of 0.2.0, 32 of 64 payments took
+2 to 4.1 s, three seconds into the cut. A subscription at such a node delivered nothing and did not fail.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Use the shard's suspicions | Not built. At 600 nodes a shard watches about 13 peers, and forwards to all 599. |
+| Fail a call after a short silence of the leader | Not built. On a busy machine a healthy process pauses for 100 ms often. Each false alarm would give an append without a key an unknown outcome, and 600 links per node would each need a jitter estimate. |
+| Send the call itself to the other replica after a short silence | Not built. It is safe only with a key, it doubles the load of a slow leader's group, and first attempts would often return `deduplicated`. |
+| Ask the other replica (chosen) | Its detector decides the failover anyway, so a call fails only when there is one. The first threshold can then be low (40 ms), because a false alarm costs one small read. |
+
+The same 64 payments now take at most 293 ms in a debug build, of which 200 ms are the old loop's two sleeps.
+
+The forwarder no longer uses the client library. A call is one `async` loop over its attempts, and needs none of the
+library's producers, congestion windows or assigned generations. It passes `OVERLOADED` on instead of retrying.
+
+A rack that reaches neither the other rack nor the witness cannot ask anybody. There the shard ends the calls that may be
+forwarded. It still holds those with `no_forward`, since the Rust client watches both replicas, and bouncing it between
+them would lengthen the stall behind a slow witness.
+
+## What went wrong on the way
+
+- The other replica first reported "no contact" whenever it had no connection to the leader. After a crash that is true a
+  moment before it suspects the leader and campaigns, so a subscription ended in an ordinary failover. It now reports its suspicion.
+- A `Batch` call that the shard had refused was admitted again, and if that failed, the shard's `NOT_LEADER` reached a client
+  that had allowed forwarding. The audit found it.
+
+## Fields that a node does not know
+
+A returning node of 0.1.0 forwarded appends without their idempotency key. Passing unknown fields on would only move
+the problem to the leader, so every node refuses them, by one walk over the request with the descriptors of `log.proto`. The
+walk replaced the code that counted elements. Since nothing is dropped, the forwarder encodes the decoded request.
+
+A forwarding node names itself in its user agent. Older ones do not, but with TLS their certificate has the role `node`,
+and 0.2.0 differs from 0.1.0 by setting `writer`. Without TLS, their streams are those of an old client, byte for byte.
