@@ -53,6 +53,8 @@ register from the reports of both replicas. The model check found three stalls i
 | 6 | An unverified candidate got its peer's vote while the register was missing, could not use it, and never asked again. A simulated proxy caused the same stall in a new cluster (seed 41), so 0.2.0 has it too. | It asks again when the register becomes valid. |
 | 26 | The same with the voter, which had refused (walk 50,550). | It tells the candidate, as after its first read. |
 
+The exhaustive search with a fence and an election together did not finish in 7 minutes, so only the random walks mix them.
+
 The price is one more undetected case: a survivor on an old disk, and a restored store that lacks its fence or is otherwise
 consistent with that disk. Before, such a group needed a forced recovery, which lost the same writes but changed the generation.
 An emptied store has no evidence at all, and restoring all nodes from backups would be such a case, so it needs a flag.

@@ -123,12 +123,10 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
             &[(Wipe, 1), (Learner, 1), (Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)],
         )
         .with_liveness(),
-        Scenario::new(
-            "rebuild-races",
-            PAIRED,
-            &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Fence, 1), (Campaign, 1)],
-        )
-        .with_liveness(),
+        Scenario::new("rebuild-fence", PAIRED, &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Fence, 1)])
+            .with_liveness(),
+        Scenario::new("rebuild-election", PAIRED, &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Campaign, 1)])
+            .with_liveness(),
         Scenario::new("rebuild-rejoin", SOLO, &[(NewStore, 1), (Reboot, 1), (LogReport, 2), (Pair, 1), (Append, 1)])
             .with_liveness(),
         Scenario::new("store-loss", PAIRED, &[(StoreLoss, 1), (NewStore, 1), (Fence, 1), (Campaign, 1), (Deadline, 1)])
