@@ -20,7 +20,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Formats and upgrades
 
-- An older command line drops metadata fields, and an older node forwards appends without their key.
+- Before `finalize-upgrade`, a `cluster` command of 0.1.0 can still drop the idempotency window from the store. A node of 0.3
+  restores it at once, but a node of 0.2.0 has the default window until its next poll (`format-versions.md`).
 
 ## The front end of a node
 
@@ -48,7 +49,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Cost in storage
 
-- 2,490 bytes written per payment (target 2,000).
+- With 1,000 replicas on a node, a record is written a third time after some minutes (`background-cost.md`).
+- A failover to a rebuilt replica has slow lookups until its key runs are merged (`large-key-index.md`).
 
 ## Not built
 

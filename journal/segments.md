@@ -25,7 +25,7 @@ One checkpoint writes two files for all small groups. A segment of 4 MiB or more
   such a pass runs once the trimmed records reach half the retained ones, which bounds its cost.
 - **Groups are captured 32 at a time**, each at its own WAL sequence, so that no poll of the shard walks 10,000 groups.
   The manifest waits until the WAL is durable past every capture. Without that wait, the seeded test fails at seed 0.
-- **The manifest is rewritten whole.** A log of edits would write less, but needs its own compaction and recovery. To
+- **The manifest was rewritten whole** until version 3 ([background-cost.md](background-cost.md)). A log of edits would write less, but needs its own compaction and recovery. To
   check that this holds at 267 GB (about 30,000 segments), `storage_bench --segment-bytes 32768 scale` made 32,880
   segments out of 1.1 GB, on tmpfs: the restart took 108 ms, and peak memory was 318 MB against 332 MB with 120 segments.
 
