@@ -4,6 +4,7 @@ mod allocator;
 mod arguments;
 mod commands;
 mod cpu_affinity;
+mod huge_pages;
 mod output;
 
 use std::process::ExitCode;

@@ -11,7 +11,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.load_config()?;
     initialize_logging(&config.log)?;
     raise_open_file_limit();
-    crate::allocator::start_purging(config.storage.create_storage_config().memory_budget_bytes)?;
+    let budget_bytes = config.storage.create_storage_config().memory_budget_bytes;
+    crate::allocator::start_purging(budget_bytes)?;
+    crate::huge_pages::start_populating(budget_bytes)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let termination = listen_for_termination()?;

@@ -1,0 +1,85 @@
+//! Backs the heap of a busy node with huge pages before the node uses it.
+//!
+//! In a virtual machine, page faults stall the commit path while the heap grows, and TLB misses take a fifth of the shard's
+//! time. The fault of a huge page takes up to 10 ms, so the allocator requests none (`journal/huge-pages.md`).
+
+use std::{fs, io, ops::Range, ptr, thread, time::Duration};
+
+use rustix::mm::{Advice, madvise};
+use twinlog_node::read_memory_usage;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// About what the memtables and the key cache of a busy node take.
+const POPULATED_BYTES: usize = 448 << 20;
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A node is busy if it holds this much memory, and has grown by [`MIN_GROWTH_BYTES`] since the previous check.
+const MIN_RESIDENT_BYTES: u64 = 64 << 20;
+/// The memtable of about 20,000 writes per second.
+const MIN_GROWTH_BYTES: u64 = 2 << 20;
+
+/// Starts a thread that populates the heap once the node is busy, unless that takes over half of `budget_bytes`.
+pub fn start_populating(budget_bytes: u64) -> io::Result<()> {
+    if POPULATED_BYTES as u64 > budget_bytes / 2 {
+        return Ok(());
+    }
+    let run = || {
+        // Linux has the call since 5.14, and a failure only costs latency.
+        if wait_until_busy()
+            && let Err(error) = find_heap_range().and_then(populate_range)
+        {
+            tracing::info!(%error, "cannot populate the heap with huge pages");
+        }
+    };
+    thread::Builder::new().name("populate".into()).spawn(run).map(drop)
+}
+
+/// Returns false if the heap has grown slowly to the size that would be populated.
+fn wait_until_busy() -> bool {
+    let mut previous_bytes = u64::MAX;
+    while let Some(usage) = read_memory_usage().filter(|usage| usage.resident_bytes < POPULATED_BYTES as u64) {
+        if usage.resident_bytes >= MIN_RESIDENT_BYTES.max(previous_bytes.saturating_add(MIN_GROWTH_BYTES)) {
+            return true;
+        }
+        previous_bytes = usage.resident_bytes;
+        thread::sleep(CHECK_INTERVAL);
+    }
+    false
+}
+
+/// Returns the next addresses of the allocator's current mapping, which it uses in ascending order.
+fn find_heap_range() -> io::Result<Range<usize>> {
+    let mappings = fs::read_to_string("/proc/self/maps")?;
+    let start = mappings.as_ptr().addr();
+    let parse_end = |line: &str| usize::from_str_radix(line.split(['-', ' ']).nth(1)?, 16).ok();
+    let end = mappings.lines().filter_map(parse_end).find(|end| *end > start).unwrap_or(start);
+    Ok(start..end.min(start + POPULATED_BYTES))
+}
+
+#[allow(unsafe_code, reason = "madvise has no safe wrapper")]
+fn populate_range(addresses: Range<usize>) -> io::Result<()> {
+    for page_number in addresses.start.div_ceil(HUGE_PAGE_BYTES)..addresses.end / HUGE_PAGE_BYTES {
+        let address = ptr::without_provenance_mut(page_number * HUGE_PAGE_BYTES);
+        // SAFETY: none of the advice below changes the contents of memory.
+        let advise_kernel = |advice| unsafe { madvise(address, HUGE_PAGE_BYTES, advice) };
+        // A kernel without huge pages still populates small ones.
+        let _unsupported = advise_kernel(Advice::LinuxHugepage);
+        let result = advise_kernel(Advice::LinuxPopulateWrite);
+        // The page stays huge, but a fault after a purge is a small one.
+        let _unsupported = advise_kernel(Advice::LinuxNoHugepage);
+        result?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn populating_keeps_the_contents_of_the_heap() {
+        let bytes = vec![7_u8; 3 * HUGE_PAGE_BYTES];
+        populate_range(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()).unwrap();
+        assert!(std::hint::black_box(bytes).iter().all(|byte| *byte == 7));
+        assert_eq!(find_heap_range().unwrap().len(), POPULATED_BYTES);
+    }
+}
