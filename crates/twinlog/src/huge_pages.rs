@@ -77,9 +77,10 @@ mod tests {
 
     #[test]
     fn populating_keeps_the_contents_of_the_heap() {
+        // This comes first, because the advice splits the mapping.
+        assert_eq!(find_heap_range().unwrap().len(), POPULATED_BYTES);
         let bytes = vec![7_u8; 3 * HUGE_PAGE_BYTES];
         populate_range(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()).unwrap();
         assert!(std::hint::black_box(bytes).iter().all(|byte| *byte == 7));
-        assert_eq!(find_heap_range().unwrap().len(), POPULATED_BYTES);
     }
 }
