@@ -8,7 +8,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
     time::{Duration, Instant},
@@ -24,6 +24,9 @@ use twinlog_net::BackgroundRuntime;
 
 /// The share of one CPU above which the process accumulates excess time.
 const MAX_IDLE_CPU_SHARE: f64 = 0.4;
+/// A process on a crowded machine is busy with little CPU time. So the wall time of the tasks counts too, which is
+/// normally below the process's CPU time divided by this.
+const POLL_TIME_FACTOR: u32 = 4;
 /// The process is busy from this excess until the excess is 0 again.
 const BUSY_EXCESS: Duration = Duration::from_millis(20);
 /// Bounds how long a process stays busy after its load has ended.
@@ -44,6 +47,7 @@ impl ClientThreads {
             shard_runtime: Handle::current(),
             client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
             is_busy: AtomicBool::new(false),
+            poll_time_ns: AtomicU64::new(0),
             load: Mutex::new(LoadMeter::new(Instant::now(), read_cpu_time())),
         };
         Ok(Self { spawner: ClientSpawner(Arc::new(placement)), _runtime: runtime })
@@ -67,6 +71,8 @@ struct Placement {
     shard_runtime: Handle,
     client_runtime: Option<Handle>,
     is_busy: AtomicBool,
+    /// The wall time that the tasks have taken since the last sample.
+    poll_time_ns: AtomicU64,
     load: Mutex<LoadMeter>,
 }
 
@@ -90,10 +96,16 @@ impl Placement {
     }
 
     fn place_task(self: Arc<Self>, mut task: BoxFuture<'static, ()>) {
-        let was_busy = self.check_load();
+        let was_busy = self.check_load(Instant::now());
         self.get_runtime(was_busy).clone().spawn(async move {
             let must_move = poll_fn(|context| {
-                if self.check_load() == was_busy { task.poll_unpin(context).map(|()| false) } else { Poll::Ready(true) }
+                let start_time = Instant::now();
+                if self.check_load(start_time) != was_busy {
+                    return Poll::Ready(true);
+                }
+                let poll = task.poll_unpin(context);
+                self.poll_time_ns.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
+                poll.map(|()| false)
             });
             if must_move.await {
                 self.place_task(task);
@@ -102,12 +114,13 @@ impl Placement {
     }
 
     /// Returns whether the tasks belong on their own threads.
-    fn check_load(&self) -> bool {
+    fn check_load(&self, now: Instant) -> bool {
         if self.client_runtime.is_some()
             && let Ok(mut load) = self.load.try_lock()
-            && load.sample_time.elapsed() >= SAMPLE_INTERVAL
+            && now >= load.sample_time + SAMPLE_INTERVAL
         {
-            self.is_busy.store(load.add_sample(Instant::now(), read_cpu_time()), Relaxed);
+            let poll_time = Duration::from_nanos(self.poll_time_ns.swap(0, Relaxed));
+            self.is_busy.store(load.add_sample(now, read_cpu_time(), poll_time), Relaxed);
         }
         self.is_busy.load(Relaxed)
     }
@@ -126,9 +139,10 @@ impl LoadMeter {
     }
 
     /// Returns whether the process is busy.
-    fn add_sample(&mut self, sample_time: Instant, cpu_time: Duration) -> bool {
+    fn add_sample(&mut self, sample_time: Instant, cpu_time: Duration, poll_time: Duration) -> bool {
+        let used_time = cpu_time.saturating_sub(self.cpu_time).max(poll_time * POLL_TIME_FACTOR);
         let allowance = (sample_time - self.sample_time).mul_f64(MAX_IDLE_CPU_SHARE);
-        let excess = (self.excess + cpu_time.saturating_sub(self.cpu_time)).saturating_sub(allowance).min(MAX_EXCESS);
+        let excess = (self.excess + used_time).saturating_sub(allowance).min(MAX_EXCESS);
         let is_busy = if self.is_busy { !excess.is_zero() } else { excess >= BUSY_EXCESS };
         *self = Self { sample_time, cpu_time, excess, is_busy };
         is_busy
@@ -151,6 +165,7 @@ mod tests {
                 meter.add_sample(
                     meter.sample_time + SAMPLE_INTERVAL,
                     meter.cpu_time + SAMPLE_INTERVAL.mul_f64(cpu_share),
+                    Duration::ZERO,
                 )
             };
             (0..sample_count).map(add_sample).filter(|is_busy| *is_busy).count()
@@ -159,16 +174,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn task_of_a_busy_process_moves_to_the_client_thread() {
+    async fn task_that_delays_the_shard_moves_to_the_client_thread() {
         let threads = ClientThreads::start(1).unwrap();
         let task = threads.get_spawner().spawn_owned_task(async {
             while std::thread::current().name() != Some("client") {
+                std::thread::sleep(Duration::from_millis(1));
                 tokio::task::yield_now().await;
             }
         });
-        tokio::task::yield_now().await;
-        // A busy machine may not give this process enough of a CPU.
-        threads.spawner.0.load.lock().unwrap().excess = Duration::from_secs(3600);
         tokio::time::timeout(Duration::from_secs(60), task).await.unwrap();
     }
 }
