@@ -40,7 +40,12 @@ Thread CPU time of the server in µs, for mutual TLS 1.3 in memory, three altern
 
 The guess was that the library mattered. The curve did: ring has only generic code for P-384. With P-256, aws-lc-rs saves a
 tenth of a handshake and costs a little more per call, and it adds a large C build to every program that uses the Rust
-client. So ring stays. A cluster with certificates of 0.2.0 gains a factor of seven from a new CA.
+client. So ring stays. A cluster with certificates of 0.2.0 gains a factor of seven from a new CA and new certificates.
+
+Listing X25519 first changed nothing, as a profile showed later: a rustls server ranks the groups itself, post-quantum
+ones first, then P-384, then X25519 and P-256, which its source calls weakened. So listeners no longer have P-384. That
+trades a 192-bit key exchange for a 128-bit one, the strength of the keys and the cipher. If that is not acceptable, or a
+post-quantum exchange is needed, aws-lc-rs is the way: even its P-384 is three times as fast.
 
 Sessions are resumed with tickets, because the server's default cache holds 256. A resumption does not verify the client's
 certificate again, so the listener checks its expiry. Tickets do not survive a restart of either side, so they help after a cut only.

@@ -134,7 +134,7 @@ impl TlsContext {
         })?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
-        let mut server_config = ServerConfig::builder_with_provider(provider)
+        let mut server_config = ServerConfig::builder_with_provider(create_server_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(create_tls_error)?;
@@ -168,6 +168,14 @@ fn create_crypto_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider
+}
+
+/// A rustls server selects P-384 whenever it may, whatever the order of either side, and that takes ring ten times as
+/// long as X25519 (journal/connections.md). Every TLS 1.3 client supports P-256.
+fn create_server_provider() -> CryptoProvider {
+    let mut provider = create_crypto_provider();
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     provider
 }
 

@@ -39,6 +39,38 @@ async fn certificate_gives_the_role() {
 }
 
 #[tokio::test]
+async fn listener_selects_x25519_and_resumes_the_sessions_of_many_clients() {
+    let authority = TestAuthority::new();
+    let (mut listener, address) = create_listener(&authority.create_network(Role::Node)).await;
+    let TlsOptions { ca, cert, key } = authority.issue_options(Role::Client);
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(ca.unwrap()).unwrap()).unwrap();
+    #[allow(deprecated, reason = "the product uses ring as well")]
+    let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let chain = vec![CertificateDer::from_pem_file(cert.unwrap()).unwrap()];
+    let mut config = builder.with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(key.unwrap()).unwrap()).unwrap();
+    let create_connector = |_| {
+        config.resumption = rustls::client::Resumption::default();
+        tokio_rustls::TlsConnector::from(Arc::new(config.clone()))
+    };
+    let connectors: Vec<_> = (0..300).map(create_connector).collect();
+    for is_resumed in [false, true] {
+        for connector in &connectors {
+            let socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+            socket.set_nodelay(true).unwrap();
+            let mut stream = connector.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap();
+            futures::StreamExt::next(&mut listener).await.unwrap().unwrap().shutdown().await.unwrap();
+            // The tickets precede the end of the stream.
+            stream.read_to_end(&mut Vec::new()).await.unwrap();
+            let session = stream.get_ref().1;
+            assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+            assert_eq!(session.handshake_kind() == Some(rustls::HandshakeKind::Resumed), is_resumed);
+        }
+    }
+}
+
+#[tokio::test]
 async fn client_without_trusted_certificate_is_disconnected() {
     let authority = TestAuthority::new();
     let (_listener, address) = create_listener(&authority.create_network(Role::Node)).await;
