@@ -21,5 +21,5 @@ A compaction asks the index whether each trimmed record is the latest of its key
 one page per record and waited for each. Now a batch of lookups sorts its hashes, reads pages together that are at most four
 apart, and has the kernel read 256 KiB ahead. A pass that drops tombstones also skips the expiring records, whose answer it
 never used. With 10 million expiring keys and the page cache emptied five times a second, the leader freed 655 of 670 MiB within
-42 s, in 4,320 reads, as much as its peer with a cached index. That run gains mostly from the skip. The shared reads are
-counted in a test with keys that do not expire, and were not timed by themselves.
+42 s, in 4,320 reads, as much as its peer with a cached index. That run gains mostly from the skip. With 5 million keys
+that do not expire and are written twice, it freed 608 MiB in 75,000 reads, and its peer 666.

@@ -417,6 +417,10 @@ impl Simulation {
         let follower = &mut self.members[FOLLOWER];
         follower.model[group] = None;
         follower.reads.retain(|_, (read_group, _)| *read_group != group);
+        // Storage withdraws this event from its own queue, but `run_for` may have taken it already.
+        follower.node.events.retain(
+            |event| !matches!(event, Event::SnapshotStaged { group_id, .. } if *group_id == get_group_id(group)),
+        );
         let result = follower.node.storage.remove_replica(get_group_id(group));
         follower.record_write(result);
     }
