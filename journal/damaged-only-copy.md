@@ -58,6 +58,6 @@ for that. The search still counted the peer as asked, so the replica led, and it
 | Delete the damaged replica, and let it catch up as a new one | Not built. It gives up the second copy of all intact data, and the only copy of a solo leader's new writes. |
 | Let the existing repair from index 1 also replace lost ranges | Chosen. It needs no new message, so a peer of 0.2.0 serves it. Alone, it left seed 10 of the 30 in the storage test unrepaired. |
 | Filter a received range by the replica's own key index | Chosen, as the second attempt. The index knows which keys are deleted, so the peer may be behind, or damaged elsewhere. It scans the local prefix for each request, which is why the repair from index 1 comes first. |
-| Take the start of a missing file from a peer that is behind, before the salvage | Chosen. Otherwise one solo write in a large file would make every older key unknown. |
+| Take any part of a missing file that the peer has, before the salvage | Chosen. The replicas cut their segments at different entries, so "different" files overlap. Without this, deleting one file of 15 MB on each made all older keys unknown on both. |
 | Keep the index through a salvage with too many rows, and fill by it | Not built. The fill of 0.2.0 would revive deleted keys on such an index after a step back. |
 | No salvage that forgets the keys while no source is reachable | Chosen. The solo leader then also keeps serving the keys of its other files. |

@@ -1,6 +1,6 @@
 //! Segments: consecutive entries of one group in checksummed blocks, followed by a sparse index.
 
-use std::{io, ops::ControlFlow, ops::Range};
+use std::{io, ops::ControlFlow, ops::Range, ops::RangeInclusive};
 
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{Entry, LogIndex};
@@ -45,16 +45,24 @@ impl Segment {
         self.record_count + self.idempotency_keys.count
     }
 
-    /// Returns the segment without its entries up to `index`, which end at `end_offset`, if none of it can be read.
-    pub fn cut_if_unreadable(&self, disk: &Disk, index: LogIndex, end_offset: u64) -> Option<Self> {
-        let error = ExtentReader::open(disk, self.extent).and_then(|reader| read_index(&reader, self)).err()?;
-        error.is_damage.then(|| Self {
-            first_index: index.get_next(),
-            record_count: self.record_count.min(self.end_offset.saturating_sub(end_offset)),
-            // The extent still has the earlier entries, so it must stay unreadable even if its file returns.
+    /// Returns whether no entry can be read, because the file or the sparse index is damaged.
+    pub fn is_unreadable(&self, disk: &Disk) -> bool {
+        let blocks = ExtentReader::open(disk, self.extent).and_then(|reader| read_index(&reader, self));
+        blocks.is_err_and(|error| error.is_damage)
+    }
+
+    /// Returns the part of an unreadable segment within `indexes` and `offsets`, for a salvage to give up.
+    pub fn cut_unreadable(&self, indexes: &RangeInclusive<LogIndex>, offsets: Range<u64>) -> Self {
+        let end_offset = self.end_offset.min(offsets.end);
+        Self {
+            first_index: self.first_index.max(*indexes.start()),
+            last_index: self.last_index.min(*indexes.end()),
+            end_offset,
+            record_count: self.record_count.min(end_offset.saturating_sub(offsets.start)),
+            // The extent still has the other entries, so it must stay unreadable even if its file returns.
             index_checksum: self.index_checksum.wrapping_add(1),
             ..*self
-        })
+        }
     }
 
     /// Returns whether the segment has idempotency keys, and all of them are forgotten at `trim_point`.

@@ -4,11 +4,12 @@
 //! So the older records of one replica and the later entries of another can bring a deleted key back.
 
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{CommandEncoder, TrimPoint, compact_entry};
+use twinlog_state_machine::{CommandEncoder, TrimPoint, compact_entry, get_entry_offsets};
 
 use super::JobError;
 use super::key_run::Tombstones;
 use super::layout::{Layout, LayoutWriter};
+use super::pacing::PacedDisk;
 use super::rewrite::find_latest_records;
 use super::segment::{Segment, read_segments, write_segments};
 
@@ -65,7 +66,7 @@ impl Replacement {
             (received, self.first_index..=received.last_index, uses_index),
             (layout, received.last_index.get_next()..=LogIndex(u64::MAX), false),
         ];
-        let (mut segments, mut encoder) = (Vec::new(), CommandEncoder::default());
+        let (mut segments, mut encoder) = (Vec::<Segment>::new(), CommandEncoder::default());
         for (source, indexes, is_filtered) in parts {
             let overlaps =
                 |segment: &&Segment| segment.last_index >= *indexes.start() && segment.first_index <= *indexes.end();
@@ -78,11 +79,13 @@ impl Replacement {
                     segments.push(*segment);
                     continue;
                 }
-                if segment.first_index < *indexes.start() {
-                    // The peer has only the start of this segment. A salvage gives up the rest.
-                    let end_offset = received.get_offset_before(received.segments.len());
-                    if let Some(rest) = segment.cut_if_unreadable(disk, received.last_index, end_offset) {
-                        segments.push(rest);
+                if uses_index && layout.damaged_extents.contains(&segment.extent) && segment.is_unreadable(disk) {
+                    // The peer has only a part of this segment, or none.
+                    let start_offset = segments.iter().map(|earlier| earlier.end_offset).max().unwrap_or(0);
+                    let is_before = *indexes.end() < self.first_index;
+                    let end_offset = if is_before { self.read_first_offset(disk).await? } else { Some(u64::MAX) };
+                    if let Some(end_offset) = end_offset {
+                        segments.push(segment.cut_unreadable(&indexes, start_offset..end_offset));
                         continue;
                     }
                 }
@@ -104,6 +107,12 @@ impl Replacement {
             }
         }
         Ok(segments)
+    }
+
+    async fn read_first_offset(&self, disk: &PacedDisk) -> Result<Option<u64>, JobError> {
+        let first_segment = self.layout.segments.iter().find(|segment| segment.end_offset > 0).copied();
+        let entries = read_segments(disk, first_segment.as_slice()).await?;
+        Ok(entries.iter().find_map(get_entry_offsets).map(|offsets| offsets.start))
     }
 
     /// Replaces the segments of `planned` in `current` by `segments`. Returns false if that is no longer possible.

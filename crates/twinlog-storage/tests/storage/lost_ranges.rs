@@ -79,6 +79,12 @@ impl NodePair {
         assert_key_is_lost(node, 1000, offset);
     }
 
+    fn delete_segment_file(&self, node: usize, offset: u64) {
+        let (name, _) = find_bytes(&self.disks[node], "data", &format_value(GROUP, offset));
+        self.disks[node].remove_file(&name).unwrap();
+        self.disks[node].sync_directory().unwrap();
+    }
+
     fn delete_index_files(&self, node: usize) {
         let is_segment_file = |contents: &[u8]| contents.windows(4).any(|text| text == b"key-" || text == b"expi");
         for (name, contents) in self.disks[node].save_image().0 {
@@ -379,8 +385,7 @@ fn file_with_more_keys_than_a_salvage_records_waits_for_the_peer() {
 fn peer_that_has_the_start_of_a_missing_file_provides_it_before_the_salvage() {
     let mut pair = NodePair::new(100, create_config_with_one_segment());
     pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries[..91]).unwrap();
-    pair.disks[0].remove_file(&find_bytes(&pair.disks[0], "data", &format_value(GROUP, 5)).0).unwrap();
-    pair.disks[0].sync_directory().unwrap();
+    pair.delete_segment_file(0, 5);
     for _ in 0..SALVAGE_ROUND_COUNT {
         pair.run_rounds(1);
         assert!(pair.nodes[0].storage.list_lost_offsets(GROUP).iter().all(|offsets| *offsets == (90..100)));
@@ -406,6 +411,34 @@ fn peer_that_is_behind_and_damaged_in_the_same_block_catches_up() {
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     pair.salvage_and_transfer();
     assert_eq!(read_offset(&mut pair.nodes[1], 20, ALL_VALUES), Ok(Some(20)));
+}
+
+#[test]
+fn replicas_whose_missing_files_overlap_give_up_only_the_overlap() {
+    let config = StorageConfig { segment_merge_count: 1024, ..create_config_with_one_segment() };
+    let mut pair = NodePair::new(0, config);
+    pair.transfer_snapshot();
+    for offset in 0..100 {
+        let entry = pair.log.push_records(&[(format_key(offset), Some(format_value(GROUP, offset)))], None);
+        pair.commit_on_both(entry);
+        for (node, boundary_offset) in pair.nodes.iter_mut().zip([60, 40]) {
+            if [boundary_offset, 100].contains(&(offset + 1)) {
+                node.run_checkpoint();
+            }
+        }
+    }
+    pair.delete_segment_file(0, 0);
+    pair.delete_segment_file(1, 99);
+    for _ in 0..2 * SALVAGE_ROUND_COUNT {
+        pair.run_rounds(1);
+        let mut lost_ranges = pair.nodes.iter().flat_map(|node| node.storage.list_lost_offsets(GROUP));
+        assert!(lost_ranges.all(|offsets| offsets == (40..60)));
+    }
+    assert!(pair.nodes.iter().all(|node| !node.storage.is_damaged(GROUP)));
+    pair.check_through_rewrites(|node| {
+        assert_eq!([39, 60].map(|number| read_offset(node, number, ALL_VALUES)), [Ok(Some(39)), Ok(Some(60))]);
+        assert_key_is_lost(node, 50, 50);
+    });
 }
 
 #[test]

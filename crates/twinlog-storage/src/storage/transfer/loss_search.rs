@@ -217,7 +217,8 @@ impl Storage {
             self.request_checkpoint();
             return true;
         }
-        (pass.next_index, pass.request) = (header.last_index.get_next(), None);
+        // The next request repeats any entries that the peer has skipped.
+        pass.request = None;
         let found = FoundEntries { indexes: first_index..=header.last_index, entries, compaction };
         tracing::debug!(%group_id, %peer, indexes = ?found.indexes, "another replica has lost entries");
         damage.search.found_entries = Some(Arc::new(found));
@@ -239,14 +240,30 @@ pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<Ch
             last_index = last_index.max(candidate_index);
         }
     }
-    let mut first_index = request.first_index;
-    for range in log.stored.layout.losses.get_ranges() {
-        if (range.first_index..=range.last_index).contains(&first_index) {
-            first_index = range.last_index.get_next();
-        } else if range.first_index > first_index {
-            last_index = last_index.min(range.first_index.get_previous());
+    let layout = &log.stored.layout;
+    let mut gaps: Vec<_> =
+        layout.losses.get_ranges().iter().map(|range| (range.first_index, range.last_index)).collect();
+    let stored_part = find_first_part(request.first_index, last_index, &gaps)?;
+    // A damaged segment may have intact blocks, so a request for nothing else waits for its salvage.
+    let damaged_segments = layout.find_damaged_segments().map(|position| &layout.segments[position]);
+    gaps.extend(damaged_segments.map(|segment| (segment.first_index, segment.last_index)));
+    gaps.sort_unstable();
+    let (first_index, last_index) = find_first_part(request.first_index, last_index, &gaps).unwrap_or(stored_part);
+    Some(ChunkRequest { first_index, last_index, last_epoch: summary.get_epoch(last_index), ..request })
+}
+
+/// Returns the first and the last index of the first part of a range that is outside the sorted `gaps`.
+fn find_first_part(
+    mut first_index: LogIndex,
+    mut last_index: LogIndex,
+    gaps: &[(LogIndex, LogIndex)],
+) -> Option<(LogIndex, LogIndex)> {
+    for &(gap_start, gap_end) in gaps {
+        if (gap_start..=gap_end).contains(&first_index) {
+            first_index = gap_end.get_next();
+        } else if gap_start > first_index {
+            last_index = last_index.min(gap_start.get_previous());
         }
     }
-    let last_epoch = summary.get_epoch(last_index);
-    (first_index <= last_index).then_some(ChunkRequest { first_index, last_index, last_epoch, ..request })
+    (first_index <= last_index).then_some((first_index, last_index))
 }

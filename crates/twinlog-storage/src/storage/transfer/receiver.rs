@@ -353,7 +353,7 @@ impl Storage {
         if !self.is_expected_reply(group_id, peer, request) {
             return;
         }
-        // A peer that is behind may have the start of a segment.
+        // A peer that is behind or damaged may have a part of a segment.
         let is_one_segment = self.damage.get(group_id).is_some_and(|damage| damage.repair.has_requested_one_segment());
         if !is_one_segment || !self.transfers.receiver.request_available_part(group_id) {
             self.reject_download(group_id, "the sender cannot read a requested chunk");
@@ -386,8 +386,16 @@ impl Storage {
         receiver.end_request(group_id);
         let Some(download) = receiver.downloads.get_mut(&group_id) else { return };
         let is_compacted = request.first_index <= header.prefix.compacted_index;
-        let mut is_valid = request.first_index == download.request.first_index
-            && (request.last_index == download.request.last_index || download.get_scope() == ChunkScope::Available)
+        if let Goal::Repair { first_index, scope: ChunkScope::Available, .. } = &mut download.goal {
+            download.request.last_index = request.last_index;
+            // The received entries have no gap, so only the first chunk may start later.
+            if download.request.first_index == *first_index {
+                *first_index = request.first_index;
+                download.request.first_index = request.first_index;
+            }
+        }
+        let mut is_valid = (request.first_index, request.last_index)
+            == (download.request.first_index, download.request.last_index)
             && (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
         if let Goal::Repair { method, .. } = &download.goal {

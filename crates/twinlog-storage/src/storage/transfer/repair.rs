@@ -67,7 +67,8 @@ impl SegmentRepair {
 
     /// Returns whether the round requests only the damaged segments, which needs a scan of the prefix for each request.
     fn uses_index(&self, layout: &Layout) -> bool {
-        self.failed_round_count >= self.source_count && layout.is_indexed()
+        // Replacing lost ranges would drop the index, which a salvage of the other damaged segments needs.
+        layout.is_indexed() && (self.failed_round_count >= self.source_count || !layout.losses.is_empty())
     }
 
     /// Selects the next adjacent segments to request. Ends the round if there are none.
