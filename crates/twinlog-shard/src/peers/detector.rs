@@ -139,7 +139,9 @@ impl FailureDetector {
             _ => {}
         }
         if let Some(ping_age) = std::mem::take(&mut self.ping_timer).get_ping_age(now) {
-            self.jitter.record_delay(now, ping_age.min(get_max_jitter(config)));
+            // The delay began at an unknown time before the ping. One that has reached the shortest timeout counts fully.
+            let max_jitter = get_max_jitter(config);
+            self.jitter.record_delay(now, if ping_age >= max_jitter / 2 { max_jitter } else { ping_age });
         }
         self.ping_timeout = None;
         self.last_frame_at = now;

@@ -169,6 +169,10 @@ impl PeerTable {
         leader: ReplicaId,
         group_id: GroupId,
     ) -> bool {
+        // The client has already waited for the leader, so the ping need not wait again.
+        if let Some(peer) = self.get_healthy_peer(leader) {
+            peer.detector.request_ping();
+        }
         self.expect_frame(now, leader);
         let Some(peer) = self.get_healthy_peer(leader) else { return false };
         let is_overdue = peer.detector.get_ping_timer().is_overdue(now, config);
