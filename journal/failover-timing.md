@@ -64,6 +64,42 @@ such a saturation is not known.
 Beside builds and tests at a load average of 45 to 56, this version and 0.1.0 ran side by side at 8,000 writes/s for 75 s,
 and at up to 83 for 100 s. Neither suspected a peer.
 
+## 600 processes on one machine
+
+`many-nodes` had a catch-up p99 of 690 to 800 ms and stalls of up to 870 ms. We suspected the detector's jitter. Samples of
+`/proc/PID/wchan` every 80 ms showed something else: at each change of the faults, up to 90% of the shard threads waited in
+`path_openat` and `do_renameat2`. The fault injector confirmed each change by replacing a file, on the shard's thread, and 600
+processes queued for the lock of one directory. It now writes in place, on another thread.
+
+| On an idle 32-core machine, 20 s, in ms | Before, two runs | After, eight runs |
+|---|---|---|
+| Stall | 292, 639 | 138, 141, 143, 161, 206, 208, 357, 380 |
+| Solo p99 | 5.0, 4.9 | 3.6, 3.7, 6.0, 12, 21, 25, 28, 29 |
+| Catch-up p99 | 729, 755 | 60, 66, 78, 82, 90, 98, 104, 112 |
+
+- Every second after the storm has a p99 of 3 to 4 ms. The solo phase begins when the slowest write is answered, so after a short
+  stall it includes the fences of the idle groups, 600 ms into the cut.
+- The machine is 30 to 45% busy before a fault. For 400 ms after the heal it has no idle time: 4,800 connections are dialed, and 4,000
+  groups synchronize, flush and write their registers. That is the remaining catch-up tail.
+- The jitter at a suspicion is now at most 3 ms for nine in ten peers. Four of the eight runs limited what jitter adds to the timeout of a
+  rack cut, without any effect, so that was dropped. The cause of the two stalls above 300 ms is not measured.
+- On etcd 3.4 with three relays, the storm took 2.2 and 5.2 s. After it, seconds had a p99 of 8 to 15 ms and the solo p50 was 4.5 and
+  4.8 ms, but the storm's end takes the phase's p99 to 482 and 367 ms.
+
+Spreading the idle fences and the rejoins over a second would probably lower both tails, and prolong the time on one copy. Not built.
+
+## Wrong suspicions
+
+Pausing every process together for 1 s made 0.2.0 acknowledge 990 writes on one copy in 24 pauses. Each logged suspicion was a flush
+that had been in progress: the peer reported 1 s for it, and the node excused only its own slow flushes, not its own pause.
+
+Load alone, with 16 nodes and `client_threads = 0`, gave no single-copy acknowledgement at 600,000 or 900,000 payments/s (one run each),
+even before that fix. So its cause in 0.2.0 was not found.
+
+A ping leaves some time after a delay has begun, so a pause of 90 ms was recorded as about 60. A later pause of 300 ms then caused a
+fence in 26 of 40 simulated seeds. A ping that takes 40 ms now counts as the largest jitter, which leaves 2 of 16, and 3 with a fence
+in an earlier pause.
+
 ## `OVERLOADED` in a failover
 
 `forgotten-leader` with a timeout of 1.5 s failed 18,513 calls on a busy machine, while the shards refused none. The client

@@ -34,6 +34,12 @@ Every known fault, failing seed and missed target, with its figure.
 ## Probes and failure detection
 
 - Solo p50 at 600 machines is 3.3 times the healthy one (target 1.4).
+- `many-nodes`: the stall is 138 to 380 ms (target 200), the solo p99 3.6 to 29 ms (10), and the catch-up p99 60 to 112 ms (20). The
+  storms saturate the one machine (`failover-timing.md`). On etcd with relays the storm takes 2 to 5 s, and the solo p99 is 367 to 482 ms (15).
+- 500,000 probes/s have a p99 of 8 to 12 ms (target 3) when senders and relays share 32 cores. 250,000/s have 1.6 ms (`relays.md`).
+- One lost packet on a nearly idle link is a silence of TCP's 200 ms, which causes a suspicion.
+- A relay does not prove that it probes the nodes' own store.
+- A node's first start with 0.3 has no record of its mount, so that start is not checked (`late-mounts.md`).
 
 ## Catch-up and background I/O
 

@@ -21,7 +21,7 @@ machines. On etcd the spacing alone was 120 ms.
 ## On one machine
 
 `scripts/measure-probes`: 2,000 connections, Poisson arrivals, latency from the scheduled time, on an idle 32-core machine that also
-runs the senders. One run each.
+runs the senders. Several values are separate runs.
 
 | Relays | Sender threads | Probes/s | p50 (ms) | p99 (ms) |
 |---|---|---|---|---|
@@ -29,7 +29,15 @@ runs the senders. One run each.
 | 0 | 12 | 200,000 | 0.79 | 1.3 |
 | 5 | 12 | 250,000 | 1.9 | 10.6 |
 | 10 | 18 | 250,000 | 0.85 | 2.3 |
+| 7 | 8 | 250,000 | 0.82, 0.83 | 1.6, 1.6 |
 | 10 | 18 | 500,000 | 1.8 | 8.4 |
+| 12 | 16 | 500,000 | 1.05, 1.05 | 12, 10 |
+| 14 | 16 | 500,000 | 1.2, 1.2 | 28, 24 |
+| 16 | 14 | 500,000 | 1.6, 1.3 | 86, 56 |
+
+Every probe was answered. A relay holds a p99 of 1.6 ms at 36,000/s, and not at 50,000/s. Twice the relays and senders of that row
+need 30 busy threads beside the witness on 31 usable cores, and each further relay made the tail worse. So the machine is the likely
+limit at 500,000/s, but no run has shown 3 ms there.
 
 ## On separate machines
 
@@ -50,4 +58,5 @@ two cores. One run of 3 s each.
 | 16 | 800/s | 8 | 4.9 to 5.5 | 23 to 24 |
 | 8 | 800/s | 8 | 8.2 to 11.7 | 38 to 46 |
 
-Two round trips are the floor, and 32 relays are within 1 ms of it.
+Two round trips are the floor, and 32 relays are within 1 ms of it. With four relays at 600 probes/s each, 60 nodes then had a solo
+p50 of 11.5 ms against 7.9 ms healthy.

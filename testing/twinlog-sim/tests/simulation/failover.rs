@@ -194,7 +194,11 @@ fn most_exposed_groups_pair_first_while_they_stay_busy() -> TestResult {
     let cut = simulation.start_fault(RACK_CUT);
     simulation.run_for(SECOND * 10)?;
     let mut groups = simulation.get_cluster_status()?.single_copy_groups;
-    groups.retain(|group| group.leader_node_id == NODE_A);
+    // A follower that lost an election in the cut causes another at the heal, and a new term starts paired.
+    let get_term = |node_id, group| simulation.get_replica(node_id, group).map(|replica| replica.get_term());
+    groups.retain(|group| {
+        group.leader_node_id == NODE_A && get_term(NODE_B, group.group) <= get_term(NODE_A, group.group)
+    });
     groups.sort_by_key(|group| group.exposed_bytes);
     let (least_exposed, most_exposed) = (groups[0].group, groups[groups.len() - 1].group);
     simulation.end_fault(cut);
