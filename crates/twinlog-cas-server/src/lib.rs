@@ -20,6 +20,5 @@ mod relay;
 mod server;
 
 pub use local::LocalService;
-pub use probes::DEFAULT_PROBE_CAPACITY;
-pub use relay::Relay;
+pub use relay::{DEFAULT_RELAY_CAPACITY, Relay};
 pub use server::{CasServer, DEFAULT_MARKER_DIRECTORY, PROCESS_COUNT, ServerConfig, ServerError};

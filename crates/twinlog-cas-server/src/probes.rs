@@ -25,8 +25,6 @@ use twinlog_witness::{PROBE_WAIT_TIMEOUT, ProbeConfig, ProbeQueue};
 
 use crate::faults::{ReplyClass, ReplyQueue, ReplySender};
 
-/// The probes per second above which a process asks for a spacing. They take about one core.
-pub const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
 /// Probes have their own limit, so that other requests cannot crowd them out.
 const MAX_WAITING_PROBES: usize = 1 << 17;
 

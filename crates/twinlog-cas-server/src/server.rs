@@ -13,12 +13,13 @@ use crate::{
     faults::{RateLimiter, ReplySender},
     frontend::Frontend,
     monitoring::{log_problems, serve_monitoring},
-    probes::DEFAULT_PROBE_CAPACITY,
     raft::{LogStore, Member, Peers, StateMachine},
 };
 
 /// The number of processes of the service. It works while any two are in contact.
 pub const PROCESS_COUNT: usize = 3;
+/// The probes per second above which a process asks for a spacing.
+const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
 
 /// The identity and the storage of one process.

@@ -36,6 +36,8 @@ use crate::{
     probes::ProbeConfirmer,
 };
 
+/// The probes per second above which a relay asks for a spacing. They nearly fill its one core.
+pub const DEFAULT_RELAY_CAPACITY: u32 = 50_000;
 /// The time between the probes that keep the connections to the store open, and decide on readiness.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than two waits for a connection, whose error names the cause.

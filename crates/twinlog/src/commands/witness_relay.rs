@@ -4,7 +4,7 @@ use std::{num::NonZeroU32, path::PathBuf};
 
 use anyhow::Context;
 use serde::Deserialize;
-use twinlog_cas_server::{DEFAULT_PROBE_CAPACITY, Relay};
+use twinlog_cas_server::{DEFAULT_RELAY_CAPACITY, Relay};
 use twinlog_net::{
     ConnectionLimits, FaultInjector, LogOptions, Network, Role, TlsOptions, initialize_logging, listen_for_termination,
     load_toml_file, raise_open_file_limit,
@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Serve /metrics, /healthz and /readyz on this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
-    /// Above this many probes per second, ask the nodes to space theirs [default: 75000]
+    /// Above this many probes per second, ask the nodes to space theirs [default: 50000]
     #[arg(long, value_name = "N")]
     probe_capacity: Option<NonZeroU32>,
     /// For tests: JSON file of injected faults, read at the start and on SIGUSR1
@@ -52,7 +52,7 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
     let listen_address = flags.listen_address.or(file.listen_address);
     let listen_address =
         listen_address.context("--listen-address is required, or listen_address in the file of --config")?;
-    let probe_capacity = flags.probe_capacity.or(file.probe_capacity).map_or(DEFAULT_PROBE_CAPACITY, u32::from);
+    let probe_capacity = flags.probe_capacity.or(file.probe_capacity).map_or(DEFAULT_RELAY_CAPACITY, u32::from);
     let witness_config = flags.witness_flags.apply_to(file.witness);
     initialize_logging(&flags.log.merge_with(file.log))?;
     raise_open_file_limit();

@@ -195,7 +195,8 @@ fn most_exposed_groups_pair_first_while_they_stay_busy() -> TestResult {
     simulation.run_for(SECOND * 10)?;
     let mut groups = simulation.get_cluster_status()?.single_copy_groups;
     // A follower that lost an election in the cut causes another at the heal, and a new term starts paired.
-    let get_term = |node_id, group| simulation.get_replica(node_id, group).map(|replica| replica.get_term());
+    let get_term =
+        |node_id, group| simulation.get_replica(node_id, group).map(|replica| replica.get_status().epoch.term);
     groups.retain(|group| {
         group.leader_node_id == NODE_A && get_term(NODE_B, group.group) <= get_term(NODE_A, group.group)
     });
