@@ -9,9 +9,10 @@ use prost::Message;
 use twinlog_proto::limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES};
 
 use super::call::AttemptId;
+use super::coalescing::Coalescing;
 use super::congestion::Congestion;
 use super::health::Health;
-use super::{Dispatcher, draw_backoff_ms};
+use super::{Dispatcher, Timer, draw_backoff_ms};
 use crate::{Error, ErrorCode};
 
 /// A batch ends with the call that takes it to this size.
@@ -55,6 +56,8 @@ pub struct Link {
     failure_count: u32,
     /// The start of the current connection attempt, or the earliest start of the next.
     connect_time_ms: u64,
+    coalescing: Coalescing,
+    has_flush_timer: bool,
     pub health: Health,
     pub congestion: Congestion,
 }
@@ -72,6 +75,11 @@ impl Link {
     /// Returns false if the node has refused this many calls before, or does not read them.
     pub fn has_capacity(&self) -> bool {
         self.congestion.is_window_open() && self.queue.len() < MAX_BATCH_CALLS
+    }
+
+    fn has_complete_batch(&self) -> bool {
+        let in_flight_count = self.congestion.outstanding_count.saturating_sub(self.queue.len());
+        self.queue.len() >= self.coalescing.get_batch_size(in_flight_count)
     }
 
     fn wake_sender(&mut self) {
@@ -106,11 +114,22 @@ impl Dispatcher {
         let link = self.links.entry(node_id).or_default();
         link.queue.push_back(attempt_id);
         link.congestion.record_attempt_start(attempt_id);
+        link.coalescing.record_call(self.now_ms);
         match link.state {
-            ConnectionState::Established => link.wake_sender(),
-            ConnectionState::Connecting | ConnectionState::Handshaking => {}
+            ConnectionState::Established if link.has_complete_batch() => link.wake_sender(),
+            ConnectionState::Established if !link.has_flush_timer => {
+                link.has_flush_timer = true;
+                self.start_timer(self.now_ms + 1, Timer::Flush { node_id });
+            }
             ConnectionState::Closed => drop(self.check_reachable(node_id)),
+            _ => {}
         }
+    }
+
+    pub(super) fn handle_flush_timer(&mut self, node_id: u32) {
+        let link = self.links.entry(node_id).or_default();
+        link.has_flush_timer = false;
+        link.wake_sender();
     }
 
     /// Returns the next encoded `BatchRequest` of a connection, or `None` if that connection has failed.

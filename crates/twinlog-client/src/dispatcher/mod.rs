@@ -5,6 +5,7 @@
 //! number of affected groups and not with the number of waiting calls.
 
 mod call;
+mod coalescing;
 mod congestion;
 mod group;
 mod health;

@@ -11,6 +11,10 @@ use crate::{CallResult, Error, ErrorCode};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
     Sweep,
+    /// Sends an incomplete batch.
+    Flush {
+        node_id: u32,
+    },
     Deadline(CallId),
     /// The `wait_ms` of a read and the hedge delay have passed.
     ReadOverdue(CallId),
@@ -78,6 +82,7 @@ impl Dispatcher {
             match timer {
                 Timer::Deadline(call_id) => self.expire_call(call_id),
                 Timer::ReadOverdue(call_id) => self.handle_overdue_read(call_id),
+                Timer::Flush { node_id } => self.handle_flush_timer(node_id),
                 Timer::Sweep => self.sweep_slow_calls(),
                 Timer::Ping { node_id } => self.handle_ping_timer(node_id, time_ms),
                 Timer::Retry { group } => self.send_waiting_calls(group),

@@ -1,5 +1,6 @@
 //! Drives the dispatcher on virtual time, with the test in the role of the nodes.
 
+mod coalescing;
 mod health;
 mod overload;
 mod random_faults;
