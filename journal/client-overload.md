@@ -38,3 +38,23 @@ capacity. One refusal also dooms the group's later appends, because of `after_se
 - Keeping the backlog in the connection's queue. A resent append would go to the back, behind a second of successors that
   all get `SEQUENCE_GAP`. The backlog stays in the groups, and the connection holds a queue of groups.
 - Refusing new calls while the oldest is too old. The delay then oscillates, up to the threshold times the load factor.
+
+## A hundred clients
+
+The model has one client, and hid three faults. Two real nodes were pinned to one core, on which they answer about 35,000
+payments/s from 100 clients. They were offered twice that for 6 s, with a timeout of 1.5 s. The machine was busy, and each row is one
+or two runs.
+
+| Client | Successes per second, in thousands | Calls that timed out |
+|---|---|---|
+| Before | 14, 8, 6, 11, 21, 8 | 209,000 |
+| + only the part of a silence beyond 75 ms is a stall, and the smallest window is 4 instead of 32 | 12, 4, 4, 4, 3, 7 and 7, 13, 9, 18, 23, 24 | 4,000 and 14,000 |
+| + a node is pinged only after 70 ms of silence (chosen) | 48, 48, 29, 26, 19, 24 | 8,000 |
+
+- A round trip to an overloaded node is longer than 75 ms, so all of it counted as a stall, and no backlog was ever shed.
+- Fixing that alone gained nothing. The hedge timers of the waiting groups pinged each node every 10 ms, up to 20,000 pings/s in all.
+- A small window is filled by calls that a node rightly holds. Waiting reads no longer count, and a node that answers pings
+  but decides nothing gets one more call per ping.
+
+The chosen row is 92% of the capacity, and p99 was 10 ms in the second second after the overload. At four times the capacity it is 45%.
+A third of the nodes' calls were then probes and refusals, so probes are now earned by answered calls and not by offered ones.

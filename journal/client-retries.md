@@ -99,3 +99,31 @@ the call from one a month ago. So its first append to a recovered group failed f
 
 A caller who wants a retry to stop at a recovery sets `generation`, as with a generated client. The simulator now checks
 "at most once" and "not applied" against the log of each generation, and that the client never changes a caller's generation.
+
+## A node that only the client cannot reach
+
+0.2.0 used the other replica as a forwarder only after its keepalive had closed the connection, which took 2.5 s. Until then the
+follower rightly answered that the silent node leads. Calls with a timeout of 1.5 s failed.
+
+| Option | Result |
+|---|---|
+| A keepalive of 100 ms | Not built: 6,000 pings/s from each client of 600 nodes, and every hiccup would cost a handshake. |
+| Forward as soon as a call is slow | Not built: it cannot tell a cut from a slow disk, and doubles the load of a slow cluster. |
+| Ping when calls are slow, and keep the connection of a silent node for 2.5 s (chosen) | Stall 171 ms with TLS and no failed call, against 1,521 ms. 218 ms against nodes of 0.2.0. |
+
+Those are single runs on a busy machine, with 10 clients, 4 nodes and 4,000 calls/s. tonic has no ping on demand, so the client
+uses `h2` directly. It also fetches the metadata on those connections.
+
+**The first version made a slow cluster worse.** With 200 clients on a machine whose host withheld a quarter of its CPU time,
+116,000 and 136,000 of 210,000 payments failed, against 22,000 to 68,000 before. Slow nodes counted as silent, so calls were
+repeated, redirected and forwarded. And with many clients each slow call is alone in its group, so each caused up to four probes,
+as in 0.2.0. Now the timeout of a ping grows by twice the slowest recent answer of any node, and probes are limited to a tenth
+of the answered calls, except for a node that is known to have lost a group. The two limits were not measured apart.
+
+## Handshakes
+
+200 clients with TLS never recovered from their start. The guess was the fixed timeout of 2 s, after which a client abandons a
+handshake that the node then still performs. That timeout now covers only the TCP connect. But the first second still failed calls, and
+`bn_mul_mont_nohw` led the profile: rustls preferred P-384 for the key exchange, and rcgen made P-384 keys although the docs
+said P-256. ring has only generic code for that curve. Sessions were not resumed reliably either, because all nodes have one
+server name and so shared one entry of the client's cache. Each address now has its own.

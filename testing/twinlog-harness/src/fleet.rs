@@ -30,6 +30,8 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const CLOCK_ROUND_TRIPS: usize = 40;
 /// The time that the load threads get to start and to connect.
 const LOCAL_START_DELAY: Duration = Duration::from_millis(100);
+/// Each client first builds its table of groups.
+const START_DELAY_PER_CLIENT: Duration = Duration::from_millis(5);
 const FLEET_START_DELAY: Duration = Duration::from_secs(2);
 
 /// On which machines and when a load runs.
@@ -91,7 +93,7 @@ impl LoadPlacement {
         let mut machines = try_join_all(links.into_iter().zip(1..).map(prepare_machine)).await?;
         let mut context = LoadContext::new(plan, network)?;
         context.reserve_history_buffers()?;
-        let start = Instant::now() + self.get_start_delay(machines.is_empty())?;
+        let start = Instant::now() + self.get_start_delay(machines.is_empty(), client_count / machine_count)?;
         for RemoteMachine { link, offset_us, .. } in &mut machines {
             link.send_message(&((start - link.origin).as_micros() as i64 + *offset_us)).await?;
         }
@@ -99,9 +101,10 @@ impl LoadPlacement {
         Ok((Arc::new(context), Fleet { machines }))
     }
 
-    fn get_start_delay(&self, is_local: bool) -> Result<Duration> {
+    fn get_start_delay(&self, is_local: bool, client_count: u32) -> Result<Duration> {
         let Some(start_at) = self.start_at else {
-            return Ok(if is_local { LOCAL_START_DELAY } else { FLEET_START_DELAY });
+            let base_delay = if is_local { LOCAL_START_DELAY } else { FLEET_START_DELAY };
+            return Ok(base_delay + START_DELAY_PER_CLIENT * client_count);
         };
         let now = SystemTime::UNIX_EPOCH.elapsed()?;
         let delay = Duration::from_secs(start_at).checked_sub(now).filter(|delay| *delay < Duration::from_secs(86_400));
