@@ -56,5 +56,6 @@ or two runs.
 - A small window is filled by calls that a node rightly holds. Waiting reads no longer count, and a node that answers pings
   but decides nothing gets one more call per ping.
 
-The chosen row is 92% of the capacity, and p99 was 10 ms in the second second after the overload. At four times the capacity it is 45%.
-A third of the nodes' calls were then probes and refusals, so probes are now earned by answered calls and not by offered ones.
+At four times the capacity that client reached 12,000 to 19,000/s, and a third of the nodes' calls were probes and refusals. So
+probes are now earned by answered calls and not by offered ones. In a later series, in which 35,000/s offered gave 27,000/s,
+70,000/s gave 20,000 and 23,000/s, and 140,000/s gave 31,000/s. p99 was 10 to 32 ms in the second second after each overload.

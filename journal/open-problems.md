@@ -29,7 +29,9 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Clients
 
-- 200 clients with TLS collapse: 22 to 44% of the calls fail.
+- Client and load take 16 to 18 µs per payment at 400,000/s (target 7), and 126 µs with 200 clients. The cause is the cost of a message (`client-cost.md`).
+- A node counts a call's timeout from when it reads the call. Nodes with under a third of the CPU that they need answer calls that
+  expired in the socket, and send no `OVERLOADED` in time: with 200 new TLS clients, 63 to 76% of the calls then failed.
 
 ## Probes and failure detection
 
