@@ -40,12 +40,17 @@ impl Credentials {
 
     fn reload_files(&self, options: &TlsOptions) -> Result<(), NetError> {
         let Some(context) = TlsContext::load(options)? else { return Ok(()) };
-        let expected_role = self.get_context().role;
+        let previous_context = self.get_context();
+        let expected_role = previous_context.role;
         if context.role != expected_role {
             return Err(create_tls_error(format!("the role is {:?}, expected {expected_role:?}", context.role)));
         }
         if context.expiry_time < SystemTime::now() {
             return Err(create_tls_error("the certificate or its CA has expired"));
+        }
+        // An external store may verify its clients with another CA than its own, so a start does not require this.
+        if let (Some(error), None) = (&context.verification_error, &previous_context.verification_error) {
+            return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
         }
         *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
         Ok(())
@@ -54,22 +59,31 @@ impl Credentials {
 
 type FileContents = [Option<Vec<u8>>; 3];
 
+/// Skips a pipe, which delivers its contents only once.
 fn read_files(options: &TlsOptions) -> FileContents {
-    [&options.ca, &options.cert, &options.key].map(|path| fs::read(path.as_ref()?).ok())
+    [&options.ca, &options.cert, &options.key].map(|path| fs::read(path.as_ref().filter(|path| path.is_file())?).ok())
 }
 
 /// Runs until the credentials are dropped.
-fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut previous_contents: FileContents) {
+fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut loaded_contents: FileContents) {
+    let mut rejected_contents = None;
     let mut next_warning_time = Instant::now();
     loop {
         thread::sleep(FILE_CHECK_INTERVAL);
         let Some(credentials) = credentials.upgrade() else { return };
         let contents = read_files(options);
-        if contents != previous_contents {
-            previous_contents = contents;
+        // Rejected files are tried again, because a certificate's validity may not have begun.
+        if contents != loaded_contents {
             match credentials.reload_files(options) {
-                Ok(()) => tracing::info!("reloaded the TLS certificates"),
-                Err(error) => tracing::warn!(%error, "cannot use the changed TLS files; the previous ones stay in use"),
+                Ok(()) => {
+                    tracing::info!("reloaded the TLS certificates");
+                    (loaded_contents, rejected_contents) = (contents, None);
+                }
+                Err(_) if rejected_contents.as_ref() == Some(&contents) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot use the changed TLS files; the previous ones stay in use");
+                    rejected_contents = Some(contents);
+                }
             }
         }
         let remaining = credentials.get_context().expiry_time.duration_since(SystemTime::now()).unwrap_or_default();

@@ -12,7 +12,7 @@ use rustls::{
     CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
 };
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,8 @@ pub(crate) struct TlsContext {
     pub role: Option<Role>,
     /// When the own certificate chain, or the last of the CAs, expires.
     pub expiry_time: SystemTime,
+    /// Why a peer with the same CA file would refuse the own certificate at the time of loading.
+    pub verification_error: Option<rustls::Error>,
 }
 
 impl TlsContext {
@@ -115,6 +117,7 @@ impl TlsContext {
                 acceptor: None,
                 role: None,
                 expiry_time,
+                verification_error: None,
             }));
         };
 
@@ -134,6 +137,7 @@ impl TlsContext {
         })?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
+        let verification_error = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).err();
         let mut server_config = ServerConfig::builder_with_provider(create_server_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
@@ -142,7 +146,7 @@ impl TlsContext {
         server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
-        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role, expiry_time }))
+        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role, expiry_time, verification_error }))
     }
 
     /// Each address has its own session cache. All nodes have one server name, and none accepts another's tickets.

@@ -1,4 +1,10 @@
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
@@ -214,4 +220,28 @@ async fn running_listener_adopts_valid_new_files_and_ignores_invalid_ones() {
     assert_eq!((network.get_certificate_expiry_s() - old_expiry_s + 3600) / 86_400, 29, "the CA expires first");
     let client = Network::new(&new_authority.issue_certificate("client", Role::Client, &[], 1).unwrap()).unwrap();
     assert_eq!(connect_to_listener(&client, &mut listener).await.1.get_info().role, Some(Role::Client));
+}
+
+#[tokio::test]
+async fn running_listener_ignores_a_certificate_of_an_untrusted_authority() {
+    let (authority, other_authority) = (TestAuthority::new(), TestAuthority::new());
+    let (options, other_options) = (authority.issue_options(Role::Node), other_authority.issue_options(Role::Node));
+    let network = Network::new(&options).unwrap();
+    let (mut listener, _) = create_listener(&network).await;
+    fs::copy(other_options.cert.unwrap(), options.cert.unwrap()).unwrap();
+    fs::copy(other_options.key.unwrap(), options.key.unwrap()).unwrap();
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    let (_dialer, acceptor) = connect_to_listener(&authority.create_network(Role::Client), &mut listener).await;
+    assert_eq!(acceptor.get_info().role, Some(Role::Client));
+}
+
+#[test]
+fn private_key_can_come_from_a_pipe() {
+    let authority = TestAuthority::new();
+    let options = authority.issue_options(Role::Client);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::copy(&mut fs::File::open(options.key.as_ref().unwrap()).unwrap(), &mut writer).unwrap();
+    drop(writer);
+    let key = Some(format!("/dev/fd/{}", reader.as_raw_fd()).into());
+    assert_eq!(Network::new(&TlsOptions { key, ..options }).err().map(|error| error.to_string()), None);
 }
