@@ -55,9 +55,16 @@ register from the reports of both replicas. The model check found three stalls i
 
 The exhaustive search with a fence and an election together did not finish in 7 minutes, so only the random walks mix them.
 
-The price is one more undetected case: a survivor on an old disk, and a restored store that lacks its fence or is otherwise
-consistent with that disk. Before, such a group needed a forced recovery, which lost the same writes but changed the generation.
-An emptied store has no evidence at all, and restoring all nodes from backups would be such a case, so it needs a flag.
+The first version resumed any group that the remaining register did not contradict. A survivor on an old disk then served an old
+balance in the same generation, where 0.2.0 had required a forced recovery.
+
+| Option | Result |
+|---|---|
+| Always require `--disks-are-current` | Not built. Every power loss of such a store would need the flag, so operators would learn to pass it unread. |
+| Start a new generation | Not built. It is a forced recovery, which copies a rack's data and invalidates every consumer's offset. |
+| **Require the flag, unless everything shows a power loss** | Chosen. Both logs end in one paired epoch, and the store is within eight records of every running node's disk. |
+
+A restore of the whole site from copies of one moment leaves the same bytes as a power loss at that moment, so no check tells them apart.
 
 Two rebooted witness processes still wait for the third by default, because one of them may be an old copy. The flag that attests
 a directory names a hash of its vote and log position, so it expires when the process takes part again.

@@ -9,14 +9,19 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Verdicts that need an operator
 
-- `rebuild-store` resumes a survivor on an old disk without a new generation if the store has also lost every write that
-  would show it (`false-verdicts.md`).
+- If the store and every running node are restored from copies that are at most eight records apart, `rebuild-store` takes that
+  for a power loss, and resumes the paired groups without a new generation (`false-verdicts.md`).
 - After the store has refused writes for a day, a node's next record can be up to a minute late.
 
 ## Clocks
 
 - A solo leader that reboots has no second clock. Its timestamps can be up to 2 hours ahead if its clock is, and are early by
   the downtime if that exceeds 1 to 2 hours, until the other rack returns. No age is affected.
+
+## Operator commands
+
+- `move-leader` returns before the leader has changed, and a move that ends meanwhile can undo it.
+- An import accepts a line that is missing inside an append while all keys so far are distinct, because `scan` writes such files.
 
 ## Formats and upgrades
 

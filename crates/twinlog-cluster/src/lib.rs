@@ -39,5 +39,5 @@ pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,
     UnavailableGroup, summarize_reports,
 };
-pub use store_rebuild::{StoreCondition, build_rebuilt_metadata};
+pub use store_rebuild::{DiskEvidence, StoreCondition, build_rebuilt_metadata};
 pub use upgrade::Finalization;

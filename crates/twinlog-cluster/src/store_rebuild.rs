@@ -4,12 +4,12 @@
 //! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
 //! that of its group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use twinlog_consensus::{
-    Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, Register, ReplicaId, ReplicationSet,
-    StorageId, StoreId, Subterm, Term,
+    Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, RecordKey, RecordRequest, Register,
+    ReplicaId, ReplicationSet, StorageId, StoreId, Subterm, Term,
 };
 use twinlog_proto::v1::{ClusterMetadata, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
@@ -20,6 +20,9 @@ use crate::{ClusterEditor, ClusterError};
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
 /// next multiple of this step, so that such a node adopts it too.
 const VERSION_STEP: u64 = 1_000_000;
+/// A power loss undoes at most this many records of a node in a store that is not durable. Linux writes back within
+/// 35 s, and a node writes its record to S3 every 5 s.
+const MAX_UNFLUSHED_RECORD_COUNT: u64 = 8;
 
 /// Returns the successor of `metadata` under the identity `store_id`.
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
@@ -34,6 +37,30 @@ pub enum StoreCondition {
     Lost(Option<StoredMetadata>),
     /// Nothing shows a loss, or an earlier rebuild has stored this metadata already.
     Current(ClusterMetadata),
+}
+
+/// Why the disks of rebooted nodes count as current. A lost store can no longer prove that.
+#[derive(Debug)]
+pub enum DiskEvidence {
+    None,
+    /// These replicas and the store ended at one moment, as in a power loss of the whole site.
+    CommonEnd(BTreeSet<ReplicaId>),
+    /// The operator states it.
+    Attestation,
+}
+
+impl DiskEvidence {
+    /// Returns whether the group of `reports` may resume. No peer confirms the end of a solo log.
+    fn covers_group(&self, reports: &[LogReport; 2]) -> bool {
+        match self {
+            Self::None => false,
+            Self::CommonEnd(replica_ids) => {
+                reports[0].last_position.epoch == reports[1].last_position.epoch
+                    && reports.iter().all(|report| !report.is_solo && replica_ids.contains(&report.replica_id))
+            }
+            Self::Attestation => true,
+        }
+    }
 }
 
 impl ClusterEditor {
@@ -78,14 +105,32 @@ impl ClusterEditor {
         }
     }
 
+    /// Compares the record counter on the disk of each running node with the one in the lost store of `metadata`. The
+    /// nodes forget their counters when they adopt a new identity, so this must precede [`Self::rebuild_store`].
+    pub async fn collect_disk_evidence(&self, metadata: &ClusterMetadata) -> DiskEvidence {
+        let reports = self.admin.collect_reports(metadata).await;
+        let comparisons = reports.values().flatten().map(async |status| {
+            let replica_id = get_replica_id(status.info.as_ref()?);
+            let disk_counter = *status.gauges.get("record_counter")?;
+            let key = RecordKey { store_id: StoreId(metadata.store_id), replica_id };
+            let reading = self.witness.execute_record_call(key, RecordRequest::Read).await?;
+            let stored_counter = reading.stored.map_or(0, |stored| stored.record.stamp.counter);
+            // The store can have applied a write whose confirmation the disk lacks.
+            let expected_counters = disk_counter.saturating_sub(MAX_UNFLUSHED_RECORD_COUNT)..=disk_counter + 1;
+            expected_counters.contains(&stored_counter).then_some(replica_id)
+        });
+        let replica_ids: Option<_> = join_all(comparisons).await.into_iter().collect();
+        replica_ids.map_or(DiskEvidence::None, DiskEvidence::CommonEnd)
+    }
+
     /// Creates the register of each group that has a rebooted replica, once both replicas have the rebuilt `metadata`.
     ///
-    /// That would hide a survivor on an old disk. So the register that is left in the lost store must admit the replica
-    /// with the better log. If none is left, the operator must state that `are_disks_current`.
+    /// That would hide an old disk, so it needs `evidence`. The register that is left in the lost store must also admit
+    /// the replicas. If none is left, only an attestation suffices.
     pub async fn create_awaited_registers(
         &self,
         metadata: &ClusterMetadata,
-        are_disks_current: bool,
+        evidence: &DiskEvidence,
     ) -> Result<(), ClusterError> {
         let mut reports_by_group: BTreeMap<GroupId, Vec<LogReport>> = BTreeMap::new();
         for status in self.admin.collect_reports(metadata).await.into_values().flatten() {
@@ -97,10 +142,13 @@ impl ClusterEditor {
         }
         let registers: Vec<_> = reports_by_group
             .into_iter()
-            .filter_map(|(group_id, reports)| Some((group_id, Register::from_log_reports(reports.try_into().ok()?)?)))
+            .filter_map(|(group_id, reports)| {
+                let reports = reports.try_into().ok().filter(|reports| evidence.covers_group(reports))?;
+                Some((group_id, Register::from_log_reports(reports)?))
+            })
             .collect();
         let may_replace = |previous: Option<Register>, register: &Register| {
-            previous.map_or(are_disks_current, |previous| is_successor(&previous, register))
+            previous.map_or(matches!(evidence, DiskEvidence::Attestation), |previous| is_successor(&previous, register))
         };
         Ok(self.witness.replace_registers(&registers, may_replace).await?)
     }
@@ -149,12 +197,16 @@ impl ClusterEditor {
     }
 }
 
+fn get_replica_id(info: &NodeInfo) -> ReplicaId {
+    ReplicaId { node_id: NodeId(info.node_id), storage_id: StorageId(info.storage_id) }
+}
+
 fn decode_log_report(info: &NodeInfo, replica: &ReplicaStatus) -> Option<LogReport> {
     let report = replica.log_report?;
     let epoch = Epoch { term: Term(report.last_term), subterm: Subterm(report.last_subterm) };
     Some(LogReport {
         store_id: StoreId(report.store_id),
-        replica_id: ReplicaId { node_id: NodeId(info.node_id), storage_id: StorageId(info.storage_id) },
+        replica_id: get_replica_id(info),
         peer: ReplicaId { node_id: NodeId(report.peer_node_id), storage_id: StorageId(report.peer_storage_id) },
         generation: Generation(replica.generation),
         term: Term(replica.term),

@@ -136,12 +136,68 @@ async fn one_command_resumes_a_site_whose_store_lost_its_last_writes_in_a_power_
     cluster.set_balance(0, 100).await;
     let backup = back_up_store(&cluster).await;
     cluster.wait_for_new_record(1).await;
-    cut_power_after_solo_write(&cluster).await;
-    restore_store(&cluster, &backup).await;
-    cluster.heal_faults().await.unwrap();
-    wait_for_store_loss(&cluster, 0).await;
+    cluster.set_balance(0, 30).await;
+    cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await;
+    // Otherwise one node would start a solo epoch when the other's connection closes.
+    cluster.inject("pause --target nodes").await;
+    cluster.inject("kill --target nodes --reboot").await;
+    restart_on_restored_store(&cluster, &backup).await;
     cluster.run_successfully("cluster rebuild-store --timeout 2m");
     assert_group_resumes(&cluster, 30).await;
+}
+
+async fn restart_on_restored_store(cluster: &TestCluster, backup: &[PathBuf]) {
+    restore_store(cluster, backup).await;
+    cluster.heal_faults().await.unwrap();
+    tokio::join!(wait_for_store_loss(cluster, 0), wait_for_store_loss(cluster, 1));
+}
+
+async fn assert_rebuild_needs_attestation(cluster: &TestCluster) {
+    assert_command_fails(cluster, "cluster rebuild-store --timeout 5s", "--disks-are-current");
+    tokio::join!(assert_no_service(&cluster.get_node(0).address), assert_no_service(&cluster.get_node(1).address));
+}
+
+/// The backup has the survivor's fence, so nothing tells the two disks apart.
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_survivor_resumes_on_a_restored_store_only_if_its_disk_is_attested() {
+    for is_disk_old in [true, false] {
+        let (cluster, _) = TestCluster::start_with_survivor().await;
+        let backup = back_up_store(&cluster).await;
+        cluster.wait_for_new_record(0).await;
+        let copy = cluster.copy_directory("node:0").await;
+        cluster.set_balance(0, 30).await;
+        cluster.inject("kill --target node:0 --reboot").await;
+        if is_disk_old {
+            cluster.replace_directory(cluster.get_node(0), &copy);
+        }
+        restart_on_restored_store(&cluster, &backup).await;
+        assert_rebuild_needs_attestation(&cluster).await;
+        if !is_disk_old {
+            cluster.run_successfully("cluster rebuild-store --disks-are-current --timeout 2m");
+            assert_group_resumes(&cluster, 30).await;
+        }
+    }
+}
+
+/// Nodes 2 and 3 have no replica. Their counters show that the site ran on after the copies.
+#[tokio::test(flavor = "multi_thread")]
+async fn pair_on_old_copies_does_not_resume_on_a_backup_of_the_same_age() {
+    let cluster = TestCluster::start(4, 1).await;
+    cluster.set_balance(0, 100).await;
+    let backup = back_up_store(&cluster).await;
+    tokio::join!(cluster.wait_for_new_record(0), cluster.wait_for_new_record(1));
+    let copies = [cluster.copy_directory("node:0").await, cluster.copy_directory("node:1").await];
+    cluster.set_balance(0, 30).await;
+    for _ in 0..3 {
+        cluster.wait_for_new_record(2).await;
+    }
+    cluster.inject("kill --target nodes --reboot").await;
+    for (node_id, copy) in (0..).zip(&copies) {
+        cluster.replace_directory(cluster.get_node(node_id), copy);
+    }
+    restart_on_restored_store(&cluster, &backup).await;
+    wait_for_store_loss(&cluster, 2).await;
+    assert_rebuild_needs_attestation(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,7 +207,7 @@ async fn rebooted_nodes_resume_on_an_emptied_store_only_if_their_disks_are_attes
     cluster.inject("wipe --target witness").await;
     cluster.heal_faults().await.unwrap();
     tokio::join!(wait_for_store_loss(&cluster, 0), wait_for_store_loss(&cluster, 1));
-    assert_command_fails(&cluster, "cluster rebuild-store --timeout 3s", "--disks-are-current");
+    assert_rebuild_needs_attestation(&cluster).await;
     cluster.run_successfully("cluster rebuild-store --disks-are-current --timeout 2m");
     assert_group_resumes(&cluster, 30).await;
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use twinlog_cluster::{ClusterEditor, StoreCondition, summarize_reports};
+use twinlog_cluster::{ClusterEditor, DiskEvidence, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
 use twinlog_proto::v1::ClusterMetadata;
 
@@ -23,7 +23,7 @@ pub struct Arguments {
     /// State that the store was restored from a backup, if no node has detected that. This discards every register
     #[arg(long)]
     restored_from_backup: bool,
-    /// State that no node runs on a restored or copied disk. If the store is empty, the groups of rebooted nodes need it
+    /// State that no node runs on a restored or copied disk. The groups of rebooted nodes need it, except paired ones after a power loss of the whole site
     #[arg(long)]
     disks_are_current: bool,
     /// Print the groups that cannot get a register now, and change nothing
@@ -54,8 +54,13 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         pending_groups.extend(status.unavailable_groups.iter().map(|group| group.group));
         pending_groups.sort_unstable();
     } else {
+        let evidence = match condition {
+            _ if arguments.disks_are_current => DiskEvidence::Attestation,
+            StoreCondition::Lost(_) if !arguments.restored_from_backup => editor.collect_disk_evidence(&metadata).await,
+            _ => DiskEvidence::None,
+        };
         let metadata = editor.rebuild_store(&metadata, condition).await?;
-        pending_groups = wait_for_registers(&editor, &metadata, &arguments).await?;
+        pending_groups = wait_for_registers(&editor, &metadata, &evidence, arguments.timeout).await?;
     }
     let rebuilt_count = metadata.groups.len() - pending_groups.len();
     if output.json {
@@ -85,16 +90,17 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
 async fn wait_for_registers(
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
-    arguments: &Arguments,
+    evidence: &DiskEvidence,
+    timeout: Duration,
 ) -> anyhow::Result<Vec<u32>> {
     let start_time = Instant::now();
     loop {
         let pending_groups = list_groups_without_register(editor, metadata).await?;
-        if pending_groups.is_empty() || start_time.elapsed() >= arguments.timeout {
+        if pending_groups.is_empty() || start_time.elapsed() >= timeout {
             return Ok(pending_groups);
         }
         eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
-        editor.create_awaited_registers(metadata, arguments.disks_are_current).await?;
+        editor.create_awaited_registers(metadata, evidence).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
