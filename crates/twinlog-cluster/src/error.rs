@@ -76,6 +76,8 @@ pub enum ClusterError {
     NoReplicaOnNode { node_id: u32, group: u32, placed_node_ids: [u32; 2] },
     #[error("group {group} is moving; run this command again when the move has ended")]
     GroupIsMoving { group: u32 },
+    #[error("node {node_id} is draining, and takes no replica until add-node has activated it again")]
+    DestinationIsDraining { node_id: u32 },
     #[error("the metadata changed concurrently in each of {attempt_count} attempts to edit it")]
     EditConflict { attempt_count: usize },
     #[error("nothing was changed: another command has just changed the retention policy; run this one again")]

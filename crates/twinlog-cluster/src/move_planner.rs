@@ -94,7 +94,10 @@ pub fn plan_moves(
     let racks = split_into_racks(&metadata.nodes)?;
     if let Some(RequestedMove { group, to_node_id }) = goal.requested_move {
         find_placement(metadata, group)?;
-        metadata.find_node(to_node_id).ok_or(ClusterError::UnknownNode { node_id: to_node_id })?;
+        let node = metadata.find_node(to_node_id).ok_or(ClusterError::UnknownNode { node_id: to_node_id })?;
+        if node.state() == NodeState::Draining {
+            return Err(ClusterError::DestinationIsDraining { node_id: to_node_id });
+        }
     }
     let replicas_by_group = index_replicas(metadata, reports);
     let space = SpaceLedger::new(metadata, reports, &replicas_by_group);

@@ -240,6 +240,8 @@ async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
     }
     load.abort();
     assert!(load.await.unwrap_err().is_cancelled());
+    run_cluster_command(&cluster, &format!("drain-node {to_node_id}")).unwrap();
+    assert_refused(&cluster, &format!("move-group 5 --to {to_node_id}"), "is draining");
 }
 
 #[tokio::test(flavor = "multi_thread")]
