@@ -194,3 +194,30 @@ On one loaded machine, with the dev profile and four clusters at once, no run br
 | `8d474f0` | 400 to 408 | 8 of those that destroy or replace data. The driver's early status request ended seed 404. |
 | `9b78941` | 700 to 711 | 10, with 3,000 operations/s on 4 groups, and 8 MiB of memory |
 | `318f668` | 1100 to 1107, and 1000 to 1003 | 10 of all, and `--every-scenario` |
+
+## Release 0.3.0: verdicts, clocks and operator commands
+
+This is a model-written review, by a model that wrote none of the code. Each finding was reproduced on real processes, and is fixed.
+
+| Finding | Cause |
+|---|---|
+| `rebuild-store` resumed a survivor, or a pair, on old disks in the same generation. | A register that does not contradict a disk was taken as proof ([false-verdicts.md](false-verdicts.md#a-power-loss-of-the-whole-site)). |
+| A renewed certificate of the wrong CA made every node refuse new connections at once. | The reload checked the key, the role and the expiry, but not the chain. |
+| A private key from a pipe, as in `--tls-key <(...)`, no longer loaded. | The watcher read the pipe first. |
+| `move-group` to a draining node waited for its stall timeout, and named another cause. | No check. |
+
+These were judged by reading, and kept:
+
+- **The nodes compact a shared etcd.** That deletes no current value, while a full etcd refuses the writes of all its users.
+- **A 0.2.0 node reads a rollback mark correctly.** The mark keeps the outdated stamp, whose counter is all that 0.2.0 needs to revoke the store.
+- **A rebooted solo leader's timestamps can be early.** Its time marks are unconfirmed, so no deletion follows from them. Late ones would stay in the log.
+
+| Changed test | As strict? | Reason |
+|---|---|---|
+| Model: a replica of an earlier generation may apply entries (walk 302,353). | Yes, for what is promised | Only one that can neither vote nor serve, only up to the index already committed, and each entry is still compared. |
+| Model: `upgrade` became `first-record`. | Stricter | The budgets are the same, and exclusion is now required from the first step. The removed state, a node that may not write its record, no longer exists. |
+| `majority_outvotes_one_wrong_clock` became `step_of_either_rack_is_neither_confirmed_nor_used`. | Yes | The old expectation was the fault: one rack outvoted the other. The estimate must still be exact, and one wrong peer must still not end the confirmation. |
+| Simulation: `format_version_1_counts_only_the_time_that_a_process_runs` was removed. | Yes | That clock was removed. `survivor_that_restarts_with_ever_other_clocks_keeps_counting_ages` tests its successor. |
+| Simulation: `future_timestamps_of_format_version_1_age_after_the_upgrade` was removed. | **No, restored** | Migrated data can have such timestamps, and only a unit test was left. `records_with_future_timestamps_still_age` requires the trim again, and also that it is not early. |
+| The S3 mocks answer with the body `NoSuchKey`. | Stricter | That is what S3 sends, and the assertions are unchanged. A new test refuses the bare 404. |
+| Simulation: the checker follows a retry into the next generation. | Yes | It used to skip kept entries that their generation had not committed. It now records them, so a second application fails. A logged refusal may match the state at an earlier attempt, as it already could within a generation. |

@@ -140,9 +140,11 @@ impl Simulation {
         };
         let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
         let generation = self.find_newest_generation(group);
-        let is_usable = |(_, replica): &(u32, &Replica)| {
+        let is_usable = |&(node_id, replica): &(u32, &Replica)| {
+            // An inactive node has not read the register that shows its recovery.
+            let was_kept = has_missed_own_recovery(replica) || is_recovering(node_id, replica);
             !is_superseded(replica)
-                && (Some(replica.get_generation()) == generation || has_missed_own_recovery(replica))
+                && (Some(replica.get_generation()) == generation || was_kept)
                 && replica.get_log().get_last_index().0 > 0
         };
         self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)

@@ -76,3 +76,24 @@ fn wrong_time_source_of_either_rack_deletes_nothing_early() -> TestResult {
     }
     Ok(())
 }
+
+/// Data of format version 1 can have such timestamps after a single wrong clock.
+#[test]
+fn records_with_future_timestamps_still_age() -> TestResult {
+    let mut simulation = start_with_retention()?;
+    let faults =
+        [NODE_A, NODE_B].map(|node_id| simulation.start_fault(Fault::WrongClock { node_id, error_ms: 70 * YEAR_MS }));
+    simulation.run_for(SECOND * 3)?;
+    fill_segments(&mut simulation)?;
+    assert_eq!(simulation.sum_metric("clock_confirmed")?, 2, "only a confirmed step enters the timestamps");
+    // The disagreement between the corrections causes a time mark at once, as the upgrade does.
+    for fault in faults {
+        simulation.end_fault(fault);
+        simulation.run_for(SECOND * 3)?;
+    }
+    simulation.run_for(MAX_AGE - SECOND * 8)?;
+    assert_eq!(simulation.get_start_offset(0), 0);
+    simulation.run_for(SECOND * 8)?;
+    assert!(simulation.get_start_offset(0) > 0);
+    simulation.finish()
+}

@@ -62,3 +62,8 @@ fn unapplied_entries_of_a_checkpoint_do_not_block_the_manifest_of_a_full_disk() 
 fn idempotency_key_of_a_lost_entry_does_not_expire_with_the_intact_part_of_its_segment() {
     run_seeds(136396..136397);
 }
+
+#[test]
+fn recovery_is_repeated_while_its_rolled_back_node_is_inactive() {
+    run_seeds(810674..810675);
+}
