@@ -94,7 +94,8 @@ pub(crate) fn recover_directory(
         file_system,
         node_file,
         manifest_base,
-        key_cache: KeyCache::new(config.get_key_cache_bytes(u64::MAX), config.get_key_cache_bytes(0)),
+        // No filter is loaded yet. A smaller cache would be copied after the first checkpoint, under load.
+        key_cache: KeyCache::new(config.get_key_cache_bytes(0)),
         config,
         key_hasher,
         open_files: Default::default(),

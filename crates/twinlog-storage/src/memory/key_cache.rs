@@ -66,8 +66,8 @@ fn get_total_ring_bytes(cache_bytes: u64) -> usize {
 }
 
 impl KeyCache {
-    /// Creates a cache of about `cache_bytes`, which can be resized up to `max_bytes`.
-    pub fn new(cache_bytes: u64, max_bytes: u64) -> Self {
+    /// Creates a cache of about `max_bytes`, which can be resized up to that.
+    pub fn new(max_bytes: u64) -> Self {
         let partition_count = get_total_ring_bytes(max_bytes).div_ceil(MAX_RING_BYTES).max(1);
         let cache = Self {
             partitions: (0..partition_count).map(|_| Mutex::default()).collect(),
@@ -75,7 +75,7 @@ impl KeyCache {
             buckets_per_partition: get_total_ring_bytes(max_bytes).div_ceil(partition_count * RING_BYTES_PER_BUCKET),
             allocated_partition_count: AtomicU64::new(0),
         };
-        cache.resize(cache_bytes);
+        cache.resize(max_bytes);
         cache
     }
 
@@ -338,7 +338,7 @@ mod tests {
 
     #[test]
     fn cached_key_is_always_the_latest_one() {
-        let (cache, mut model, mut random) = (KeyCache::new(6000, 9000), HashMap::new(), SmallRng::seed_from_u64(1));
+        let (cache, mut model, mut random) = (KeyCache::new(9000), HashMap::new(), SmallRng::seed_from_u64(1));
         let mut hit_count = 0;
         for offset in 0..200_000 {
             let (cache_id, hash) = (CacheId(random.random_range(0..2)), hash_number(random.random_range(0..100)));
@@ -360,7 +360,7 @@ mod tests {
     #[test]
     fn balance_takes_less_than_64_bytes_and_a_used_key_stays() {
         const MAX_BYTES: u64 = 1_200_000;
-        let (cache, cache_id) = (KeyCache::new(MAX_BYTES, MAX_BYTES), CacheId::default());
+        let (cache, cache_id) = (KeyCache::new(MAX_BYTES), CacheId::default());
         for number in 0..100_000 {
             let version = Version::new(RowTarget::Record { offset: 1_000_000 + number });
             cache.update_row(cache_id, RowRef { hash: hash_number(number), version, command: &[1; 26] });
@@ -379,7 +379,7 @@ mod tests {
 
     #[test]
     fn locked_partition_is_a_miss() {
-        let (cache, cache_id, hash) = (KeyCache::new(6000, 6000), CacheId::default(), hash_number(1));
+        let (cache, cache_id, hash) = (KeyCache::new(6000), CacheId::default(), hash_number(1));
         let stored = StoredKey { target: None, command: None };
         cache.insert_key(cache_id, hash, &stored);
         let guard = cache.partitions[0].lock().unwrap();
