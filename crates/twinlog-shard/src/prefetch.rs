@@ -58,13 +58,6 @@ impl Shard {
         }
     }
 
-    /// Prefetches for steps of the replicas of `group_ids` that usually do not need their logs.
-    pub(crate) fn prefetch_replicas(&self, group_ids: impl Iterator<Item = GroupId> + Clone) {
-        let groups = group_ids.filter_map(|group_id| self.groups.get(group_id));
-        groups.clone().for_each(prefetch_value);
-        groups.for_each(|group| group.replica.prefetch_buffers());
-    }
-
     fn prefetch_groups<T>(&self, items: impl Iterator<Item = (GroupId, T)>) -> GroupBatch<'_, T> {
         let batch: GroupBatch<T> = items
             .filter_map(|(group_id, item)| {

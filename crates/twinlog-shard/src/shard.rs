@@ -13,7 +13,6 @@ use crate::generations::GenerationCheck;
 use crate::group_table::GroupTable;
 use crate::maintenance::MaintenanceState;
 use crate::node_record::NodeRecordDriver;
-use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::shutdown::Lifecycle;
 use crate::status_requests::StatusRequest;
 use crate::{Input, MAX_FRAME_BYTES, Now, Output};
@@ -186,13 +185,9 @@ impl Shard {
     }
 
     fn advance_ready_groups(&mut self) {
-        while !self.context.ready_groups.is_empty() {
-            let batch_size = self.context.ready_groups.len().min(PREFETCH_BATCH_SIZE);
-            self.prefetch_replicas(self.context.ready_groups.range(..batch_size).copied());
-            for _ in 0..batch_size {
-                if let Some(group) = self.context.ready_groups.pop_front().and_then(|id| self.groups.get_mut(id)) {
-                    group.process_changes(&mut self.context);
-                }
+        while let Some(group_id) = self.context.ready_groups.pop_front() {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.process_changes(&mut self.context);
             }
         }
     }
@@ -280,13 +275,7 @@ impl Shard {
     }
 
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
-        let durable_count = self.context.unflushed_writes.partition_point(|write| write.sequence <= sequence);
-        for position in 0..durable_count {
-            if position % PREFETCH_BATCH_SIZE == 0 {
-                let batch = self.context.unflushed_writes.range(..PREFETCH_BATCH_SIZE.min(durable_count - position));
-                self.prefetch_replicas(batch.map(|write| write.handle.group_id));
-            }
-            let Some(write) = self.context.unflushed_writes.pop_front() else { break };
+        while let Some(write) = self.context.unflushed_writes.pop_front_if(|write| write.sequence <= sequence) {
             if let Some(group) = self.groups.get_by_handle(write.handle) {
                 group.step_replica(&mut self.context, |replica, step_context| {
                     replica.handle_writes_durable(step_context, write.write_id)

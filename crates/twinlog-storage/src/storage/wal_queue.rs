@@ -21,7 +21,6 @@ use crate::{Event, JobClass, WriteSequence};
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
 /// corruption in that frame would look like a torn write after a reboot.
 const IDLE_FRAME_DELAY: Duration = Duration::from_secs(1);
-const PREFETCH_BYTES: usize = 512;
 /// A batch buffer that has grown beyond this is not reused.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 
@@ -139,9 +138,6 @@ impl Storage {
     pub(super) fn write_record(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
         let previous_length = self.wal.records.len();
         record.encode(group_id, &mut self.wal.records);
-        // The WAL thread has read this buffer, so it is in another core's cache.
-        let spare_bytes = self.wal.records.spare_capacity_mut();
-        twinlog_consensus::prefetch_value(&spare_bytes[..spare_bytes.len().min(PREFETCH_BYTES)]);
         let byte_count = (self.wal.records.len() - previous_length) as u64;
         self.checkpoint.logged_bytes += byte_count;
         // The record takes space in the WAL, and again in a segment.
