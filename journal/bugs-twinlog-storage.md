@@ -20,3 +20,9 @@ frame decoder, 5 minutes each, with allocations limited to 64 MB.
 One failure was the test's own. For 8 of 300 boot IDs, the trim of `damaged_key_index_is_rebuilt_from_the_log` was alone in
 a segment file. The test took that file for an index and damaged it too, so the rebuild rightly failed. It now leaves that
 file alone, and passes for 600 boot IDs. A second reader found it as strict as before.
+
+## A WAL without frames counted as another disk
+
+After the loss of the only WAL file since a checkpoint, the last writer is unknown and reported as 0. The history of starts
+took that for a different writer, so the disk was `Unverified` instead of `RolledBack`. The test had passed only because a new
+directory started at format version 1, which kept no history. It failed once directories started at version 2.

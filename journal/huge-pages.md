@@ -26,3 +26,23 @@ longest stall of rolling-stop.toml went from 426, 46, 98 ms to 35, 31, 32, and t
 8.0 ms to 14.1, 15.3, 9.4. Those two pairs did not alternate, so neither is established as an effect of this change.
 
 The build only stops asking for huge pages. A kernel with `transparent_hugepage=always` still uses them.
+
+## Populating ahead of use
+
+With the shard's cache misses prefetched (`commit-path.md`), a fifth of its samples were on the prefetch instructions
+themselves, which wait only for the TLB. The stalls above came from who takes the fault, not from huge pages. So a thread
+of its own now takes the faults, before the allocator reaches those addresses.
+
+| Three alternating runs | p50 (ms) | p99 (ms) | Background CPU (µs) | Largest node (MB) |
+|---|---|---|---|---|
+| peak-payments.toml for 6 s on a quiet machine | 9.2, 5.3, 4.8 | 136, 104, 105 | 4.3, 4.1, 3.9 | 481 to 490 |
+| The same, with 640 MiB populated at the start by a preloaded library | 4.9, 5.3, 3.8 | 12.3, 15.9, 9.8 | 3.7, 2.8, 3.2 | 689 |
+
+Nearly all of that p99 was one second, in which the key cache was copied (`commit-path.md`). The other seconds had 8 to 21 ms
+against 8 to 20. The committed thread was timed only on a busy machine, with two nodes at 100,000/s and before the cache was
+fixed: p99 4.4 and 8.6 ms against 90. **Its gain after that fix is not measured.** In the shard's benchmark, huge pages took the
+leader from 6.5 and 6.7 µs to 5.3 and 5.8.
+
+- It starts only once a node has 64 MiB and grows by 8 MiB/s, so 600 lightly loaded nodes still fit on one machine.
+- Each page is advised as huge only while it is populated. Otherwise the shard would take a huge fault after a purge.
+- `MADV_COLLAPSE` would need no memory in advance. It was not tried, because it blocks accesses to a page while it copies it.

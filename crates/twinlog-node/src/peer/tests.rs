@@ -169,6 +169,21 @@ async fn stopped_peer_is_reported_as_refused() {
 }
 
 #[tokio::test]
+async fn frames_beyond_the_socket_buffer_arrive_whole_and_in_order() {
+    const FRAME_BYTES: usize = (1 << 20) + 1;
+    let mut peer = TestPeer::start(1).await;
+    let (mut socket, link_id) = peer.accept_socket(2).await;
+    for number in 0..32 {
+        peer.transport.send_frame(link_id, vec![number; FRAME_BYTES].into());
+    }
+    for number in 0..32 {
+        let mut frame = vec![0; socket.read_u32().await.unwrap() as usize];
+        socket.read_exact(&mut frame).await.unwrap();
+        assert!(frame == vec![number; FRAME_BYTES], "frame {number} differs");
+    }
+}
+
+#[tokio::test]
 async fn oversized_length_prefix_closes_the_link() {
     let mut peer = TestPeer::start(1).await;
     let (mut socket, expected_link_id) = peer.accept_socket(2).await;
