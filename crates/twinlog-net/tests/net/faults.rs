@@ -109,5 +109,10 @@ async fn fault_file_is_reloaded_on_signal() {
     expected.save(&path).unwrap();
     rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1).unwrap();
     faults.wait_for(|faults| *faults == expected).await.unwrap();
-    assert_eq!(FaultFile::load_applied_sequence(&path), Some(7));
+    let wait_for_confirmation = async {
+        while FaultFile::load_applied_sequence(&path) != Some(7) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_confirmation).await.unwrap();
 }
