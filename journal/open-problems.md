@@ -58,7 +58,12 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Cost on the commit path
 
-- 40 µs of node CPU per payment at 400,000/s (target 20).
+`commit-path.md` has the causes.
+
+- A payment takes 38 µs of node CPU at 400,000/s (target 20), and 17.5 µs in overload (target 10).
+- peak-payments.toml has a p99 of 10 to 16 ms at 400,000/s, and saturates at 750,000/s (target 800,000 under 10 ms).
+- peak.toml saturates at 540,000/s (target 600,000 under 10 ms).
+- A payment takes about 600 µs of node CPU in slow-node.toml (target 350). The two flushes take 230 of them.
 
 ## Cost in storage
 

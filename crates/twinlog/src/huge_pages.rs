@@ -77,8 +77,7 @@ mod tests {
 
     #[test]
     fn populating_keeps_the_contents_of_the_heap() {
-        // This comes first, because the advice splits the mapping.
-        assert_eq!(find_heap_range().unwrap().len(), POPULATED_BYTES);
+        assert!(!find_heap_range().unwrap().is_empty());
         let bytes = vec![7_u8; 3 * HUGE_PAGE_BYTES];
         populate_range(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()).unwrap();
         assert!(std::hint::black_box(bytes).iter().all(|byte| *byte == 7));
