@@ -21,3 +21,13 @@ skipping those would be the same fault in the other direction. It warns, and con
 
 **Cost.** One flush for each batch. A million lines of 80 B took 3.3 and 3.4 s, and 2.2 and 3.0 s with 0.1.0's command
 against the same nodes, alternately, on a loaded machine whose disk the nodes shared.
+
+## Whole appends
+
+A batch of 1,024 lines could end inside an exported transfer, so a damaged file or a kill left a part of it applied.
+A batch now holds whole appends. One request for each would also keep their boundaries, but needs a flush of the
+progress file or a window of pending batches for each.
+
+An export omits `last_in_append` where it is false, and the lines of a scan are fragments of appends, with gaps. A gap
+alone therefore cannot mean a missing line, or the scans and trimmed exports of 0.2.0 would be refused. It counts as one
+after a tombstone, a record without a key or a repeated key, which no scan has. A missing first line of an append cannot be detected.

@@ -46,3 +46,11 @@ With a prefix that matches 11 of the 4,000,000 keys it took 0.6 s, so the lookup
 2.5 are on the read threads and 0.15 on the shard, which is 2.4 ms for the largest page. Most of that converts records to
 their protobuf type, as a `Read` of that size does. The cost per key grows until the sorted hashes of a page no longer
 share index pages, at about 3 million keys, and then only with the number of runs. A cold cache was not measured.
+
+## An index that is not cached
+
+A page looks up each of its records, and the index is ordered by hash, so a large one costs a read per record: 14,000 in series
+for one page, which timed out. A fixed limit of a few hundred lookups would suit the slowest disk, and make a cached scan
+wait for a round trip every 2 ms. So the lookups run in batches that double from 16, in offset order, and the page ends
+at the first batch boundary after 50 ms. The clock is the file system's, which in the simulator counts reads.
+The first version moved the end of the scan's first phase when it cut that phase's last page. The simulator's checker found that.

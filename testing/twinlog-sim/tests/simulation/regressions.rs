@@ -121,3 +121,17 @@ fn get_that_spans_a_forced_recovery_does_not_mix_generations() -> TestResult {
     simulation.run_for(SECOND * 2)?;
     simulation.finish()
 }
+
+#[test]
+fn backlog_of_a_rack_cut_bypasses_the_wal_of_the_followers() -> TestResult {
+    let config = SimulationConfig { request_rate: 1000.0, has_client_trims: false, ..SimulationConfig::new(1, 2, 8) };
+    let mut simulation = start_cluster(config)?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 10)?;
+    simulation.end_fault(cut);
+    wait_until_paired(&mut simulation)?;
+    let entry_bytes = simulation.sum_metric("catch_up_bytes")?;
+    let transfer_bytes = simulation.sum_metric("storage_transfer_received_bytes")?;
+    assert!(transfer_bytes > 5 * entry_bytes, "transfer_bytes is {transfer_bytes}, entry_bytes is {entry_bytes}");
+    simulation.finish()
+}
