@@ -44,6 +44,10 @@ pub(super) fn serve_log_request(
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
 ) {
+    // After a pause or under overload, many calls arrive together with their cancellation.
+    if response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready() {
+        return;
+    }
     let (head, body) = request.into_parts();
     let caller = match check_encoding(&head.headers).and_then(|()| Ok(Caller::admit_stream(connection)?)) {
         Ok(caller) => caller,
@@ -77,10 +81,6 @@ where
     let create_cancellation_error = || Error::not_applied(ErrorCode::DeadlineExceeded, "the client cancelled the call");
     let reply = async {
         let request = Some(decode_request::<T>(reader.read_only_message().await?)?.into());
-        // After a pause or under overload, many calls arrive together with their cancellation.
-        if response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready() {
-            return Err(create_cancellation_error());
-        }
         let call = Call { id: 0, timeout_ms, request };
         let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, arrival_time)?;
         let is_long_call = matches!(&call.request, call::Request::Read(read) if read.wait_ms > 0);
