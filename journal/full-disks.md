@@ -121,3 +121,7 @@ attempts failed in the simulator:
 A third failed the test on real processes in 4 runs of 12. A checkpoint counted the WAL files that it frees, and after a
 burst those are up to 40 MB each and mostly in segments already. So it got the whole reserve before any trim, still did not
 fit, and the other program took the space. WAL files now count only after a trim, and a blocked flush gets only its own pages.
+
+Seed 354302, one of 25,000, spent the reserve on the WAL. After a restart of the leader each group starts paired, and sent a
+full follower up to 64 KiB of backlog. The limit for a full peer is now 2 KiB, and every fence gets its time before the
+leader falls back on that peer.

@@ -257,6 +257,7 @@ impl Group {
         };
         if let Some(cause) = cause {
             self.status_observer.set_fence_cause(cause);
+            self.full_peer_fence.record_start(context);
             context.counters.fences_started += 1;
             self.step_replica(context, |replica, step_context| replica.fence_peer(step_context));
         }

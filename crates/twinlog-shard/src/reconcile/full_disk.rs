@@ -29,6 +29,10 @@ impl FullPeerFence {
     pub fn take_request(&mut self) -> bool {
         std::mem::take(&mut self.is_requested)
     }
+
+    pub fn record_start(&mut self, context: &ShardContext) {
+        self.deadline = context.now.monotonic + context.config.link_timeout + context.registers.get_round_trip() * 4;
+    }
 }
 
 impl Group {
@@ -73,7 +77,6 @@ impl Group {
             return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
         }
         fence.is_requested = true;
-        fence.deadline = now + context.config.link_timeout + context.registers.get_round_trip() * 4;
         self.request_reconcile(context);
         Ok(())
     }

@@ -28,6 +28,8 @@ use crate::peers::frame::Item;
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 /// A peer that lacks more committed bytes than this is fenced until it has caught up (R1).
 const MAX_PAIRED_BACKLOG_BYTES: u64 = 64 << 10;
+/// The same for a peer whose disk is full. The backlogs of all its groups must fit into its reserve file.
+const MAX_FULL_PEER_BACKLOG_BYTES: u64 = 2 << 10;
 /// A follower that lacks more bytes than this is not paired with (R7).
 const MAX_REJOIN_LAG_BYTES: u64 = 4 << 20;
 
@@ -175,7 +177,9 @@ impl Group {
         let backlog_bytes = log
             .get_bytes_after(progress.next_index.get_previous())
             .saturating_sub(log.get_bytes_after(backlog_end_index));
-        progress.next_index < log.get_first_sendable_index() || backlog_bytes > MAX_PAIRED_BACKLOG_BYTES
+        let is_full = context.peers.is_disk_full(follower);
+        let max_bytes = if is_full { MAX_FULL_PEER_BACKLOG_BYTES } else { MAX_PAIRED_BACKLOG_BYTES };
+        progress.next_index < log.get_first_sendable_index() || backlog_bytes > max_bytes
     }
 
     /// Returns whether `follower` has been sent the whole log.

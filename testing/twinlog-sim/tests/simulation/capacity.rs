@@ -71,9 +71,15 @@ fn trim_frees_a_full_follower_that_is_behind() {
 
 #[test]
 fn election_does_not_send_a_full_follower_its_backlog() {
-    run_on_small_disks(1, &[None, SMALL_DISK], |simulation| {
+    // With 8 groups, each backlog is one that a peer with space would receive while paired.
+    [1, 8].into_iter().for_each(run_election_beside_full_follower);
+}
+
+fn run_election_beside_full_follower(group_count: u32) {
+    run_on_small_disks(group_count, &[None, SMALL_DISK], |simulation| {
         wait_until_full(simulation, &[NODE_B])?;
-        simulation.run_for(SECOND * 15)?;
+        let full_disk = simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 100 << 10 });
+        simulation.run_for(SECOND * 5)?;
         stop_load(simulation)?;
         let get_last_index = |simulation: &Simulation| {
             simulation.get_replica(NODE_B, 0).map(|replica| replica.get_log().get_last_index())
@@ -84,6 +90,7 @@ fn election_does_not_send_a_full_follower_its_backlog() {
         simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
         simulation.run_for(SECOND * 8)?;
         assert_eq!(get_last_index(simulation), expected_index);
+        simulation.end_fault(full_disk);
         simulation.trim_all_groups()
     });
 }
