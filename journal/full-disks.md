@@ -125,3 +125,6 @@ fit, and the other program took the space. WAL files now count only after a trim
 Seed 354302, one of 25,000, spent the reserve on the WAL. After a restart of the leader each group starts paired, and sent a
 full follower up to 64 KiB of backlog. The limit for a full peer is now 2 KiB, and every fence gets its time before the
 leader falls back on that peer.
+
+A follower that was not full refused a snapshot of 52 MB for good in 1 run of 4, with 44 MB to spare. About 50 MB were
+unaccounted for, which matches three WAL files of 16 MiB. A node that lacks space now keeps only small files besides the current one.

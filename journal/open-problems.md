@@ -6,7 +6,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 - A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
   Both copies are kept, and the group waits for the operator (`damaged-only-copy.md`). In the seeded storage test, which damages
-  both copies, that happened in 9 of the seeds 30 to 376.
+  both copies, that happened in 14 of 470 seeds.
 - An offer has no size, and a refused one is repeated only every 4 s. With a load that keeps the disk nearly full,
   `retention_frees_two_disks_that_filled_in_turn` needs over 30 s in 1 of 100 seeds.
 

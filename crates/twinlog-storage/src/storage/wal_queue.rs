@@ -188,11 +188,8 @@ impl Storage {
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
         }
-        let is_oversized = self.space.is_full() && self.wal.current_file.size > self.disk.config.max_wal_file_bytes;
-        let needs_switch = self.wal.is_current_file_lost() || is_oversized;
-        if needs_switch && self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
-            // The flush of this record leaves the file.
-            self.write_record(GroupId(0), &WalRecord::Empty);
+        if self.wal.is_current_file_lost() {
+            self.request_file_switch();
         }
         let has_work = self.wal.is_waiting_for_space || !self.wal.records.is_empty();
         if self.wal.retry_timer.poll_ready(self.now)
@@ -291,18 +288,36 @@ impl Storage {
         }
     }
 
-    /// Deletes the files that recovery no longer needs, except for one to reuse, and lets a checkpoint free the others.
+    /// Causes a flush, which leaves the current file if that is lost or has no space.
+    fn request_file_switch(&mut self) {
+        if self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
+            self.write_record(GroupId(0), &WalRecord::Empty);
+        }
+    }
+
+    /// Deletes the files that recovery no longer needs, except for a small one to reuse, and lets a checkpoint free the
+    /// others.
     pub(super) fn delete_unused_wal_files(&mut self) {
-        let (first_needed_number, max_size) =
-            (self.publisher.get_first_needed_wal_file(), self.disk.config.max_wal_file_bytes);
+        let first_needed_number = self.publisher.get_first_needed_wal_file();
+        let max_spare_size = 2 * self.disk.config.min_wal_file_bytes;
         let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         loop {
             let has_spare = self.wal.full_files.get(1).is_some_and(is_unused);
-            // A file that has grown during a burst is too large to keep.
-            match self.wal.full_files.pop_front_if(|file| is_unused(file) && (has_spare || file.size > max_size)) {
+            match self.wal.full_files.pop_front_if(|file| is_unused(file) && (has_spare || file.size > max_spare_size))
+            {
                 Some(file) => self.delete_wal_file(file),
                 None => break,
             }
+        }
+        let is_last_file = self.wal.inherited_files.is_empty();
+        if let Some(file) = self.wal.prepared_file.take_if(|file| is_last_file && file.info.size > max_spare_size) {
+            // A small file of the same name is prepared after the deletion.
+            self.wal.is_preparing = true;
+            self.delete_wal_file(file.info);
+        }
+        // The current file can grow to any size during a burst.
+        if self.wal.current_file.size > self.disk.config.max_wal_file_bytes {
+            self.request_file_switch();
         }
         if self.wal.full_files.back().is_some_and(|file| !is_unused(file)) && self.checkpoint.is_idle() {
             self.request_checkpoint();
@@ -311,7 +326,8 @@ impl Storage {
 
     fn delete_wal_file(&mut self, file: WalFileInfo) {
         let delete = move |disk: &Disk| disk.file_system.remove_file(&format_file_name(file.number));
-        self.start_job(JobClass::Background, "delete WAL file", delete, |storage, result| {
+        self.start_job(JobClass::Background, "delete WAL file", delete, move |storage, result| {
+            storage.wal.is_preparing &= file.number < storage.wal.current_file.number;
             storage.space.request_check();
             if let Err(error) = result {
                 storage.report_write_error("the deletion of a WAL file", &error);
@@ -321,10 +337,11 @@ impl Storage {
 
     /// Prepares the next file. Files grow with the WAL, so that a node with little load stays small.
     fn start_file_preparation(&mut self) {
+        let lacks_space = self.space.is_full() || self.count_replicas_without_space() > 0;
         let config = &self.disk.config;
         let wal = &mut self.wal;
         let number = wal.current_file.number + 1;
-        let max_size = if self.space.is_full() { config.min_wal_file_bytes } else { config.max_wal_file_bytes };
+        let max_size = if lacks_space { config.min_wal_file_bytes } else { config.max_wal_file_bytes };
         let size = (wal.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, max_size);
         let inherited = wal.inherited_files.pop_front();
         // Small files are kept too: deleting a file delays flushes.

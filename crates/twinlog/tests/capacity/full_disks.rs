@@ -53,22 +53,21 @@ async fn append_records(client: &Client, groups: &[u32], size_mib: u64) -> bool 
 /// Appends until both disks of a two-node cluster stay full. A disk first regains the space of its WAL.
 async fn fill_both_disks(cluster: &TestCluster, client: &Client, group_count: u32) {
     let groups: Vec<u32> = (0..group_count).collect();
+    // A follower that has stopped receiving may have a little space left, and not enough to catch up.
+    let lacks_space = |status: &ClusterStatus, node: &NodeSummary| {
+        let remark = format!("node {}: disk full", node.node_id);
+        node.is_disk_full || status.single_copy_groups.iter().any(|group| group.remark.contains(&remark))
+    };
+    let are_full = |status: ClusterStatus| status.nodes.iter().all(|node| lacks_space(&status, node));
     let mut refusal_count = 0;
     let stays_full = async || {
         refusal_count = if append_records(client, &groups, 1).await { 0 } else { refusal_count + 1 };
         if refusal_count > 0 {
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
-        refusal_count >= 8
+        refusal_count >= 8 && cluster.get_status().await.is_ok_and(are_full)
     };
     wait_until("both disks to stay full", CONDITION_TIMEOUT, stays_full).await.unwrap();
-    // A follower that has stopped receiving may have a little space left, and not enough to catch up.
-    let lacks_space = |status: &ClusterStatus, node: &NodeSummary| {
-        let remark = format!("node {}: disk full", node.node_id);
-        node.is_disk_full || status.single_copy_groups.iter().any(|group| group.remark.contains(&remark))
-    };
-    let are_full = |status: &ClusterStatus| status.nodes.iter().all(|node| lacks_space(status, node));
-    cluster.wait_for_status("both disks to be full", are_full).await;
 }
 
 /// Trims each group, except for its last `kept_mib`.

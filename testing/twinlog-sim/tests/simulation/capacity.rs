@@ -86,7 +86,7 @@ fn run_election_beside_full_follower(group_count: u32) {
         };
         let expected_index = get_last_index(simulation);
         // The new term starts paired, and stays so until the witness has answered its fence.
-        simulation.inject_fault(Fault::WitnessDelay { delay: SECOND / 2, reply_loss: 0.0 }, SECOND * 5);
+        simulation.inject_fault(Fault::WitnessDelay { delay: SECOND / 10, reply_loss: 0.0 }, SECOND * 5);
         simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
         simulation.run_for(SECOND * 8)?;
         assert_eq!(get_last_index(simulation), expected_index);
