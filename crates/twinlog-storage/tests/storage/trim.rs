@@ -46,7 +46,9 @@ fn trim_makes_room_on_a_full_disk() {
     let end_offset = log.get_next_offset();
     node.trim_group(GROUP, &mut log, end_offset);
     node.run_for(Duration::from_secs(5));
-    assert!(!node.storage.get_pressure().is_disk_full && disk.get_used_bytes() < 100 << 10);
+    let files = disk.list_files().unwrap();
+    let used_bytes: u64 = files.iter().filter(|(name, _)| name != "reserve").map(|(_, size)| size).sum();
+    assert!(!node.storage.get_pressure().is_disk_full && used_bytes < 68 << 10, "{files:?}");
     node.verify_group(GROUP, &log);
 }
 
