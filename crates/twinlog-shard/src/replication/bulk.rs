@@ -131,7 +131,9 @@ impl Group {
 
     pub(super) fn queue_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         self.streams.set_phase(follower, Phase::AwaitingTransfer);
-        context.catch_up.transfers.push_transfer(self.id, follower);
+        let next_index = self.get_next_index(follower).unwrap_or(LogIndex(1));
+        let byte_count = context.get_log(self.id).get_bytes_after(next_index.get_previous());
+        context.catch_up.transfers.push_transfer(self.id, follower, byte_count);
     }
 
     fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {

@@ -38,7 +38,8 @@ struct PendingRead {
     read_id: ReadId,
     group_id: GroupId,
     request: Request,
-    created_at: MonotonicTime,
+    /// The creation of the read, or the end of its last wait for a repair.
+    started_at: MonotonicTime,
     /// The replica that the latest job read.
     incarnation: WriteSequence,
     is_repeated: bool,
@@ -204,7 +205,7 @@ impl Storage {
             return Err(StorageError::TooManyReads(MAX_PENDING_READ_COUNT));
         }
         let oldest_lookup = self.reads.lookups.waiting.front().filter(|_| matches!(request, Request::Keys(_)));
-        if oldest_lookup.is_some_and(|(read, _)| self.now.duration_since(read.created_at) > MAX_LOOKUP_DELAY) {
+        if oldest_lookup.is_some_and(|(read, _)| self.now.duration_since(read.started_at) > MAX_LOOKUP_DELAY) {
             return Err(StorageError::SlowLookups(MAX_LOOKUP_DELAY));
         }
         self.reads.pending_count += 1;
@@ -213,7 +214,7 @@ impl Storage {
             read_id: ReadId(self.reads.last_read_id),
             group_id,
             request,
-            created_at: self.now,
+            started_at: self.now,
             incarnation: WriteSequence(0),
             is_repeated: false,
             retry_count: 0,
@@ -255,7 +256,8 @@ impl Storage {
 
     pub(super) fn poll_reads(&mut self) {
         if self.reads.retry_timer.poll_expiry(self.now) {
-            self.reads.ready.extend(self.reads.delayed.drain(..));
+            let reads = self.reads.delayed.drain(..);
+            self.reads.ready.extend(reads.map(|read| PendingRead { started_at: self.now, ..read }));
         }
         self.start_read_jobs(JobClass::Lookup, LOOKUP_THREAD_COUNT);
         self.start_read_jobs(JobClass::Read, MAX_RUNNING_READ_COUNT);

@@ -106,11 +106,14 @@ fn transfer_keeps_to_its_rate() {
     pair.start_transfer();
     // The rate needs some time to reach its limit.
     pair.run_rounds(300);
-    let previous_bytes = pair.nodes[1].get_metric("transfer_received_bytes");
-    // The receiver frees its buffer 4 KiB at a time, so one second is too short a sample.
-    pair.run_rounds(500);
-    let bytes_per_second = (pair.nodes[1].get_metric("transfer_received_bytes") - previous_bytes) / 5;
-    assert!((6000..=10_500).contains(&bytes_per_second), "{bytes_per_second}");
+    let byte_counts = [(); 5].map(|()| {
+        let previous_bytes = pair.nodes[1].get_metric("transfer_received_bytes");
+        pair.run_rounds(100);
+        pair.nodes[1].get_metric("transfer_received_bytes") - previous_bytes
+    });
+    assert!(byte_counts.iter().all(|byte_count| *byte_count <= 10_500), "{byte_counts:?}");
+    // The receiver frees its buffer 4 KiB at a time, so one second is too short a sample for the lower bound.
+    assert!(byte_counts.iter().sum::<u64>() >= 5 * 6000, "{byte_counts:?}");
 }
 
 #[test]

@@ -100,6 +100,23 @@ fn scan_page_ends_early_when_its_lookups_are_slow() {
 }
 
 #[test]
+fn lookup_that_waits_for_a_repair_causes_no_refusal_of_others() {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    pair.damage_record(0, 5);
+    let node = &mut pair.nodes[0];
+    node.storage.read_keys(GROUP, &[format_key(5)], ALL_VALUES).unwrap();
+    for key_number in 100..200 {
+        node.now = node.now + Duration::from_millis(10);
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        node.jobs.drain(..).for_each(|job| node.storage.complete_job(job.run()));
+        while node.storage.poll_event().is_some() {}
+        let error = node.storage.read_keys(GROUP, &[format_key(key_number)], ALL_VALUES).err();
+        assert_eq!(error, None, "key_number {key_number}");
+    }
+    assert!(node.storage.is_damaged(GROUP));
+}
+
+#[test]
 fn small_value_takes_one_read_and_an_absent_key_none() {
     let (disk, _) = create_disk(KEY_COUNT);
     let mut node = open_node(&disk, create_config(1 << 20));
@@ -131,11 +148,15 @@ fn runs_of_version_1_are_read_and_rewritten() {
     let disk = SimulatedFileSystem::default();
     disk.restore_image(DiskImage(files.map(Result::unwrap).map(read_file).collect()));
     NodeFile::migrate_directory(Arc::new(disk.clone())).unwrap();
-    let mut node = TestNode::open_with_config(&disk, create_config(1 << 20), 0);
+    // A full disk defers the rewrite.
+    let mut node = open_node(&disk, StorageConfig { min_free_disk_bytes: u64::MAX / 2, ..create_config(1 << 20) });
+    node.run_for(Duration::from_secs(1));
+    assert!(count_lookup_reads(&mut node, &disk, KEY_COUNT) <= LOOKUP_COUNT / 50);
     let index_bytes = node.get_metric("key_index_bytes");
     assert_eq!(index_bytes, LOOKUP_COUNT * 24 + LOOKUP_COUNT.div_ceil(170) * 4);
     count_lookup_reads(&mut node, &disk, 0);
 
+    let mut node = open_node(&disk, create_config(1 << 20));
     node.run_for(Duration::from_secs(5));
     assert_ne!(node.get_metric("key_index_bytes"), index_bytes);
     let mut node = open_node(&disk, create_config(1 << 20));

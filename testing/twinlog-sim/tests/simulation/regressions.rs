@@ -1,8 +1,11 @@
 //! Bugs that random schedules found, as scripts that stay valid when the schedules change.
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
-use twinlog_proto::v1::{ErrorCode, ReadRequest, call::Request, call_reply::Result as CallResult};
-use twinlog_sim::{Fault, SimulationConfig};
+use twinlog_proto::v1::{
+    AppendRequest, ErrorCode, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult,
+};
+use twinlog_sim::{Fault, Simulation, SimulationConfig};
+use twinlog_storage::StorageConfig;
 
 use crate::support::*;
 
@@ -48,6 +51,53 @@ fn transfer_that_grows_while_it_is_queued_is_replaced_by_entries() -> TestResult
         (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 600, 3000);
         config.storage.transfer_bytes_per_second = 128 << 10;
         catch_up_peer_and_learner(config, SECOND * 8)?;
+    }
+    Ok(())
+}
+
+fn append_large_records(simulation: &mut Simulation, group: u32, record_count: usize) -> TestResult {
+    for _ in 0..record_count {
+        let append = AppendRequest::new([NewRecord::put("", vec![0; 32 << 10])]);
+        simulation
+            .execute_request(group, Request::Append(AppendRequest { group: Some(group), generation: 1, ..append }))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn small_backlog_does_not_wait_for_the_transfers_of_a_rebuild() -> TestResult {
+    const OTHER_PEER: u32 = 3;
+    for peer_id in [OTHER_PEER, NODE_B] {
+        let mut config = SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(0, 4, 96) };
+        config.storage = StorageConfig {
+            segment_bytes: 256 << 10,
+            step_bytes: 16 << 10,
+            transfer_chunk_bytes: 16 << 10,
+            transfer_bytes_per_second: 256 << 10,
+            ..StorageConfig::default()
+        };
+        let mut simulation = start_cluster(config)?;
+        let [mut large_groups, small_groups] = [NODE_B, peer_id].map(|node_id| {
+            Vec::from_iter((0..96).filter(|group| simulation.find_pair(*group) == Some([NODE_A, node_id])))
+        });
+        let small_group = small_groups[small_groups.len() - 1];
+        large_groups.retain(|group| *group != small_group);
+        for group in &large_groups[..9] {
+            append_large_records(&mut simulation, *group, 48)?;
+        }
+        let outage = simulation.start_fault(Fault::Kill { node_id: OTHER_PEER });
+        let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+        simulation.run_for(SECOND * 2)?;
+        append_large_records(&mut simulation, small_group, 1)?;
+        simulation.end_fault(wipe);
+        simulation.run_until("the rebuild has started", SETTLE_TIMEOUT, |simulation| {
+            Ok(simulation.sum_metric("storage_incoming_transfers")? >= 8)
+        })?;
+        simulation.end_fault(outage);
+        simulation.run_until(&format!("node {peer_id} has the small backlog"), SECOND * 10, |simulation| {
+            Ok(simulation.find_pair(small_group).is_some())
+        })?;
+        assert!(simulation.sum_metric("storage_incoming_transfers")? >= 8, "peer_id {peer_id}");
     }
     Ok(())
 }

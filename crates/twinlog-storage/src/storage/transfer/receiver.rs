@@ -65,6 +65,8 @@ pub(super) struct Download {
     prefix: Option<Prefix>,
     /// Received, and not yet given to a job.
     chunks: Vec<Chunk>,
+    /// Set once a chunk of a snapshot had the full size. Other downloads then go first.
+    is_large: bool,
     is_staging: bool,
     /// The size of the chunks that a job is staging.
     staging_bytes: u64,
@@ -116,7 +118,15 @@ impl Download {
 struct PeerQueue {
     /// The groups that need to request a chunk. One whose download has ended can remain.
     waiting: VecDeque<GroupId>,
+    /// Like `waiting`, for large downloads that continue.
+    waiting_large: VecDeque<GroupId>,
     request_count: usize,
+}
+
+impl PeerQueue {
+    fn can_request(&self) -> bool {
+        self.request_count < MAX_REQUESTS_PER_PEER && !(self.waiting.is_empty() && self.waiting_large.is_empty())
+    }
 }
 
 /// The answer to an offer whose snapshot is installed.
@@ -212,12 +222,9 @@ impl Receiver {
     /// Takes a group that may request a chunk, from the peer with the fewest requests.
     fn take_waiting_group(&mut self) -> Option<GroupId> {
         loop {
-            let queues = self
-                .peers
-                .iter_mut()
-                .filter(|(_, queue)| !queue.waiting.is_empty() && queue.request_count < MAX_REQUESTS_PER_PEER);
+            let queues = self.peers.iter_mut().filter(|(_, queue)| queue.can_request());
             let (peer, queue) = queues.min_by_key(|(_, queue)| queue.request_count)?;
-            let group_id = queue.waiting.pop_front()?;
+            let group_id = queue.waiting.pop_front().or_else(|| queue.waiting_large.pop_front())?;
             let is_waiting = |download: &&mut Download| {
                 let is_deferred = download.is_exclusive && self.exclusive_group_ids.front() != Some(&group_id);
                 download.peer == *peer
@@ -273,6 +280,7 @@ impl Storage {
             prefix,
             cache_id: None,
             chunks: Vec::new(),
+            is_large: false,
             is_staging: false,
             staging_bytes: 0,
             is_exclusive,
@@ -416,10 +424,14 @@ impl Storage {
         }
         let byte_count = chunk.entries.len() as u64;
         download.chunks.push(chunk);
+        download.is_large |=
+            matches!(download.goal, Goal::Snapshot { .. }) && byte_count >= self.disk.config.transfer_chunk_bytes;
         download.request = request;
         (download.request.first_index, download.silent_tick_count) = (header.last_index.get_next(), 0);
         // Finishing one group after another restores second copies soonest, and keeps few buffers open.
-        receiver.peers.entry(peer).or_default().waiting.push_front(group_id);
+        let queue = receiver.peers.entry(peer).or_default();
+        let waiting = if download.is_large { &mut queue.waiting_large } else { &mut queue.waiting };
+        waiting.push_front(group_id);
         receiver.buffered_group_ids.insert(group_id);
         receiver.buffered_bytes += byte_count;
         self.counters.transfer_received_bytes += byte_count;
@@ -509,17 +521,20 @@ impl Storage {
         if !is_stalled && !receiver.staging_timer.is_stopped() && receiver.buffered_bytes < segment_bytes / 2 {
             return false;
         }
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        // Small and large downloads have a limit each, because a large one with a lower ID could fill every batch.
+        let (mut small_bytes, mut large_bytes) = (0, 0);
         receiver.buffered_group_ids.retain(|group_id| {
             let Some(download) = receiver.downloads.get_mut(group_id) else { return false };
             let byte_count = download.get_buffered_bytes();
             let is_due = is_stalled || download.is_received() || byte_count >= segment_bytes / 2;
-            if !is_due || download.is_staging || batch_bytes >= segment_bytes / 2 {
+            let class_bytes = if download.is_large { &mut large_bytes } else { &mut small_bytes };
+            if !is_due || download.is_staging || *class_bytes >= segment_bytes / 2 {
                 return true;
             }
             download.is_staging = true;
             download.staging_bytes = byte_count;
-            batch_bytes += byte_count;
+            *class_bytes += byte_count;
             let staged = self.replicas.get_log(*group_id).ok().and_then(|log| log.stored.staged.clone());
             if let Some(staged) = staged.filter(|staged| download.starts_caching(&staged.layout)) {
                 download.cache_id = Some(self.replicas.take_cache_id(*group_id, &staged.layout));
@@ -534,6 +549,7 @@ impl Storage {
         if batch.is_empty() {
             return false;
         }
+        let batch_bytes = small_bytes + large_bytes;
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
         receiver.staging_timer = Timer::Running(self.now + STAGING_INTERVAL);
