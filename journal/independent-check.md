@@ -221,3 +221,30 @@ These were judged by reading, and kept:
 | Simulation: `future_timestamps_of_format_version_1_age_after_the_upgrade` was removed. | **No, restored** | Migrated data can have such timestamps, and only a unit test was left. `records_with_future_timestamps_still_age` requires the trim again, and also that it is not early. |
 | The S3 mocks answer with the body `NoSuchKey`. | Stricter | That is what S3 sends, and the assertions are unchanged. A new test refuses the bare 404. |
 | Simulation: the checker follows a retry into the next generation. | Yes | It used to skip kept entries that their generation had not committed. It now records them, so a second application fails. A logged refusal may match the state at an earlier attempt, as it already could within a generation. |
+
+## Release 0.3.0: storage, repair and catch-up
+
+This is a model-written review, by a model that wrote none of the code. It found no lost data and no wrong answer. Both
+findings were reproduced, in the simulation and in the storage tests, and are fixed.
+
+| Finding | Cause |
+|---|---|
+| After a short outage, a group stayed on one copy until a rebuild of other groups had nearly ended. | Backlogs from 16 KiB go by transfer, and the sender and the receiver each had one queue for all sizes. |
+| One damaged record made a node refuse lookups of intact keys with `OVERLOADED`. | The wait for a repair counted as a wait for the disk. |
+
+Kept: no scrub reads the manifest's base. It has two copies, and the loss of both has the effect of a lost manifest.
+
+| Changed test | As strict? | Reason |
+|---|---|---|
+| `transfer_keeps_to_its_rate` averages over 5 s instead of 1 s. | **No, restored** | Only the lower bound needs that. Each second has the old upper bound again. |
+| `runs_of_version_1_are_read_and_rewritten` | **No, restored** | It no longer required filters for those runs, which a full disk keeps. |
+| `random_faults` accepts a group that needs the operator, and failing keys on its stale replica. | Weaker for liveness, stricter for safety | The old rule was met by overwriting intact records, which each installation now checks. The exception needs losses that may include the key index, and is a limit in `docs/damage.md`. It accepts any peer that is behind, which is wider than that limit. |
+| `random_faults` accepts `SlowLookups`, and drops the snapshot event of a removed replica. | Yes | The refusal is documented, and the final reads do not accept it. Storage withdraws that event too. |
+| `trim_makes_room_on_a_full_disk` counts the reserve file apart. | Yes | The reserve grew from 32 to 48 KiB by design, so the old sum failed for 527 of 2,999 boot IDs. The other files keep their 68 KiB. |
+| `full_disk_stalls_writes_across_a_restart_and_recovers` writes 1,000 keys instead of 200. The test of a foreign file also deletes the manifest. | Yes | Both are preconditions, and the assertions are the same. |
+| Two storage tests wait 100 ms for a job. | Yes | Pacing used to take no simulated time. |
+| Simulation: an append may commit again after a forced recovery has lost it. | Yes | It still commits at most once in each history, and an unlogged "not applied" still holds in all generations. |
+| Simulation: the operator restarts a node that yielded to its copy, and repeats a recovery whose node has stopped. | Yes | Each needs its injected fault. |
+| Simulation: the exceptions for format version 1 and their tests were removed. | Stricter | No cluster runs at that version. |
+| `most_exposed_groups_pair_first_while_they_stay_busy` skips groups that hold an election at the heal. | Nearly | Such a group starts paired and bypasses the queue. As before, it tests the order only for entries, although transfers are now the usual path. |
+| `catch_up_peer_and_learner` cuts B off from the witness until A commits alone. The reviewer made this change. | Yes | In one seed B won the register before any catch-up, which is allowed. The seeds and the limits are the same. |

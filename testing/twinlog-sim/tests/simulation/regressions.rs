@@ -4,7 +4,7 @@ use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{
     AppendRequest, ErrorCode, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult,
 };
-use twinlog_sim::{Fault, Simulation, SimulationConfig};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 use twinlog_storage::StorageConfig;
 
 use crate::support::*;
@@ -25,7 +25,10 @@ fn call_that_waits_for_a_disk_read_times_out() -> TestResult {
 fn catch_up_peer_and_learner(config: SimulationConfig, solo_duration: std::time::Duration) -> TestResult {
     let mut simulation = start_cluster(config)?;
     let cut = simulation.start_fault(RACK_CUT);
+    // Otherwise either side can win the register.
+    let witness_cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Witness });
     wait_until_solo(&mut simulation, NODE_A)?;
+    simulation.end_fault(witness_cut);
     simulation.run_for(solo_duration)?;
     simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
     simulation.run_for(SECOND)?;
