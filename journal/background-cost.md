@@ -48,8 +48,9 @@ One run of 7 million payments each.
 | Segments merge at 100 to 199, not 32 to 63, and none of 1 MiB | 509 | 306 | 1,855 | 63,805 | 8,996 |
 
 **The last row is partly a deferral.** The run ends before the first merge of segments. With 1,000 replicas each record is
-still written a third time, once, which adds 340 bytes after some minutes. Before, a merged segment of 1.7 MB was merged again.
-With 13 replicas a checkpoint writes segments of about 2.7 MB, so those records are written twice and no more.
+still written a third time, once: a run with four times as many checkpoints (250 replicas, 16 MB each) wrote 789 bytes.
+Before, a merged segment of 1.7 MB was merged again.
+With 13 replicas a checkpoint writes segments of about 2.7 MB, so those records are written twice and no more (533 bytes).
 
 The edits gain little by themselves. They make the last row affordable: 64,000 segments would be 7.7 MB in every manifest.
 
@@ -61,3 +62,12 @@ The edits gain little by themselves. They make the last row affordable: 64,000 s
 
 More runs cost the leader one more filter block each, and 0.1% of false positives. So the filter of a small run is now next
 to its location, which removes one of its three cache misses.
+
+Publishing the manifests that only free files a quarter as often gave 512 bytes and 1,303 ns, on a quieter machine.
+Checkpoints of 125 MB gave 486 bytes and no less time, which is not worth twice the memory and restart time.
+
+## On a cluster
+
+One run of all 150 s of `authorizations.toml` at commit `644e495`, on 32 cores that ran nothing else: p99 7.3 ms, between 5.1
+and 10.0 in each second, with no rise over time. A payment wrote 2,174 bytes: 1,156 in the background and 1,020 to the two WALs.
+Its entries are about 740 of the latter. The rest is the last page that each of 1.5 million flushes pads and writes again.

@@ -85,6 +85,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Cost in storage
 
+- `authorizations.toml` writes 2,174 bytes per payment (target 2,000), of which about 280 pad the WAL's pages. Its p99 is 7.3 ms
+  (target 4.5), and 5.0 at the leader. The tail no longer rises with merges, and its cause is not measured. One run.
 - With 1,000 replicas on a node, a record is written a third time after some minutes (`background-cost.md`).
 - A failover to a rebuilt replica has slow lookups until its key runs are merged (`large-key-index.md`).
 
