@@ -1,6 +1,6 @@
 //! One replica of a group as a pure state machine, without I/O, clock, thread or runtime.
 //!
-//! The protocol is Raft for two replicas and a witness register. `docs/protocol.md` states its rules R1 to R17, and
+//! The protocol is Raft for two replicas and a witness register. `docs/internals/protocol.md` states its rules R1 to R17, and
 //! names the module of each. Start at [`Replica`], whose inputs are its methods, and at [`Output`].
 //!
 //! R17 concerns a whole node, and is [`CounterWriter`].

@@ -1,7 +1,7 @@
 //! The storage of one node: the shared WAL, per-group segments and the key index.
 //!
 //! [`Storage`] is the in-memory front, which one thread owns. All file I/O happens in the [`Job`]s
-//! that it hands out. `docs/storage.md` describes the design and the disk format.
+//! that it hands out. `docs/internals/storage.md` describes the design and the disk format.
 
 mod codec;
 mod collector;

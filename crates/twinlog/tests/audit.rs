@@ -1,4 +1,4 @@
-//! Runs each scenario of the independent check (`docs/audit.md`) once on real processes.
+//! Runs each scenario of the independent check (`docs/internals/audit.md`) once on real processes.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! An independent check of twinlog's promises.
 //!
 //! The crate uses only the public gRPC API and the command line. It records what its clients send and receive while
-//! nodes fail, and checks that [history](history::History) against each promise in `docs/audit.md`.
+//! nodes fail, and checks that [history](history::History) against each promise in `docs/internals/audit.md`.
 
 pub mod check;
 mod client;

@@ -1,4 +1,4 @@
-//! The short model checks. `docs/model-check.md` has the commands for the long ones.
+//! The short model checks. `docs/internals/model-check.md` has the commands for the long ones.
 
 use twinlog_model::{
     check_exhaustively, check_random_walks, check_record_scenario, list_short_record_scenarios, list_short_scenarios,

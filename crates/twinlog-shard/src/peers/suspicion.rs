@@ -1,4 +1,4 @@
-//! What a peer's failure allows after how long: the table under "Failure detection" in `docs/architecture.md`.
+//! What a peer's failure allows after how long: the table under "Failure detection" in `docs/internals/architecture.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The encoding of [`AppliedState`] in checkpoints and snapshots. `docs/storage.md` has the format.
+//! The encoding of [`AppliedState`] in checkpoints and snapshots. `docs/internals/storage.md` has the format.
 
 use bytes::{BufMut, Bytes};
 use twinlog_codec::{DecodeError, Decoder, put_prefixed_bytes, put_varint};

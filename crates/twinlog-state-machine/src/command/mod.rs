@@ -1,4 +1,4 @@
-//! The commands of a group's state machine: the bytes of `EntryPayload::Command`. `docs/storage.md` has the format.
+//! The commands of a group's state machine: the bytes of `EntryPayload::Command`. `docs/internals/storage.md` has the format.
 
 mod encoder;
 mod records;

@@ -1,4 +1,4 @@
-//! Failure scenarios on real processes, under load. docs/testing.md maps each scenario to its test.
+//! Failure scenarios on real processes, under load. docs/internals/testing.md maps each scenario to its test.
 //!
 //! A script injects faults and waits for conditions, never for a speed. Afterwards both checkers verify the
 //! whole history, and every group must have returned to two identical copies.

@@ -25,7 +25,7 @@ fn mount_disk(cluster: &TestCluster, disk: PathBuf) {
     fs::rename(disk, &cluster.get_node(0).data_dir).unwrap();
 }
 
-/// Returns the last durable WAL sequence in the restart marker of node 0. docs/storage.md has the layout.
+/// Returns the last durable WAL sequence in the restart marker of node 0. docs/internals/storage.md has the layout.
 fn read_marker_sequence(cluster: &TestCluster) -> u64 {
     let marker = fs::read(cluster.get_node(0).marker_file.as_ref().unwrap()).unwrap();
     u64::from_le_bytes(marker[28..36].try_into().unwrap())

@@ -23,7 +23,7 @@ use crate::history::{Append, Attempt, Event, GroupStart, History, Request, Setup
 use log::Log;
 use timeline::Timeline;
 
-/// A check. `docs/audit.md` lists the promises that each one covers.
+/// A check. `docs/internals/audit.md` lists the promises that each one covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
     /// An acknowledged append is in the log at its offset.

@@ -1,4 +1,4 @@
-//! The pages of a run, and their positions. `docs/storage.md` describes both format versions.
+//! The pages of a run, and their positions. `docs/internals/storage.md` describes both format versions.
 
 use std::ops::Range;
 
