@@ -1,7 +1,7 @@
 //! Paces the entries for followers that are behind, so that commits on the same link and disk stay fast.
 //!
 //! A node pair starts its next round when the peer has flushed the last one, or after a fixed interval if the round trip
-//! is long. The node also spaces its rounds to stay within `catch_up_bytes_per_second`. A group keeps its turn until it
+//! is long. The node also spaces its rounds to stay within `catch_up_bytes_per_second`. A group stays first until it
 //! is live, because a group is exposed until its last byte has arrived. The group with the most bytes on one copy is next.
 
 use std::collections::{BTreeMap, BinaryHeap};
@@ -29,14 +29,14 @@ const MAX_ENTRY_READS: usize = 16;
 /// Unused time that later rounds may make up for, since timers fire late.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
-/// Puts a group whose turn a disk read has interrupted before all others.
+/// Puts a group whose catch-up a disk read has interrupted before all others.
 const STARTED_PRIORITY: u64 = u64::MAX;
 
 /// The catch-up state of the node.
 #[derive(Default)]
 pub(crate) struct CatchUpScheduler {
     next_round_at: MonotonicTime,
-    /// The node of the last round, so that peers take turns.
+    /// The node of the last round, so that peers are served round-robin.
     last_node_id: NodeId,
     pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
     pub(super) transfers: TransferQueue,
@@ -141,9 +141,8 @@ impl Shard {
             && let Some(&(_, group_id, follower)) = queue.peek()
         {
             let max_bytes = ROUND_BYTES + credit_bytes - used_bytes;
-            match self.groups.get_mut(group_id).and_then(|group| group.take_catch_up_turn(context, follower, max_bytes))
-            {
-                Some(turn_bytes) => used_bytes += turn_bytes,
+            match self.groups.get_mut(group_id).and_then(|group| group.advance_catch_up(context, follower, max_bytes)) {
+                Some(group_bytes) => used_bytes += group_bytes,
                 None => drop(queue.pop()),
             }
         }
@@ -180,13 +179,8 @@ impl Group {
         }
     }
 
-    /// Sends or starts to read about `max_bytes`, and returns that size. Returns `None` if the turn is over.
-    fn take_catch_up_turn(
-        &mut self,
-        context: &mut ShardContext,
-        follower: ReplicaId,
-        max_bytes: usize,
-    ) -> Option<usize> {
+    /// Sends or starts to read about `max_bytes`, and returns that size. Returns `None` if the group leaves the queue.
+    fn advance_catch_up(&mut self, context: &mut ShardContext, follower: ReplicaId, max_bytes: usize) -> Option<usize> {
         if self.streams.get_phase(follower) != Some(Phase::Queued) {
             return None;
         }

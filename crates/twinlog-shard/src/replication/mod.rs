@@ -1,7 +1,7 @@
 //! Sends a leader's log to its followers.
 //!
 //! Each follower has a [`Stream`]. A live stream sends new entries at the end of each loop iteration, within the
-//! window of its node pair. A stream that is behind waits for its turn in [`catch_up`], or receives segments in [`bulk`].
+//! window of its node pair. A stream that is behind is queued in [`catch_up`], or receives segments in [`bulk`].
 
 mod bulk;
 mod catch_up;
