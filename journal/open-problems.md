@@ -65,7 +65,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 - Catch-up p99 is 10.4 ms in one run of `authorizations-rack-cut.toml` (target 10). Its first second took 37 ms, for an unknown reason.
   Otherwise the shared disk's flushes, at a p50 of 0.8 instead of 0.6 ms, add 2 to 4 ms (`catch-up-by-transfers.md`).
-- After a cut of 50 s, three seconds had 12 to 15 ms. A cut of two minutes has not been run.
+- After a cut of 50 s, three seconds had 12 to 15 ms. `authorizations-long-cut.toml`, with two minutes, has not been run.
 - A follower's memtable does not limit catch-up by entries. That matters only where no transfer is possible.
 - A scan of an index that is not cached still reads about one page per record.
 - `append --records-file` cannot tell that its input starts inside an append, or lacks the first line of one.
