@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 use tonic::{Code, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::{
@@ -24,6 +24,8 @@ use twinlog_proto::{
 use super::Submitter;
 use crate::lock_mutex;
 
+/// A further call waits for up to half of its timeout, and is then refused.
+const MAX_CALLS_IN_PROGRESS: usize = 128;
 /// The timeout of an attempt doubles from the first value to the second.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,17 +40,29 @@ pub struct UnaryClient {
     /// Modulo the address count, the node that gets the first attempts. A failure without a hint advances it.
     rotation: AtomicUsize,
     channels: Mutex<HashMap<String, Channel>>,
+    call_permits: Semaphore,
 }
 
 impl UnaryClient {
     /// `first_rotation` spreads the clients over the nodes.
     pub fn new(network: Network, metadata: &ClusterMetadata, first_rotation: usize) -> Arc<Self> {
         let addresses = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
-        Arc::new(Self { network, addresses, rotation: first_rotation.into(), channels: Mutex::default() })
+        Arc::new(Self {
+            network,
+            addresses,
+            rotation: first_rotation.into(),
+            channels: Mutex::default(),
+            call_permits: Semaphore::new(MAX_CALLS_IN_PROGRESS),
+        })
     }
 
     /// Returns a result whose outcome covers all attempts.
     async fn execute_with_retries(&self, request: Request, deadline: Instant) -> CallResult {
+        let max_wait = (deadline - Instant::now()) / 2;
+        let Ok(_permit) = tokio::time::timeout(max_wait, self.call_permits.acquire()).await else {
+            let message = format!("the call waited for {max_wait:?} behind {MAX_CALLS_IN_PROGRESS} calls in progress");
+            return CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message));
+        };
         let mut leader_address = String::new();
         let mut has_unknown_attempt = false;
         let mut attempt_index: u32 = 0;
