@@ -224,11 +224,12 @@ These were judged by reading, and kept:
 
 ## Release 0.3.0: storage, repair and catch-up
 
-This is a model-written review, by a model that wrote none of the code. It found no lost data and no wrong answer. Both
-findings were reproduced, in the simulation and in the storage tests, and are fixed.
+This is a model-written review, by a model that wrote none of the code. Each finding was reproduced in the simulation or in
+the storage tests, and is fixed.
 
 | Finding | Cause |
 |---|---|
+| With both copies damaged, a repair dropped a producer's expiry, so its old request could apply again (storage seed 51,311). | The peer had forgotten a trimmed lost range, and kept the expiry only as a row. A request for the available part got the gap without that row. Such a chunk is now refused, and a salvage follows. |
 | After a short outage, a group stayed on one copy until a rebuild of other groups had nearly ended. | Backlogs from 16 KiB go by transfer, and the sender and the receiver each had one queue for all sizes. |
 | One damaged record made a node refuse lookups of intact keys with `OVERLOADED`. | The wait for a repair counted as a wait for the disk. |
 

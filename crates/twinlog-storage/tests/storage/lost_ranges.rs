@@ -442,6 +442,32 @@ fn replicas_whose_missing_files_overlap_give_up_only_the_overlap() {
 }
 
 #[test]
+fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
+    let mut pair = NodePair::new(20, create_config_with_one_segment());
+    let node = &mut pair.nodes[0];
+    node.put_keys(GROUP, &mut pair.log, [99; 10]);
+    node.commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_producer_expiry(&[ProducerId(7)])));
+    node.put_keys(GROUP, &mut pair.log, [99; 100]);
+    node.run_checkpoint();
+    pair.transfer_snapshot();
+    // One of these records shares its block with the expiry.
+    [29, 30].into_iter().for_each(|offset| pair.damage_record(1, offset));
+    (0..2).for_each(|_| pair.nodes[1].run_for(Duration::from_secs(200)));
+    let trim = pair.log.push_command(CommandEncoder::default().encode_trim(130));
+    pair.commit_on_both(trim);
+    pair.nodes.iter_mut().for_each(TestNode::run_checkpoint);
+    assert_eq!((pair.nodes[1].get_metric("salvages"), pair.nodes[1].get_metric("lost_offsets")), (1, 0));
+
+    pair.damage_record(0, 5);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    pair.delete_index_files(0);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    let node = &mut pair.nodes[0];
+    assert_eq!(read_offset(node, 5, ALL_VALUES), Ok(Some(5)));
+    assert!(node.read_index(GROUP, IndexKey::ExpiredProducer(ProducerId(7))).unwrap().is_some());
+}
+
+#[test]
 fn replica_that_asks_for_its_removal_is_a_source_of_repairs() {
     let mut pair = create_compacted_pair();
     pair.damage_record(0, 50);

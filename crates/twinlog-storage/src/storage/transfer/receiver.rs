@@ -388,6 +388,7 @@ impl Storage {
             return;
         }
         let own_generation = self.get_log(group_id).and_then(get_generation);
+        let has_expiries = self.get_log(group_id).is_some_and(|log| log.get_state().get_expired_producer_count() > 0);
         let staged = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref());
         let expects_gap = staged.is_some_and(|staged| staged.layout.losses.get_last_index() >= request.first_index);
         let receiver = &mut self.transfers.receiver;
@@ -406,8 +407,12 @@ impl Storage {
             == (download.request.first_index, download.request.last_index)
             && (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
-        if let Goal::Repair { method, .. } = &download.goal {
-            is_valid &= header.generation == own_generation && !chunk.is_partial;
+        if let Goal::Repair { method, scope, .. } = &download.goal {
+            // Such a chunk is never marked as partial, although it can span a lost range that the sender has forgotten.
+            let may_lack_expiries = has_expiries
+                && *scope == ChunkScope::Available
+                && request.first_index <= header.prefix.dropped_tombstone_index;
+            is_valid &= header.generation == own_generation && !chunk.is_partial && !may_lack_expiries;
             if is_valid && is_compacted && *method == RepairMethod::Uncompacted {
                 let method = RepairMethod::WholePrefix;
                 return self.start_range_repair(group_id, peer, method, request.first_index, request.last_index);
