@@ -34,7 +34,7 @@ move to the gRPC thread.
 | Of its lookups alone, leader | 4.2, 4.5, 5.9 | 4.9, 5.3, 5.9 | Kept |
 | Of a frame's groups, follower | 1.2, 1.4, 1.7 | 2.1, 2.2, 2.7 | Kept |
 | Of ready and flushed groups, leader | 4.2, 4.5, 5.9 | 4.1, 4.3, 5.2 | Removed |
-| Of the arena's next bytes, leader | 4.2, 4.5, 5.9 | 4.3, 4.8, 5.7 | Removed |
+| Of the arena's next bytes, leader | 4.2, 4.5, 5.9 | 4.3, 4.8, 5.7 | Removed, and restored: the stall that it hides then took over 4% of a real shard's samples in peak.toml |
 
 The prefetch of the WAL buffer went too: a quiet run without the last two and it had the same p50.
 
@@ -80,3 +80,31 @@ faster iteration takes a smaller batch, and sends a frame to each peer sooner. T
 take batches of milliseconds, and `call-batching.md` has what a delay costs. In overload, eight nodes completed 742,000 to
 761,000 payments/s at 17.5 µs: 9.8 on the shard's thread, 4.8 in gRPC, 2.7 in the background and 0.6 in the WAL. That the shard's
 thread takes twice its time in `shard_bench` is probably due to sockets, TLB misses, and memory that it shares with the gRPC thread.
+
+## Separate machines
+
+Eight nodes with four cores and a disk each, three load machines, and a tunnelled network with a round trip of 2 ms or more.
+peak-payments.toml at 300,000/s for 8 s, alternating, with all changes of 0.3 at that time. No call failed.
+
+| | p50 (ms) | p99 (ms) | Node CPU (µs) |
+|---|---|---|---|
+| 0.2.0 | 45, 47, 35 | 345, 285, 301 | 40, 37, 36 |
+| 0.3 | 28, 26, 28 | 252, 126, 141 | 34, 32, 31 |
+
+## Why peak.toml was slower in 0.2.0 than in 0.1.0
+
+Two nodes with peak.toml's 2,000 replicas each, at 130,000/s, twice on each of three 8-core machines. The first machine had
+the lowest latency with every version.
+
+| | p99 (ms), first machine | Other machines | Shard's thread (µs) | WAL thread (µs), other machines |
+|---|---|---|---|---|
+| 0.1.0 | 12, 10 | 48, 22, 59, 53 | 9.1 to 10.8, mean 9.8 | 1.9 to 2.3 |
+| 0.2.0 | 14, 15 | 125, 139, 205, 61 | 9.7 to 11.1, mean 10.3 | 1.5 to 1.8 |
+| 0.3 | 8, 10 | 31, 32, 42, 27 | 10.2 to 11.9, mean 11.1 | 2.3 to 2.6 |
+
+The regression repeats, and 0.3 is below 0.1.0 in five of six runs. Its cause is narrowed down, not found. The shard of 0.2.0
+takes only 5% more, and its page faults are the same (37,000 against 32,000 in 10 s). Its WAL thread does less work, so its
+flushes are fewer and longer. That points to background writes, whose pacing 0.3 has replaced. The commits were not bisected.
+
+In overload these blind appends gained nothing: 184,000 to 282,000/s against 180,000 to 298,000 for 0.2.0 in twelve pairs,
+while the arena's prefetch was off. The shard's thread took about a fifth more per write, and the background half as much.

@@ -80,7 +80,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 - A payment takes 38 µs of node CPU at 400,000/s (target 20), and 17.5 µs in overload (target 10).
 - peak-payments.toml has a p99 of 10 to 16 ms at 400,000/s, and saturates at 750,000/s (target 800,000 under 10 ms).
-- peak.toml saturates at 540,000/s (target 600,000 under 10 ms).
+- peak.toml saturates at 540,000/s (target 600,000 under 10 ms). In overload its shard takes a fifth more per write than in 0.2.0.
+- Populating the heap costs a busy node about 200 MB, and its gain by itself is not shown (`huge-pages.md`).
 - A payment takes about 600 µs of node CPU in slow-node.toml (target 350). The two flushes take 230 of them.
 
 ## Cost in storage
