@@ -25,3 +25,18 @@ round is left out, because a slow disk made all batches large.
 | 0.5 ms, and the generator wakes every 250 µs instead of 100 | Load generator | 15.6, 14.2 | 122, 116 | 1.6, 2.0 |
 
 The last row is not kept. It hands the nodes larger batches than the arrivals have, so it would flatter their figures.
+
+## The whole workload
+
+peak-payments.toml for 3 s, in three alternating runs on a 32-core machine that ran nothing else. In the first, its host withheld 2%
+of the CPU time.
+
+| Variant | Client µs | Node µs | p50 ms | p99 ms |
+|---|---|---|---|---|
+| Every call is sent at once | 19.0, 19.5, 19.3 | 40.8, 38.4, 39.0 | 5.8, 3.6, 3.3 | 33.4, 8.1, 7.0 |
+| The calls of 0.5 ms share a message (chosen) | 18.4, 18.6, 18.5 | 36.2, 37.0, 37.0 | 4.6, 3.8, 3.6 | 12.5, 7.6, 8.6 |
+
+That is 4 to 5% of the CPU at both ends, for 0.2 ms of p50, and far less than hoped. 7 µs was seen only in runs with latencies of 10 ms or more.
+At 800,000/s the load sends on time (p99 delay 1.4 to 1.9 ms) for 15 µs per payment, the nodes answer 719,000 to 758,000/s, and the history is verified.
+
+Not built: a compact table of idle groups. First touches of groups and calls are about a fifth of the 7 µs.

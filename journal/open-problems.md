@@ -47,7 +47,10 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Clients
 
-- Client and load take 16 to 18 µs per payment at 400,000/s (target 7), and 126 µs with 200 clients. The cause is the cost of a message (`client-cost.md`).
+- Client and load take 18.5 µs per payment at 400,000/s (target 7), and 120 to 134 µs with 200 clients. The cause is the cost of a message (`client-cost.md`).
+- many-clients.toml, shortened to 8 s, three runs each: no payment fails, but p99 during its faults is 12, 41 and 90 ms, and 69, 79 and 96 with TLS
+  (target 10). Outside them it is 5.7, 6.4 and 49 ms, and 24, 32 and 91 with TLS. The cause is not measured. The cut between the clients
+  and a node stalls for 263 to 349 ms (target 300), above 300 in two of the six runs.
 - A node counts a call's timeout from when it reads the call. Nodes with under a third of the CPU that they need answer calls that
   expired in the socket, and send no `OVERLOADED` in time: with 200 new TLS clients, 63 to 76% of the calls then failed.
 
