@@ -29,7 +29,6 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Operator commands
 
-- `move-leader` returns before the leader has changed, and a move that ends meanwhile can undo it.
 - An import accepts a line that is missing inside an append while all keys so far are distinct, because `scan` writes such files.
 
 ## Formats and upgrades
@@ -98,4 +97,9 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Not built
 
-- The archive, `History`, named logs, consumers, the Python package and the fleet features.
+- Data for years: the archive and its restore, `History`, `from_time`, `twinlog import`, `export --all` and `trim --wait`.
+- Teams: named logs, streams over many groups, cursors, the log of administrative actions, `java_package` and `go_package`, and a Node example.
+- Fleet: revoking a certificate, the status for a read-only certificate, and the witness's line in the status. The dashboard's queries
+  run in Prometheus, but it was never opened in Grafana, and the systemd units were never started.
+- Structure: one downloader for snapshots and repairs, one failure detector, one table of timers, no import cycles, one process fixture,
+  and the scripted fault tests with production timeouts. The product has more lines than 0.2.0, not fewer.

@@ -234,9 +234,7 @@ async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
     assert_eq!(run_cluster_command(&cluster, &format!("move-group 5 --to {to_node_id}")).unwrap()["move_count"], 1);
     for node_id in [placement.secondary_node_id, to_node_id] {
         run_cluster_command(&cluster, &format!("move-leader 5 --to {node_id}")).unwrap();
-        let is_leader =
-            |status: &ClusterStatus| status.is_fully_paired() && status.available_groups[5].leader_node_id == node_id;
-        cluster.wait_for_status("the chosen node to lead", is_leader).await;
+        assert_eq!(cluster.get_status().await.unwrap().available_groups[5].leader_node_id, node_id);
     }
     load.abort();
     assert!(load.await.unwrap_err().is_cancelled());

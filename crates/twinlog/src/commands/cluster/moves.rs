@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use twinlog_cluster::{ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove};
+use twinlog_cluster::{
+    ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, summarize_reports,
+};
 
 use super::StoreArguments;
 use super::status::format_group_list;
@@ -134,6 +136,9 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     editor.distribute_metadata(&metadata, |_| true).await;
+    if let Command::MoveLeader { group, to_node_id, .. } = command {
+        wait_for_leader(&editor, options, group, to_node_id).await?;
+    }
     if output.json {
         print_json(&json!({ "move_count": move_count, "metadata_version": metadata.version }))
     } else {
@@ -198,6 +203,28 @@ fn describe_lack_of_space(plan: &MovePlan) -> Option<String> {
     let groups: Vec<u32> = plan.groups_without_space.iter().copied().collect();
     let group_list = format_group_list(&groups);
     (!groups.is_empty()).then(|| format!("no node of their rack has disk space for the groups {group_list}"))
+}
+
+async fn wait_for_leader(
+    editor: &ClusterEditor,
+    options: &MoveOptions,
+    group: u32,
+    node_id: u32,
+) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    loop {
+        let (stored, reports) = editor.load_cluster().await?;
+        let groups = summarize_reports(&stored.metadata, &reports).available_groups;
+        if groups.iter().any(|available| available.group == group && available.leader_node_id == node_id) {
+            return Ok(());
+        }
+        ensure!(
+            start_time.elapsed() < options.stall_timeout,
+            "node {node_id} does not lead group {group} after {:?}; see `twinlog cluster status`, then run this command again",
+            options.stall_timeout
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn wait_for_moves(
