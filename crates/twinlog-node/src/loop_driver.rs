@@ -30,12 +30,30 @@ const MIN_IDLE_TIME: Duration = Duration::from_micros(100);
 
 struct LoopState {
     event_loop: EventLoop,
-    /// When the task's last iteration ended.
-    idle_since: Instant,
-    /// When the task's timer expires.
-    timer_deadline: Instant,
+    task_sleep: TaskSleep,
     /// The failure of an iteration on another thread, which the task returns.
     failure: Option<NodeError>,
+}
+
+/// The time from the end of the task's last iteration until it must run again.
+struct TaskSleep {
+    start_time: Instant,
+    deadline: Instant,
+}
+
+impl TaskSleep {
+    /// Only the task's thread reads the sockets. While it is overdue, an iteration elsewhere would take unread frames
+    /// for the silence of the peers, and would hide the pause from the failure detector.
+    fn allows_inline_iteration(&self, now: Instant) -> bool {
+        (self.start_time + MIN_IDLE_TIME..self.deadline).contains(&now)
+    }
+
+    /// Returns true if the task must be woken to adopt `deadline`.
+    fn limit_deadline(&mut self, deadline: Instant) -> bool {
+        let is_earlier = deadline < self.deadline;
+        self.deadline = self.deadline.min(deadline);
+        is_earlier
+    }
 }
 
 /// Runs until the shard fails. After a graceful stop it still answers calls, until the task is dropped.
@@ -51,8 +69,7 @@ pub(crate) async fn run_event_loop(
         let now = Instant::now();
         Mutex::new(LoopState {
             event_loop: create_event_loop(workers),
-            idle_since: now,
-            timer_deadline: now,
+            task_sleep: TaskSleep { start_time: now, deadline: now },
             failure: None,
         })
     });
@@ -71,14 +88,14 @@ pub(crate) async fn run_event_loop(
             let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
             state.failure.take().map_or(Ok(()), Err)?;
             let deadline = state.event_loop.run_iteration(events.drain(..))?;
-            state.idle_since = Instant::now();
+            let now = Instant::now();
             // The timer would round a deadline that has passed up to the next millisecond.
-            is_due = deadline <= state.idle_since;
+            is_due = deadline <= now;
             // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            state.timer_deadline = timer.deadline();
+            state.task_sleep = TaskSleep { start_time: now, deadline: timer.deadline() };
         }
         if is_due || !receiver.is_empty() {
             // Sockets are read before the next iteration starts.
@@ -98,17 +115,32 @@ impl InlineRunner {
     /// Runs an iteration for `input` if the task is idle, and otherwise queues it.
     fn handle_input(&self, input: Input) {
         let Some(state) = self.state.upgrade() else { return };
-        let guard = state.try_lock().ok();
-        let Some(mut state) = guard.filter(|state| state.idle_since.elapsed() >= MIN_IDLE_TIME) else {
+        let guard = state.try_lock().ok().filter(|state| state.failure.is_none());
+        let Some(mut state) = guard.filter(|state| state.task_sleep.allows_inline_iteration(Instant::now())) else {
             return self.sender.send_event(Event::Input(input));
         };
         let _runtime = self.runtime.enter();
         match state.event_loop.run_iteration([Event::Input(input)].into_iter()) {
-            Ok(deadline) if deadline >= state.timer_deadline => return,
+            Ok(deadline) if !state.task_sleep.limit_deadline(deadline) => return,
             Ok(_) => {}
             Err(error) => state.failure = Some(error),
         }
         drop(state);
         self.sender.send_event(Event::Poll);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_thread_runs_an_iteration_after_a_deadline_of_the_task() {
+        let start_time = Instant::now();
+        let get_time = |elapsed_ms| start_time + Duration::from_millis(elapsed_ms);
+        let mut task_sleep = TaskSleep { start_time, deadline: get_time(50) };
+        assert_eq!([10, 100].map(|time_ms| task_sleep.limit_deadline(get_time(time_ms))), [true, false]);
+        let results = [0, 9, 10, 300].map(|time_ms| task_sleep.allows_inline_iteration(get_time(time_ms)));
+        assert_eq!(results, [false, true, false, false]);
     }
 }

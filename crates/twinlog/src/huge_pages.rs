@@ -79,7 +79,9 @@ mod tests {
     fn populating_keeps_the_contents_of_the_heap() {
         assert!(!find_heap_range().unwrap().is_empty());
         let bytes = vec![7_u8; 3 * HUGE_PAGE_BYTES];
-        populate_range(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()).unwrap();
+        if let Err(error) = populate_range(bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()) {
+            assert_eq!(error.kind(), io::ErrorKind::InvalidInput, "only a kernel before 5.14 may refuse the advice");
+        }
         assert!(std::hint::black_box(bytes).iter().all(|byte| *byte == 7));
     }
 }

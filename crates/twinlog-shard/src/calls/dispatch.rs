@@ -27,6 +27,7 @@ impl Shard {
         // This resumes the successors of an append, so it follows the removal of those that have expired.
         self.expire_disk_reads();
         self.cancel_unneeded_probes();
+        self.context.request_contact_check_probe();
     }
 }
 

@@ -90,6 +90,7 @@ pub(crate) struct NodeCalls {
     proven_sequence: Option<ProbeSequence>,
     /// As of the last tick.
     unready_reason: Option<UnreadyReason>,
+    contact_check: Option<readiness::ContactCheck>,
 }
 
 impl NodeCalls {

@@ -15,6 +15,9 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::{Output, Shard};
 
+/// A long poll is never cut below this duration, so that an overloaded node does not get each one again at every tick.
+const MIN_LONG_POLL_DURATION: Duration = Duration::from_secs(1);
+
 /// A get or a read that waits for its proof of leadership.
 pub(super) struct UnconfirmedRead {
     read_round: ReadRound,
@@ -134,7 +137,12 @@ impl Group {
     /// Ends the long polls whose time is over, and removes the reads that have reached their deadline unconfirmed.
     pub(super) fn take_expired_reads(&mut self, context: &mut ShardContext, expiry: Expiry) -> Vec<Caller> {
         let (now, is_serving) = (context.now.monotonic, context.lifecycle.is_serving());
-        self.serve_long_polls(context, |poll| poll.end_time <= now || !is_serving);
+        // The shard does not learn of a cancellation, and abandoned polls must not exclude writes for a minute.
+        let is_memory_short = context.calls.pending_bytes > context.config.max_pending_call_bytes / 2;
+        self.serve_long_polls(context, |poll| {
+            let may_end_early = now.duration_since(poll.call.caller.arrived_at) >= MIN_LONG_POLL_DURATION;
+            poll.end_time <= now || !is_serving || (is_memory_short && may_end_early)
+        });
         let reads = &mut self.calls.unconfirmed_reads;
         let callers = reads.iter().map(|read| read.call.caller).filter(|caller| expiry.ends_call(caller)).collect();
         reads.retain(|read| !expiry.ends_call(&read.call.caller));

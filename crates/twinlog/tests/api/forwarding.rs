@@ -154,3 +154,38 @@ async fn waiting_read_ends_when_the_second_copy_passes_the_known_offset() {
     let (reply, ()) = tokio::join!(tokio::time::timeout(CALL_TIMEOUT / 2, client.read(read)), heal_after_read);
     assert_eq!(reply.unwrap().unwrap().two_copy_offset, 1);
 }
+
+/// Starts two nodes with five times the default timeouts, so that the delays of a busy machine do not reach them.
+async fn start_with_long_timeouts() -> TestCluster {
+    let settings = [
+        "shard.fence_timeout=1s",
+        "shard.campaign_timeout=2s",
+        "shard.disk_stall_timeout=20s",
+        "shard.link_timeout=30s",
+    ];
+    start_with_settings(&settings, ClusterSetup::default()).await
+}
+
+#[tokio::test]
+async fn store_with_slow_registers_is_not_taken_for_unreachable() {
+    let cluster = start_with_long_timeouts().await;
+    let leader_node_id = find_leader(&cluster.connect_client().await).await as usize;
+    cluster.inject("witness_delay --delay-ms 2500").await;
+    cluster.inject(&format!("kill --target node:{}", leader_node_id ^ 1)).await;
+    let result = append_at(&cluster, &cluster.get_layout().endpoints[leader_node_id], &create_put("key", 0)).await;
+    assert_eq!(result.unwrap().copies, 1);
+    assert!(cluster.is_node_ready(leader_node_id).await);
+}
+
+/// The append is above the HTTP/2 window, so it is still being sent when the first ping is due.
+#[tokio::test]
+async fn leader_with_a_slow_commit_of_a_large_append_is_not_taken_for_failed() {
+    let cluster = start_with_long_timeouts().await;
+    let follower_node_id = find_leader(&cluster.connect_client().await).await as usize ^ 1;
+    let address = &cluster.get_layout().endpoints[follower_node_id];
+    append_at(&cluster, address, &create_put("key", 0)).await.unwrap();
+    cluster.inject("delay --from rack-a --to rack-b --delay-ms 70").await;
+    cluster.inject("slow_disk --target nodes --delay-ms 3000").await;
+    let append = create_append(vec![NewRecord::put("", vec![0; limits::MAX_VALUE_BYTES]); 2]);
+    assert_eq!(append_at(&cluster, address, &append).await.unwrap().first_offset, 1);
+}

@@ -92,3 +92,20 @@ async fn competing_readers_get_shorter_replies_of_whole_appends() {
     assert!(record_counts.iter().all(|count| *count > 0 && count.is_multiple_of(300)), "{record_counts:?}");
     assert!(record_counts.contains(&6000) && record_counts.contains(&900), "{record_counts:?}");
 }
+
+#[tokio::test]
+async fn waiting_reads_end_early_instead_of_excluding_writes() {
+    let cluster = start_with_settings(&["shard.max_pending_call_bytes=16384"], ClusterSetup::default()).await;
+    let mut stub = connect_stub(&cluster, find_leader(&cluster.connect_client().await).await);
+    let wait = Duration::from_millis(limits::MAX_CALL_TIMEOUT_MS.into());
+    let mut reads = tokio::task::JoinSet::new();
+    for mut stub in vec![stub.clone(); 100] {
+        let mut request = tonic::Request::new(ReadRequest { wait_ms: limits::MAX_CALL_TIMEOUT_MS, ..create_read(0) });
+        request.set_timeout(wait);
+        reads.spawn(async move { stub.read(request).await.map(drop).map_err(Error::from) });
+    }
+    assert_refused(reads.join_next().await.unwrap().unwrap(), ErrorCode::Overloaded);
+    reads.shutdown().await;
+    let is_appended = async || stub.append(create_put("key", 0)).await.is_ok();
+    twinlog_harness::wait::wait_until("an append", wait / 2, is_appended).await.unwrap();
+}

@@ -1,6 +1,6 @@
 //! Failure scenarios on real processes, under load. docs/internals/testing.md maps each scenario to its test.
 //!
-//! A script injects faults and waits for conditions, never for a speed. Afterwards both checkers verify the
+//! A script injects faults and waits for conditions, never for a speed. Afterwards the checker verifies the
 //! whole history, and every group must have returned to two identical copies.
 
 mod disks;

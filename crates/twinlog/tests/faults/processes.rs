@@ -118,7 +118,7 @@ async fn machine_with_several_nodes_fails_as_a_whole() {
     let script = cluster.run_scenario(async |driver| {
         let faults = inject_faults(driver, &["kill --target node:0 --reboot", "kill --target node:2 --reboot"]).await?;
         cluster.wait_for_commits().await?;
-        assert_eq!(cluster.get_status().await?.groups.solo, 8);
+        cluster.wait_for_status("8 solo groups", |status| status.groups.solo == 8).await;
         driver.undo_faults(&faults).await?;
         cluster.wait_for_paired_commits().await
     });

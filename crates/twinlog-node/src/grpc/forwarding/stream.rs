@@ -192,9 +192,11 @@ impl LinkTask<'_> {
                 }
                 _ = ticks.tick(), if !self.sent_attempts.is_empty() => {
                     silent_tick_count += 1;
+                    // A node that reads no further call is of no use, even if it answers pings.
+                    if silent_tick_count >= PING_TICK_COUNT && !is_ping_pending && !writer.has_unsent_bytes() {
+                        is_ping_pending = pings.send_ping(Ping::opaque()).is_ok();
+                    }
                     match silent_tick_count {
-                        // A node that reads no further call is of no use, even if it answers pings.
-                        PING_TICK_COUNT if !writer.has_unsent_bytes() => is_ping_pending |= pings.send_ping(Ping::opaque()).is_ok(),
                         SILENCE_TICK_COUNT => self.set_state(LinkState::Silent),
                         FAILURE_TICK_COUNT => return format!("no answer for {:?}", self.settings.tick_interval * FAILURE_TICK_COUNT),
                         _ => {}
