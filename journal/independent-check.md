@@ -249,3 +249,37 @@ Kept: no scrub reads the manifest's base. It has two copies, and the loss of bot
 | Simulation: the exceptions for format version 1 and their tests were removed. | Stricter | No cluster runs at that version. |
 | `most_exposed_groups_pair_first_while_they_stay_busy` skips groups that hold an election at the heal. | Nearly | Such a group starts paired and bypasses the queue. As before, it tests the order only for entries, although transfers are now the usual path. |
 | `catch_up_peer_and_learner` cuts B off from the witness until A commits alone. The reviewer made this change. | Yes | In one seed B won the register before any catch-up, which is allowed. The seeds and the limits are the same. |
+
+## Release 0.3.0: front end, client and commit path
+
+This is a model-written review, by a model that wrote none of the code. It found no lost data and no wrong answer. Each finding
+was reproduced on real processes, and is fixed.
+
+| Finding | Cause |
+|---|---|
+| In a rack cut with slow or lost register replies, both racks became unready, one for 5 s, and a leader failed its calls. | One failed batch or 200 ms of silence counted as an unreachable store. A probe must now be overdue too. |
+| A forwarded append of 2 MiB with a slow commit got an unknown outcome from a healthy leader. | The link skipped its only ping while it was still sending. |
+| A node whose main thread stood still for 350 ms suspected its healthy peer. | Storage threads ran iterations meanwhile, with the frames unread, and so hid the pause. |
+| Cancelled waiting reads made a node refuse all payments until their wait ended, as in 0.2.0. | The shard still held them within `max_pending_call_bytes`. Charging them to the client would refuse that client's payments, so they end early instead. |
+
+grpcio and grpcurl got the specified statuses for deadlines, oversized and compressed messages, and unknown methods. Kept:
+
+- **A unary call ignores a second message.** No generated stub can send one.
+- **A solo leader without the witness stays ready, and holds writes until their deadline.** No other node could serve them.
+- **The benchmark does not flatter the nodes.** A call that its unary client refuses is a miss. It now touches its history before the
+  run and gives each client 5 ms more to start, so some of a gain over the benchmark of 0.2.0 can be the load generator's.
+
+| Changed test | As strict? | Reason |
+|---|---|---|
+| Fault scenarios no longer run porcupine. | Nearly | The main checker still rejects every tampered history, but only the audit gives a second opinion now. |
+| The client's `format_gate` tests, the frame and hello of version 1, and the refused payment in the upgrade were removed. | Yes | No node runs at version 1. The client's refusal and the bytes of version 2 are tested. |
+| `generation_changes_only_for_a_call_without_an_unknown_attempt` became three tests. | Yes | The old expectation was the fault. A caller's generation still never changes. |
+| `other_replica_forwards_while_only_this_client_cannot_reach_the_leader` | Stricter | The client must return to the leader one call earlier. |
+| `arbitrary_bytes_decode_like_the_generated_code` accepts the refusal of an unknown field. | Yes | Only if the generated code dropped bytes. It now also requires each of that code's errors. |
+| `subscriber_never_sees_a_record_that_does_not_commit` subscribes again. | Yes | Only after the documented error, at the same node, with the same expected records. |
+| `fault_file_is_reloaded_on_signal` and `fill_both_disks` poll for their conditions. | Yes | The conditions are the same. |
+| The node's metrics test skips `twinlog_relay_*`. | Yes | The relay's test requires exactly those. |
+| `real_packet_drops_keep_every_promise` is ignored by default. | Yes | It used to pass silently without root. `.ci/test-packages` runs it. |
+| A repeated `--old-disk` is refused, and a node survives a replaced directory. | Stricter | Both old behaviours could hide a write, which the tests now make. |
+| Imports pass `--allow-other-groups`. The upgrade tests start from 0.2.0. | Yes | Upgrades now also check idempotency keys and lost witness directories. |
+| The test of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewer made these changes. | Yes | The expected values are the same. |
