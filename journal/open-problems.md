@@ -41,7 +41,7 @@ Every known fault, failing seed and missed target, with its figure.
 - Unary clients without a limit on their calls in progress take a node's successes to 0 from about 1.5 times its CPU capacity
   (target: 80% at twice), and can start that collapse just below the capacity. Discarding their retries takes the whole
   thread. With 128 calls per client, successes stay at the capacity up to four times the load (`front-end.md`).
-- Unary peak-payments.toml at 100,000/s has a p99 of 35, 56 and 38 ms (target 10). Nodes and load take 23 of 32 CPUs.
+- Unary peak-payments.toml at 100,000/s has a p99 of 9.8, 11.4 and 10.2 ms in runs of 5 s (target 10). Nodes and load take 23 of 32 CPUs.
 - Without TLS, a member cannot tell a forwarding node of 0.1.0 or 0.2.0 from a client, and accepts its calls.
 - The memory of a connection (25 KiB with TLS, and up to 4 MiB of unread `Batch` requests) is outside the memory budget.
 - The shard still counts each call against `max_pending_call_bytes`, besides the client's budget, and builds the reply to a scan.

@@ -37,7 +37,7 @@ pub(crate) struct AuthenticatedStream {
 impl HandshakeThread {
     pub fn start() -> io::Result<Self> {
         Ok(Self {
-            runtime: BackgroundRuntime::start("handshake", 1)?,
+            runtime: BackgroundRuntime::start("handshake", 1, Duration::ZERO)?,
             permits: Semaphore::new(MAX_CONCURRENT_HANDSHAKES),
         })
     }

@@ -41,8 +41,9 @@ pub(crate) struct ClientThreads {
 
 impl ClientThreads {
     /// Starts `thread_count` threads. With 0, clients are always served on the caller's runtime.
-    pub fn start(thread_count: usize) -> io::Result<Self> {
-        let runtime = (thread_count > 0).then(|| BackgroundRuntime::start("client", thread_count)).transpose()?;
+    pub fn start(thread_count: usize, poll_interval: Duration) -> io::Result<Self> {
+        let runtime =
+            (thread_count > 0).then(|| BackgroundRuntime::start("client", thread_count, poll_interval)).transpose()?;
         let placement = Placement {
             shard_runtime: Handle::current(),
             client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
@@ -175,7 +176,7 @@ mod tests {
 
     #[tokio::test]
     async fn task_that_delays_the_shard_moves_to_the_client_thread() {
-        let threads = ClientThreads::start(1).unwrap();
+        let threads = ClientThreads::start(1, Duration::ZERO).unwrap();
         let task = threads.get_spawner().spawn_owned_task(async {
             while std::thread::current().name() != Some("client") {
                 std::thread::sleep(Duration::from_millis(1));

@@ -61,6 +61,9 @@ pub struct NodeConfig {
     /// One thread lowers p99 by a tenth, and raises the rate that holds 10 ms by a third or more. Its hand-offs cost
     /// about 40% more CPU, so the default is 0 on a machine with few CPUs (journal/node-speed.md).
     pub client_threads: u8,
+    /// The least time between two wake-ups of a client thread. It lowers p99 and raises p50 (journal/front-end.md).
+    #[serde(with = "humantime_serde")]
+    pub client_poll_interval: Duration,
     pub witness: WitnessConfig,
     pub shard: ShardConfig,
     pub storage: StorageSettings,
@@ -90,6 +93,7 @@ impl Default for NodeConfig {
             client_threads: std::thread::available_parallelism()
                 .is_ok_and(|count| count.get() >= MIN_CPUS_FOR_CLIENT_THREAD)
                 .into(),
+            client_poll_interval: Duration::from_micros(500),
             witness: WitnessConfig::default(),
             shard: ShardConfig::default(),
             storage: StorageSettings::default(),

@@ -92,7 +92,8 @@ impl Node {
         auxiliary_tasks.spawn(watch_data_directory(config.data_dir.clone()));
 
         // Listening starts after recovery, so that peers and clients are refused until the node can answer.
-        let client_threads = ClientThreads::start(config.client_threads.into()).map_err(NodeError::SpawnThread)?;
+        let client_threads = ClientThreads::start(config.client_threads.into(), config.client_poll_interval)
+            .map_err(NodeError::SpawnThread)?;
         let client_listener = listen_on_runtime(
             client_threads.get_handle(),
             &network,
