@@ -231,7 +231,10 @@ the storage tests, and is fixed.
 |---|---|
 | With both copies damaged, a repair dropped a producer's expiry, so its old request could apply again (storage seed 51,311). | The peer had forgotten a trimmed lost range, and kept the expiry only as a row. A request for the available part got the gap without that row. Such a chunk is now refused, and a salvage follows. |
 | After a short outage, a group stayed on one copy until a rebuild of other groups had nearly ended. | Backlogs from 16 KiB go by transfer, and the sender and the receiver each had one queue for all sizes. |
+| A node that was short of space reported an intact WAL file as lost (storage seed 61,215). | A check of the files overlapped the replacement of the prepared file by a smaller one. |
 | One damaged record made a node refuse lookups of intact keys with `OVERLOADED`. | The wait for a repair counted as a wait for the disk. |
+
+A key cache of 2 KiB could hide a stale entry. With 128 KiB and more transfers, 6,000 simulation seeds and 300 storage seeds passed.
 
 Kept: no scrub reads the manifest's base. It has two copies, and the loss of both has the effect of a lost manifest.
 

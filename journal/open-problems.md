@@ -7,6 +7,9 @@ Every known fault, failing seed and missed target, with its figure.
 - A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
   Both copies are kept, and the group waits for the operator (`damaged-only-copy.md`). In the seeded storage test, which damages
   both copies, that happened in 14 of 470 seeds.
+- Three of about 3,000 seeds of that test fail, none with a wrong answer. 61465 and 62738 meet that limit with a peer whose only
+  losses are rows, which neither the test nor the status shows. 62251 crashes before a repair is in the manifest, and reads before
+  it is repeated.
 - An offer has no size, and a refused one is repeated only every 4 s. With a load that keeps the disk nearly full,
   `retention_frees_two_disks_that_filled_in_turn` needs over 30 s in 1 of 100 seeds.
 - Of the simulation seeds 400000 to 449999, three did not pair again, each on a disk of at most 1 MB. Seeds shift with any

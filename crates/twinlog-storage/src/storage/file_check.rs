@@ -22,6 +22,8 @@ pub(super) struct FileCheck {
     /// Stopped while a check runs.
     timer: Timer,
     has_orphans: bool,
+    /// Set if a WAL file that the running check expects is being created anew.
+    has_outdated_wal_files: bool,
 }
 
 /// The files that storage relied on when a check started.
@@ -44,6 +46,11 @@ impl FileCheck {
     pub fn get_timer(&self) -> &Timer {
         &self.timer
     }
+
+    /// Leaves the WAL files to the next check.
+    pub fn discard_wal_findings(&mut self) {
+        self.has_outdated_wal_files = true;
+    }
 }
 
 impl Storage {
@@ -58,6 +65,7 @@ impl Storage {
         if !self.file_check.timer.poll_expiry(self.now) {
             return;
         }
+        self.file_check.has_outdated_wal_files = false;
         let expected_files = self.list_expected_files();
         let check = move |disk: &Disk| expected_files.check(disk);
         self.start_job(JobClass::Background, "check files", check, |storage, result| match result {
@@ -105,8 +113,8 @@ impl Storage {
         for (group_id, error) in &findings.unreadable_extents {
             self.report_read_error(*group_id, error);
         }
-        for number in findings.defective_wal_numbers {
-            self.replace_wal_file(number);
+        if !self.file_check.has_outdated_wal_files {
+            findings.defective_wal_numbers.into_iter().for_each(|number| self.replace_wal_file(number));
         }
         if findings.is_manifest_defective {
             tracing::error!("the manifest is missing or too short, and is written again");

@@ -313,6 +313,7 @@ impl Storage {
         if let Some(file) = self.wal.prepared_file.take_if(|file| is_last_file && file.info.size > max_spare_size) {
             // A small file of the same name is prepared after the deletion.
             self.wal.is_preparing = true;
+            self.file_check.discard_wal_findings();
             self.delete_wal_file(file.info);
         }
         // The current file can grow to any size during a burst.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId, LogIndex, NodeId};
 use twinlog_state_machine::CommandEncoder;
 use twinlog_storage::{
-    Event, FileSystem, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
+    Event, FileSystem, Job, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
 };
 
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
@@ -138,6 +138,42 @@ fn reserve_outlasts_small_writes_and_a_blocked_checkpoint_without_a_trim() {
     }
     assert_eq!(node.storage.get_durable_sequence(), node.storage.get_last_sequence());
     assert!((initial_bytes / 2..initial_bytes).contains(&get_reserve_bytes()), "{}", get_reserve_bytes());
+}
+
+/// Runs all other jobs until one named `name` is due, and returns that.
+fn take_job(node: &mut TestNode, name: &str) -> Job {
+    for _ in 0..10_000 {
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        if let Some(position) = node.jobs.iter().position(|job| job.get_name() == name) {
+            return node.jobs.remove(position);
+        }
+        node.jobs.drain(..).for_each(|job| node.storage.complete_job(job.run()));
+        node.now = node.now + Duration::from_millis(10);
+    }
+    panic!("no job is named {name}");
+}
+
+#[test]
+fn wal_file_that_is_replaced_by_a_smaller_one_during_a_check_is_not_lost() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig {
+        checkpoint_bytes: 2 << 20,
+        max_wal_file_bytes: 16 << 10,
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..300);
+    let check_job = take_job(&mut node, "check files");
+    set_free_bytes(&disk, 0);
+    let deletion_result = take_job(&mut node, "delete WAL file").run();
+    let check_result = check_job.run();
+    node.storage.complete_job(deletion_result);
+    disk.set_capacity(None);
+    node.put_keys(GROUP, &mut log, 0..150);
+    node.storage.complete_job(check_result);
+    node.run_jobs();
+    assert!(!node.events.iter().any(|event| matches!(event, Event::RepairNeeded { .. })));
 }
 
 #[test]
