@@ -285,4 +285,4 @@ grpcio and grpcurl got the specified statuses for deadlines, oversized and compr
 | `real_packet_drops_keep_every_promise` is ignored by default. | Yes | It used to pass silently without root. `.ci/test-packages` runs it. |
 | A repeated `--old-disk` is refused, and a node survives a replaced directory. | Stricter | Both old behaviours could hide a write, which the tests now make. |
 | Imports pass `--allow-other-groups`. The upgrade tests start from 0.2.0. | Yes | Upgrades now also check idempotency keys and lost witness directories. |
-| The test of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewer made these changes. | Yes | The expected values are the same. |
+| The allocator's test, which failed 2 of 16 runs beside other tests, has its own process. That of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewer made these changes. | Yes | The expected values are the same. |

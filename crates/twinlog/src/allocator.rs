@@ -52,13 +52,25 @@ fn purge_above(limit_bytes: u64) -> u64 {
 mod tests {
     use super::*;
 
+    /// Set in the process that runs only the test below.
+    const CHILD_VARIABLE: &str = "TWINLOG_TEST_IN_OWN_PROCESS";
+
     #[test]
     #[allow(unsafe_code, reason = "the mimalloc crate has no safe getter for options")]
     fn freed_memory_is_returned_only_above_the_limit() {
+        // Other tests of the process would add to its memory, and schedule purges with the default delay.
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.arg("freed_memory_is_returned_only_above_the_limit").env(CHILD_VARIABLE, "1");
+            let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            return assert!(output.contains("ok. 1 passed"), "{output}");
+        }
         // SAFETY: only this test sets an option.
         let default_delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
         assert_eq!(default_delay_ms, 1000, "option {PURGE_DELAY_OPTION} is not the purge delay");
         defer_purging();
+        // This performs any purge that the start of the process has scheduled.
+        purge_above(0);
         drop(std::hint::black_box(vec![vec![1_u8; 32 << 10]; 8 << 10]));
 
         for (limit_mb, expected_mb) in [(1024, 256..1024), (128, 0..128)] {
