@@ -13,6 +13,8 @@ async fn audit_scenarios(seed: u64, node_count: u32, scenarios: &[Scenario]) {
         ["shard.max_rejoin_delay=250ms", "storage.checkpoint_mb=1", "shard.bulk_transfer_threshold_bytes=4096"];
     let local = LocalOptions {
         program: env!("CARGO_BIN_EXE_twinlog").into(),
+        previous_program: None,
+        uses_tls: scenarios.contains(&RetryLoop),
         node_count,
         settings: settings.map(str::to_owned).to_vec(),
         scenarios: scenarios.to_vec(),
@@ -75,6 +77,11 @@ async fn promises_hold_in_every_scenario() {
 #[tokio::test]
 async fn promises_hold_with_relays() {
     audit_scenarios(8, 2, &[RelayOutage, Isolation, ForgottenLeader, WitnessOutage, StoreRollback]).await;
+}
+
+#[tokio::test]
+async fn promises_hold_for_generated_clients_with_tls() {
+    audit_scenarios(9, 4, &[RetryLoop, IdleSubscription, PausedLeader, NodeOutage]).await;
 }
 
 #[tokio::test]

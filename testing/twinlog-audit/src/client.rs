@@ -10,7 +10,7 @@ use futures::StreamExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 
 use crate::api::{self, admin_client::AdminClient, log_client::LogClient};
 use crate::api::{call::Request as WireRequest, call_reply::Result as WireReply};
@@ -41,15 +41,20 @@ pub struct Client {
     connections: RwLock<BTreeMap<u32, Arc<Connection>>>,
     metadata: RwLock<api::ClusterMetadata>,
     next_call_id: AtomicU64,
+    tls_config: Option<ClientTlsConfig>,
 }
 
-fn create_channel(address: &str) -> anyhow::Result<Channel> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))
+fn create_channel(address: &str, tls_config: Option<&ClientTlsConfig>) -> anyhow::Result<Channel> {
+    let scheme = if tls_config.is_some() { "https" } else { "http" };
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
         .with_context(|| format!("the endpoint {address:?} is not HOST:PORT"))?
         .connect_timeout(CONNECTION_TIMEOUT)
         .http2_keep_alive_interval(CONNECTION_TIMEOUT)
         .keep_alive_timeout(CONNECTION_TIMEOUT)
         .keep_alive_while_idle(true);
+    if let Some(tls_config) = tls_config {
+        endpoint = endpoint.tls_config(tls_config.clone())?;
+    }
     Ok(endpoint.connect_lazy())
 }
 
@@ -66,15 +71,21 @@ fn attach_timeout<T>(message: T, timeout: Duration) -> tonic::Request<T> {
 }
 
 impl Client {
-    pub fn new(recorder: Arc<Recorder>) -> Self {
-        Self { recorder, connections: RwLock::default(), metadata: RwLock::default(), next_call_id: AtomicU64::new(0) }
+    pub fn new(recorder: Arc<Recorder>, tls_config: Option<ClientTlsConfig>) -> Self {
+        Self {
+            recorder,
+            connections: RwLock::default(),
+            metadata: RwLock::default(),
+            next_call_id: AtomicU64::new(0),
+            tls_config,
+        }
     }
 
     /// Adopts the newest metadata that any of `endpoints` returns.
     pub async fn refresh_metadata(&self, endpoints: &[String]) -> anyhow::Result<()> {
         let mut last_error = None;
         for address in endpoints {
-            let mut log = LogClient::new(create_channel(address)?);
+            let mut log = LogClient::new(create_channel(address, self.tls_config.as_ref())?);
             match limit_duration(CONNECTION_TIMEOUT, log.get_metadata(api::GetMetadataRequest {})).await {
                 Ok(reply) => self.adopt_metadata(reply.into_inner())?,
                 Err(status) => last_error = Some(status),
@@ -99,7 +110,8 @@ impl Client {
 
     /// Makes `address` the destination of the routes that name `node_id`, unless they have one.
     pub fn add_connection(&self, node_id: u32, address: &str) -> anyhow::Result<()> {
-        let connection = Connection { channel: create_channel(address)?, batch_stream: None.into() };
+        let connection =
+            Connection { channel: create_channel(address, self.tls_config.as_ref())?, batch_stream: None.into() };
         self.connections.write().unwrap().entry(node_id).or_insert(Arc::new(connection));
         Ok(())
     }
@@ -112,8 +124,18 @@ impl Client {
         self.metadata.read().unwrap().nodes.iter().map(|node| node.node_id).collect()
     }
 
+    pub fn find_node_id(&self, client_address: &str) -> Option<u32> {
+        let metadata = self.metadata.read().unwrap();
+        metadata.nodes.iter().find(|node| node.client_address == client_address).map(|node| node.node_id)
+    }
+
     pub fn get_rack(&self, node_id: u32) -> Option<String> {
         self.metadata.read().unwrap().nodes.iter().find(|node| node.node_id == node_id).map(|node| node.rack.clone())
+    }
+
+    /// Returns true if the metadata has a move that has not finished.
+    pub fn has_moves(&self) -> bool {
+        self.metadata.read().unwrap().groups.iter().any(|placement| placement.leaving_node_id.is_some())
     }
 
     /// Returns the two nodes on which `group` is placed.

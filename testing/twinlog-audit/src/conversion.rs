@@ -5,8 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::{self, call::Request as WireRequest, call_reply::Result as WireReply, condition::Kind};
 use crate::history::{
-    Acknowledgement, Append, Attributes, Body, Condition, ErrorCode, Failure, Mutation, Page, ProducerTag, Record,
-    Success,
+    Acknowledgement, Append, Attributes, Body, Condition, Failure, Mutation, Page, ProducerTag, Record, Success,
 };
 
 /// Longer keys and values are recorded as their first bytes, their length and their hash.
@@ -115,6 +114,7 @@ fn convert_error(error: api::Error) -> Failure {
         logged: error.logged,
         deduplicated: error.deduplicated,
         failed_index: error.failed_index,
+        leader_address: error.leader_address,
         message: error.message,
     }
 }
@@ -123,13 +123,5 @@ fn convert_error(error: api::Error) -> Failure {
 pub fn convert_status(status: &tonic::Status) -> Failure {
     let trailer = status.metadata().get_bin("twinlog-error-bin").and_then(|value| value.to_bytes().ok());
     let failure = trailer.and_then(|bytes| api::Error::decode(bytes).ok()).map(convert_error);
-    let unknown_outcome = Failure {
-        code: ErrorCode::Unspecified,
-        is_not_applied: false,
-        logged: false,
-        deduplicated: false,
-        failed_index: 0,
-        message: String::new(),
-    };
-    Failure { message: status.message().to_owned(), ..failure.unwrap_or(unknown_outcome) }
+    Failure { message: status.message().to_owned(), ..failure.unwrap_or_default() }
 }

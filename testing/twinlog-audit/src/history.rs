@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::api::ErrorCode;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// Everything that the checker knows about a run.
 #[derive(Clone, Debug)]
@@ -238,7 +238,7 @@ pub struct Record {
 }
 
 /// An error reply.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Failure {
     /// `Unspecified` if the error came from the transport or from the client's own timeout.
     pub code: ErrorCode,
@@ -246,6 +246,7 @@ pub struct Failure {
     pub logged: bool,
     pub deduplicated: bool,
     pub failed_index: u32,
+    pub leader_address: String,
     pub message: String,
 }
 

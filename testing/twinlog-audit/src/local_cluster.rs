@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 use crate::history::{Event, Recorder};
 
@@ -12,11 +13,21 @@ use crate::history::{Event, Recorder};
 #[derive(Deserialize)]
 pub struct Layout {
     pub processes: Vec<Process>,
+    tls: TlsFiles,
+}
+
+/// The operator's credentials, if the cluster has TLS.
+#[derive(Deserialize)]
+struct TlsFiles {
+    ca: Option<PathBuf>,
+    cert: Option<PathBuf>,
+    key: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
 pub struct Process {
     pub name: String,
+    pub rack: String,
     pub address: String,
     pub pid: Option<u32>,
     pub data_dir: PathBuf,
@@ -26,6 +37,15 @@ pub struct Process {
 }
 
 impl Layout {
+    pub fn read_tls_config(&self) -> anyhow::Result<Option<ClientTlsConfig>> {
+        let TlsFiles { ca: Some(ca), cert: Some(cert), key: Some(key) } = &self.tls else { return Ok(None) };
+        let authority = Certificate::from_pem(std::fs::read(ca)?);
+        let identity = Identity::from_pem(std::fs::read(cert)?, std::fs::read(key)?);
+        Ok(Some(
+            ClientTlsConfig::new().domain_name("node.twinlog.internal").ca_certificate(authority).identity(identity),
+        ))
+    }
+
     pub fn get_node(&self, node_id: u32) -> anyhow::Result<&Process> {
         let name = format!("node-{node_id}");
         self.processes.iter().find(|process| process.name == name).with_context(|| format!("cluster.json lacks {name}"))
@@ -58,14 +78,33 @@ impl LocalCluster {
 
     /// Runs the program with the space-separated `arguments` and `--dir`, and returns its standard output.
     pub async fn run_command(&self, arguments: &str) -> anyhow::Result<String> {
-        self.run_program(arguments, "--dir", &self.directory).await
+        self.run_command_of(&self.program, arguments).await
     }
 
-    async fn run_program(&self, arguments: &str, path_flag: &str, path: &Path) -> anyhow::Result<String> {
+    /// Like [`run_command`](Self::run_command), with the binary `program`.
+    pub async fn run_command_of(&self, program: &Path, arguments: &str) -> anyhow::Result<String> {
+        self.run_program(program, arguments, "--dir", &self.directory).await
+    }
+
+    /// Makes the process at `process_index` of the layout run `program` from its next start.
+    pub fn set_process_program(&self, process_index: usize, program: &Path) -> anyhow::Result<()> {
+        let path = self.directory.join("cluster.json");
+        let mut layout: serde_json::Value = serde_json::from_slice(&std::fs::read(&path)?)?;
+        layout["processes"][process_index]["command"][0] = serde_json::to_value(program)?;
+        Ok(std::fs::write(&path, layout.to_string())?)
+    }
+
+    async fn run_program(
+        &self,
+        program: &Path,
+        arguments: &str,
+        path_flag: &str,
+        path: &Path,
+    ) -> anyhow::Result<String> {
         self.recorder.record_event(Event::Command { at_us: self.recorder.get_time_us(), arguments: arguments.into() });
-        let mut command = tokio::process::Command::new(&self.program);
+        let mut command = tokio::process::Command::new(program);
         command.args(arguments.split_whitespace()).arg(path_flag).arg(path).kill_on_drop(true);
-        let output = command.output().await.with_context(|| format!("cannot run {:?}", self.program))?;
+        let output = command.output().await.with_context(|| format!("cannot run {program:?}"))?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         ensure!(output.status.success(), "`twinlog {arguments}` failed ({}): {stderr}{stdout}", output.status);
         Ok(stdout.into_owned())
@@ -85,7 +124,8 @@ impl LocalCluster {
         }
         let layout = self.read_layout()?;
         let arguments = format!("dump --json --group {group} {flags}");
-        let output = self.run_program(&arguments, "--data-dir", &layout.get_node(node_id)?.data_dir).await?;
+        let output =
+            self.run_program(&self.program, &arguments, "--data-dir", &layout.get_node(node_id)?.data_dir).await?;
         output.lines().map(|line| Ok((serde_json::from_str::<Entry>(line)?.index, line.to_owned()))).collect()
     }
 

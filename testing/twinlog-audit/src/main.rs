@@ -27,6 +27,10 @@ const OPTIONAL_SETTINGS: [&str; 7] = [
     "shard.max_rejoin_delay=250ms",
 ];
 
+/// The scenarios for promises that the previous release does not make.
+const NEW_SCENARIOS: [Scenario; 4] =
+    [Scenario::RelayOutage, Scenario::SlowNode, Scenario::RetryLoop, Scenario::IdleSubscription];
+
 /// Checks twinlog's promises from outside. Exits with 1 on a violation, and with 2 if it could not run
 #[derive(Parser)]
 enum Command {
@@ -59,6 +63,9 @@ struct LocalArguments {
     /// The twinlog binary
     #[arg(long, value_name = "FILE")]
     program: PathBuf,
+    /// Start with this binary of the previous release, and run the scenarios during a rolling upgrade
+    #[arg(long, value_name = "FILE")]
+    previous_program: Option<PathBuf>,
     /// The number of consecutive seeds to run
     #[arg(long, default_value_t = 1)]
     seed_count: usize,
@@ -121,13 +128,17 @@ fn report_history(label: &str, history: &History) -> bool {
 }
 
 fn choose_scenarios(arguments: &LocalArguments, seed: u64, rng: &mut StdRng) -> Vec<Scenario> {
-    let candidates = if arguments.scenarios.is_empty() { Scenario::value_variants() } else { &arguments.scenarios };
+    let mut candidates = arguments.scenarios.clone();
+    if candidates.is_empty() {
+        let is_supported =
+            |scenario: &&Scenario| arguments.previous_program.is_none() || !NEW_SCENARIOS.contains(scenario);
+        candidates.extend(Scenario::value_variants().iter().filter(is_supported));
+    }
     if !arguments.every_scenario {
         return (0..arguments.scenario_count).map(|_| candidates[rng.random_range(0..candidates.len())]).collect();
     }
-    let mut scenarios = candidates.to_vec();
-    scenarios.shuffle(&mut StdRng::seed_from_u64(arguments.load.seed));
-    scenarios.into_iter().skip((seed - arguments.load.seed) as usize).step_by(arguments.seed_count).collect()
+    candidates.shuffle(&mut StdRng::seed_from_u64(arguments.load.seed));
+    candidates.into_iter().skip((seed - arguments.load.seed) as usize).step_by(arguments.seed_count).collect()
 }
 
 async fn run_local_seed(arguments: &LocalArguments, seed: u64) -> anyhow::Result<bool> {
@@ -139,6 +150,8 @@ async fn run_local_seed(arguments: &LocalArguments, seed: u64) -> anyhow::Result
         node_count: 2 * rng.random_range(1..=3),
         scenarios: choose_scenarios(arguments, seed, &mut rng),
         max_hold: Duration::from_millis(1500),
+        previous_program: arguments.previous_program.clone(),
+        uses_tls: rng.random(),
     };
     let parent = &arguments.output_directory;
     let directory = tempfile::TempDir::with_prefix_in(format!("twinlog-audit-{seed}-"), parent)

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use rand::prelude::*;
 use tokio::time::Instant;
 
@@ -33,6 +33,10 @@ pub struct LoadOptions {
 pub struct LocalOptions {
     /// The `twinlog` binary.
     pub program: PathBuf,
+    /// The binary of the previous release. If it is set, the cluster starts with it, runs the scenarios with mixed
+    /// releases, and finalizes the upgrade before the last one.
+    pub previous_program: Option<PathBuf>,
+    pub uses_tls: bool,
     pub node_count: u32,
     /// Node settings as `KEY=VALUE`.
     pub settings: Vec<String>,
@@ -55,21 +59,22 @@ pub async fn record_local_run(
     let settings =
         local.settings.iter().map(String::as_str).chain(has_corruption.then_some("storage.scrub_interval=1s"));
     let settings: String = settings.map(|setting| format!(" --set {setting}")).collect();
-    let relay_count = if local.scenarios.contains(&Scenario::RelayOutage) { 2 } else { 0 };
-    let shape = format!("--nodes {} --groups {} --witness-relays {relay_count}", local.node_count, options.group_count);
-    cluster.run_command(&format!("local up --detach {shape}{settings}")).await?;
-    let (load, setup) = prepare_load(&cluster.read_layout()?.list_node_addresses(), true, &recorder, options).await?;
+    let relays = if local.scenarios.contains(&Scenario::RelayOutage) { "--witness-relays 2" } else { "" };
+    let tls = if local.uses_tls { "--tls" } else { "" };
+    let shape = format!("--nodes {} --groups {}", local.node_count, options.group_count);
+    let first_program = local.previous_program.as_ref().unwrap_or(&local.program);
+    cluster.run_command_of(first_program, &format!("local up --detach {shape} {relays} {tls}{settings}")).await?;
+    let layout = cluster.read_layout()?;
+    let client = Client::new(recorder.clone(), layout.read_tls_config()?);
+    let (load, setup) = prepare_load(client, &layout.list_node_addresses(), true, options).await?;
 
     let operations = tokio::spawn(load.clone().run_operations(options.rate, options.seed));
     let (max_hold, recovery_timeout) = (local.max_hold, options.recovery_timeout);
     let mut driver =
         Driver { cluster: &cluster, load: &load, rng: StdRng::seed_from_u64(options.seed), max_hold, recovery_timeout };
     tokio::time::sleep(max_hold / 2).await;
-    for &scenario in &local.scenarios {
-        if let Err(error) = driver.run_scenario(scenario).await {
-            recorder.record_incident(format!("scenario {scenario:?}: {error:#}"));
-            break;
-        }
+    if let Err(error) = run_scenarios(&mut driver, local).await {
+        recorder.record_incident(format!("{error:#}"));
     }
     load.request_stop();
     operations.await?;
@@ -78,6 +83,18 @@ pub async fn record_local_run(
     }
     cluster.record_crashes()?;
     Ok(History { setup, events: recorder.take_events() })
+}
+
+async fn run_scenarios(driver: &mut Driver<'_>, local: &LocalOptions) -> anyhow::Result<()> {
+    for (index, &scenario) in local.scenarios.iter().enumerate() {
+        match &local.previous_program {
+            Some(_) if index + 1 == local.scenarios.len() => driver.finalize_upgrade(&local.program).await?,
+            Some(previous_program) => driver.mix_releases(index, previous_program, &local.program).await?,
+            None => {}
+        }
+        driver.run_scenario(scenario).await.with_context(|| format!("scenario {scenario:?}"))?;
+    }
+    Ok(())
 }
 
 /// Reboots every process, so that the final reads come from the disks, and then compares the disks.
@@ -108,7 +125,7 @@ pub async fn record_remote_run(
     options: &LoadOptions,
 ) -> anyhow::Result<History> {
     let recorder = Arc::new(Recorder::new());
-    let (load, setup) = prepare_load(endpoints, is_exclusive, &recorder, options).await?;
+    let (load, setup) = prepare_load(Client::new(recorder.clone(), None), endpoints, is_exclusive, options).await?;
     let operations = tokio::spawn(load.clone().run_operations(options.rate, options.seed));
     tokio::time::sleep(duration).await;
     load.request_stop();
@@ -120,12 +137,11 @@ pub async fn record_remote_run(
 
 /// Selects groups at even distances, and reads where their logs end.
 async fn prepare_load(
+    client: Client,
     endpoints: &[String],
     is_exclusive: bool,
-    recorder: &Arc<Recorder>,
     options: &LoadOptions,
 ) -> anyhow::Result<(Arc<Load>, Setup)> {
-    let client = Client::new(recorder.clone());
     client.refresh_metadata(endpoints).await?;
     let cluster_group_count = u64::from(client.get_group_count());
     let group_count = cluster_group_count.min(options.group_count.into());

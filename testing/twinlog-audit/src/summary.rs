@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use crate::history::{Body, Event, History, Request};
+use crate::history::{Attempt, Body, Event, History, Request};
 
 /// Returns the number of replies of each kind, and of the errors with each code.
 pub fn count_outcomes(history: &History) -> BTreeMap<String, u64> {
     let mut counts = BTreeMap::new();
     let mut count_outcome = |name: &str| *counts.entry(name.to_owned()).or_default() += 1;
     for event in &history.events {
+        if let Event::Attempt(Attempt { reply: Err(failure), .. }) = event
+            && !failure.leader_address.is_empty()
+        {
+            count_outcome("leader_address");
+        }
         match event {
             Event::Attempt(attempt) => match (&attempt.request, attempt.reply.as_ref().map(|success| &success.body)) {
                 (_, Err(failure)) if failure.deduplicated => count_outcome("refusal.deduplicated"),

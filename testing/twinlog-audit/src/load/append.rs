@@ -107,11 +107,34 @@ impl Load {
 
     /// Returns an append of one keyless record that needs two copies.
     pub fn prepare_two_copy_append(&self, group: &Group) -> PreparedAppend {
+        let (id, request) = self.create_keyless_request(group);
+        self.prepare_append(id, AppendRequest { min_copies: 2, ..request })
+    }
+
+    fn create_keyless_request(&self, group: &Group) -> (u64, AppendRequest) {
         let id = self.next_append_id.fetch_add(1, Ordering::Relaxed);
         let records = vec![NewRecord { value: self.format_value_prefix(id, 0), ..Default::default() }];
         let generation = group.lock_hints().generation;
-        let request = AppendRequest { group: Some(group.id), records, generation, min_copies: 2, ..Default::default() };
-        self.prepare_append(id, request)
+        (id, AppendRequest { group: Some(group.id), records, generation, ..Default::default() })
+    }
+
+    /// Sends one append with the retry loop of `docs/api.md` until it succeeds, as a client that knows only `node_id`.
+    pub async fn run_documented_retry_loop(&self, group: &Group, node_id: u32) {
+        let (id, request) = self.create_keyless_request(group);
+        let idempotency_key = format!("{}/order{id}", self.run_id).into_bytes();
+        let append = self.prepare_append(id, AppendRequest { idempotency_key, ..request });
+        let first_route = Route { node_id, uses_batch: false, no_forward: false };
+        let mut route = first_route;
+        for attempt_index in 0u64.. {
+            let timeout = Duration::from_millis(250 << attempt_index.min(3));
+            let attempt = self.send_append(group, &append, route, timeout).await;
+            if attempt.reply.is_ok() {
+                return;
+            }
+            route = self.find_hinted_route(&attempt).unwrap_or(first_route);
+            let max_delay_ms = (10 * attempt_index.pow(2)).min(500);
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..=max_delay_ms))).await;
+        }
     }
 
     fn prepare_append(&self, id: u64, request: AppendRequest) -> PreparedAppend {
@@ -140,11 +163,13 @@ impl Load {
 
     /// Without an idempotency key or a producer ID, only "not applied" makes a retry safe.
     async fn retry_while_not_applied(&self, group: &Group, append: &PreparedAppend, rng: &mut StdRng) {
+        let mut route = self.choose_route(group, rng);
         for _ in 0..3 {
-            let attempt = self.send_append(group, append, self.choose_route(group, rng), choose_timeout(rng)).await;
+            let attempt = self.send_append(group, append, route, choose_timeout(rng)).await;
             if !attempt.is_not_applied() || self.is_stopping() {
                 return;
             }
+            route = self.find_hinted_route(&attempt).unwrap_or_else(|| self.choose_route(group, rng));
         }
     }
 

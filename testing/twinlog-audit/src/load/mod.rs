@@ -40,9 +40,11 @@ pub struct GroupHints {
     pub start_offset: u64,
     pub end_offset: u64,
     /// A subscriber has recorded every record below this offset, and both replicas hold them.
-    pub quarantined_offset: u64,
+    pub recorded_offset: u64,
     /// The most recently created append that was acknowledged.
     pub latest_write: Option<AcknowledgedWrite>,
+    /// When an open subscription last sent a reply without records that gave every record two copies.
+    pub idle_reply_us: u64,
     leader_node_id: Option<u32>,
     key_versions: HashMap<String, u64>,
 }
@@ -68,8 +70,8 @@ pub struct Group {
 impl Group {
     fn new(start: &GroupStart) -> Self {
         let GroupStart { group, generation, end_offset } = *start;
-        let (start_offset, quarantined_offset) = (end_offset, end_offset);
-        let hints = GroupHints { generation, start_offset, end_offset, quarantined_offset, ..Default::default() };
+        let (start_offset, recorded_offset) = (end_offset, end_offset);
+        let hints = GroupHints { generation, start_offset, end_offset, recorded_offset, ..Default::default() };
         let operation_permits = Arc::new(Semaphore::new(MAX_OPERATIONS_PER_GROUP));
         Self {
             id: group,
@@ -98,7 +100,7 @@ impl Group {
         }
         if success.generation > hints.generation {
             // A forced recovery can lose appends and trims.
-            (hints.generation, hints.end_offset) = (success.generation, hints.quarantined_offset);
+            (hints.generation, hints.end_offset) = (success.generation, hints.recorded_offset);
             hints.start_offset = self.base_offset;
         }
         hints.leader_node_id = Some(success.leader_node_id);
@@ -126,6 +128,7 @@ pub struct Load {
     next_append_id: AtomicU64,
     /// A process that the metadata does not list, and that receives a share of the calls.
     unlisted_node_id: Mutex<Option<u32>>,
+    is_paused: AtomicBool,
     is_stopping: AtomicBool,
 }
 
@@ -138,6 +141,7 @@ impl Load {
             is_exclusive: setup.is_exclusive,
             next_append_id: AtomicU64::new(1),
             unlisted_node_id: Mutex::default(),
+            is_paused: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         }
     }
@@ -155,7 +159,9 @@ impl Load {
         let mut due_count = 0.0;
         while !self.is_stopping() {
             ticks.tick().await;
-            due_count += f64::from(rate) * TICK_INTERVAL.as_secs_f64();
+            if !self.is_paused.load(Ordering::Relaxed) {
+                due_count += f64::from(rate) * TICK_INTERVAL.as_secs_f64();
+            }
             while due_count >= 1.0 {
                 due_count -= 1.0;
                 // The smaller of two draws makes the first groups busier.
@@ -180,6 +186,11 @@ impl Load {
 
     pub fn request_stop(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// A paused load starts no operation. Its subscribers go on.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
     pub fn set_unlisted_node(&self, node_id: Option<u32>) {
@@ -219,6 +230,12 @@ impl Load {
             _ => (*node_ids.choose(rng).unwrap_or(&replica_node_id), false),
         };
         Route { node_id, no_forward, uses_batch: rng.random() }
+    }
+
+    /// Returns the route of a generated client that follows the `leader_address` of a failed attempt.
+    fn find_hinted_route(&self, attempt: &Attempt) -> Option<Route> {
+        let node_id = self.client.find_node_id(&attempt.reply.as_ref().err()?.leader_address)?;
+        Some(Route { node_id, uses_batch: false, no_forward: false })
     }
 
     fn format_key(&self, kind: &str, index: u32) -> String {

@@ -48,7 +48,7 @@ impl Load {
     pub(super) async fn run_trim(&self, group: &Group, rng: &mut StdRng) {
         let request = {
             let hints = group.lock_hints();
-            let before_offset = hints.quarantined_offset.saturating_sub(rng.random_range(0..200));
+            let before_offset = hints.recorded_offset.saturating_sub(rng.random_range(0..200));
             TrimRequest { group: group.id, before_offset, generation: hints.generation, no_forward: false }
         };
         group.update_hints(&self.client.send_trim(self.choose_route(group, rng), request, choose_timeout(rng)).await);

@@ -21,7 +21,7 @@ impl Load {
             {
                 let hints = group.lock_hints();
                 if hints.generation != request.generation {
-                    (request.generation, request.from_offset) = (hints.generation, hints.quarantined_offset);
+                    (request.generation, request.from_offset) = (hints.generation, hints.recorded_offset);
                 }
             }
             let route = Route { uses_batch: false, ..self.choose_route(group, &mut rng) };
@@ -56,6 +56,7 @@ impl Load {
     ) -> Result<std::convert::Infallible, Status> {
         let mut log = self.client.create_log_stub(route.node_id);
         let mut stream = limit_duration(SILENCE_TIMEOUT, log.subscribe(*request)).await?.into_inner();
+        let mut is_first_reply = true;
         loop {
             let reply = limit_duration(SILENCE_TIMEOUT, stream.message()).await?;
             let reply = reply.ok_or_else(|| Status::unavailable("the Subscribe stream ended"))?;
@@ -64,8 +65,12 @@ impl Load {
             request.from_offset += record_count;
             let mut hints = group.lock_hints();
             if hints.generation == request.generation {
-                hints.quarantined_offset = hints.quarantined_offset.max(request.from_offset.min(two_copy_offset));
+                hints.recorded_offset = hints.recorded_offset.max(request.from_offset.min(two_copy_offset));
             }
+            if !is_first_reply && record_count == 0 && two_copy_offset >= hints.end_offset.max(request.from_offset) {
+                hints.idle_reply_us = self.client.recorder.get_time_us();
+            }
+            is_first_reply = false;
         }
     }
 

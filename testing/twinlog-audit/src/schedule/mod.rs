@@ -1,9 +1,12 @@
 //! The fault scenarios. Each starts on a paired cluster under load, and ends when every group is paired again.
 
+mod clients;
 mod copied_node;
 mod data_loss;
 mod directory_copy;
 mod old_state;
+mod slow_node;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -76,6 +79,12 @@ pub enum Scenario {
     Overlap,
     /// Replaces a node with a new one, while a random fault comes and goes.
     NodeReplacement,
+    /// Slows the flushes of one node until the controller moves its replicas, and disturbs the moves.
+    SlowNode,
+    /// Runs the documented retry loop from every node during a rack cut.
+    RetryLoop,
+    /// Pauses the load during a rack cut, and heals the cut while only subscriptions are open.
+    IdleSubscription,
 }
 
 /// Injects faults and records what must hold during each.
@@ -249,6 +258,9 @@ impl Driver<'_> {
                 }
             }
             Scenario::NodeReplacement => self.replace_node(node_id).await?,
+            Scenario::SlowNode => self.evacuate_slow_node(node_id).await?,
+            Scenario::RetryLoop => self.run_retry_loops(rack, other_rack).await?,
+            Scenario::IdleSubscription => self.check_idle_subscriptions().await?,
         }
         Ok(())
     }

@@ -64,7 +64,7 @@ pub fn get_records(from_offset: u64, end_offset: u64) -> Vec<Record> {
 
 pub fn create_failure(code: ErrorCode, is_not_applied: bool, logged: bool) -> Result<Success, Failure> {
     let message = if is_not_applied { "not applied: " } else { "outcome unknown: " };
-    Err(Failure { code, is_not_applied, logged, deduplicated: false, failed_index: 0, message: message.into() })
+    Err(Failure { code, is_not_applied, logged, message: message.into(), ..Default::default() })
 }
 
 fn create_success(body: Body) -> Result<Success, Failure> {
