@@ -7,7 +7,7 @@ use std::{
     future::poll_fn,
     io,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, PoisonError, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
@@ -33,7 +33,7 @@ const BUSY_EXCESS: Duration = Duration::from_millis(20);
 const MAX_EXCESS: Duration = Duration::from_millis(300);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Owns the threads. Dropping it ends the tasks that run on them.
+/// Owns the threads. Once it is dropped, no task of its spawner is polled again.
 pub(crate) struct ClientThreads {
     spawner: ClientSpawner,
     _runtime: Option<BackgroundRuntime>,
@@ -47,6 +47,7 @@ impl ClientThreads {
         let placement = Placement {
             shard_runtime: Handle::current(),
             client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
+            is_stopped: RwLock::new(false),
             is_busy: AtomicBool::new(false),
             poll_time_ns: AtomicU64::new(0),
             load: Mutex::new(LoadMeter::new(Instant::now(), read_cpu_time())),
@@ -64,6 +65,12 @@ impl ClientThreads {
     }
 }
 
+impl Drop for ClientThreads {
+    fn drop(&mut self) {
+        *self.spawner.0.is_stopped.write().unwrap_or_else(PoisonError::into_inner) = true;
+    }
+}
+
 /// Starts the long tasks of the gRPC services. A short one stays on the thread of the task that starts it.
 #[derive(Clone)]
 pub(crate) struct ClientSpawner(Arc<Placement>);
@@ -71,6 +78,9 @@ pub(crate) struct ClientSpawner(Arc<Placement>);
 struct Placement {
     shard_runtime: Handle,
     client_runtime: Option<Handle>,
+    /// Read-locked during each poll, and set before either runtime shuts down. A task that has moved holds timers of
+    /// both runtimes, and Tokio panics if a timer is polled after the shutdown of its runtime.
+    is_stopped: RwLock<bool>,
     is_busy: AtomicBool,
     /// The wall time that the tasks have taken since the last sample.
     poll_time_ns: AtomicU64,
@@ -100,6 +110,10 @@ impl Placement {
         let was_busy = self.check_load(Instant::now());
         self.get_runtime(was_busy).clone().spawn(async move {
             let must_move = poll_fn(|context| {
+                let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
+                if *is_stopped {
+                    return Poll::Ready(false);
+                }
                 let start_time = Instant::now();
                 if self.check_load(start_time) != was_busy {
                     return Poll::Ready(true);
@@ -184,5 +198,24 @@ mod tests {
             }
         });
         tokio::time::timeout(Duration::from_secs(60), task).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn task_with_a_timer_of_the_other_runtime_ends_without_a_panic() {
+        let threads = ClientThreads::start(1, Duration::ZERO).unwrap();
+        let timer = {
+            let _context = threads.get_handle().enter();
+            tokio::time::sleep(Duration::from_secs(3600))
+        };
+        // Without a further sample of the load, the task stays on this thread.
+        threads.spawner.0.load.lock().unwrap().sample_time += Duration::from_secs(3600);
+        let (result_sender, result_receiver) = tokio::sync::oneshot::channel();
+        threads.get_spawner().spawn_task(async {
+            let has_panicked = std::panic::AssertUnwindSafe(timer).catch_unwind().await.is_err();
+            result_sender.send(has_panicked)
+        });
+        tokio::task::yield_now().await;
+        drop(threads);
+        assert_eq!(result_receiver.await.ok(), None, "the timer was polled after the shutdown of its runtime");
     }
 }
