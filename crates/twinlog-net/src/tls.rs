@@ -22,23 +22,20 @@ use crate::{NetError, Role, config::read_text_file, parse_address};
 
 /// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "program", derive(clap::Args))]
+#[cfg_attr(feature = "clap", derive(clap::Args))]
 #[serde(default, deny_unknown_fields)]
 pub struct TlsOptions {
     /// PEM file with the certificates of the trusted CAs. Turns TLS on
-    #[cfg_attr(feature = "program", arg(id = "tls_ca", long = "tls-ca", env = "TWINLOG_TLS_CA", value_name = "FILE"))]
+    #[cfg_attr(feature = "clap", arg(id = "tls_ca", long = "tls-ca", env = "TWINLOG_TLS_CA", value_name = "FILE"))]
     pub ca: Option<PathBuf>,
     /// PEM file with this process's certificate chain
     #[cfg_attr(
-        feature = "program",
+        feature = "clap",
         arg(id = "tls_cert", long = "tls-cert", env = "TWINLOG_TLS_CERT", value_name = "FILE")
     )]
     pub cert: Option<PathBuf>,
     /// PEM file with the private key of --tls-cert
-    #[cfg_attr(
-        feature = "program",
-        arg(id = "tls_key", long = "tls-key", env = "TWINLOG_TLS_KEY", value_name = "FILE")
-    )]
+    #[cfg_attr(feature = "clap", arg(id = "tls_key", long = "tls-key", env = "TWINLOG_TLS_KEY", value_name = "FILE"))]
     pub key: Option<PathBuf>,
 }
 
