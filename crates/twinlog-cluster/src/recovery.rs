@@ -140,10 +140,11 @@ fn plan_group_recovery(
         last_index: replica.last_index,
         end_offset: replica.end_offset,
     });
-    // A kept log may be completing the very recovery that superseded its peer. An empty log must follow it.
-    let superseding_generations = replicas.values().map(|replica| replica.superseding_generation);
-    let last_generation = superseding_generations.filter(|_| !holds_entries(&keep_node_id)).fold(generation, u64::max);
     let kept_replica = extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id));
+    // A kept log may be completing the very recovery that superseded its peer. An empty or older log must follow it.
+    let may_complete_recovery = kept_replica.is_some_and(|extent| extent.generation == generation);
+    let superseding_generations = replicas.values().map(|replica| replica.superseding_generation);
+    let last_generation = superseding_generations.filter(|_| !may_complete_recovery).fold(generation, u64::max);
     Ok(RecoveryPlan {
         group,
         // The metadata remembers a generation whose replicas and register are lost.
@@ -280,6 +281,30 @@ mod tests {
         let request = RecoveryRequest { groups: vec![0], keep_node_id: 2, stopped_node_ids: [].into() };
         let plan = plan_recovery(&metadata, &reports, &request).unwrap().remove(0);
         assert_eq!((plan.kept_replica, plan.new_generation), (None, 3));
+    }
+
+    /// Plans the recovery of group 0 with entries of generation 1 on node 2, and an empty log of generation 2 on node 0.
+    fn plan_with_empty_peer(keep_node_id: u32, superseding_generation: u64) -> Result<RecoveryPlan, ClusterError> {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        let peer = &mut get_node(&mut reports, 0).replicas[0];
+        (peer.generation, peer.last_index, peer.superseding_generation) = (2, 0, superseding_generation);
+        peer.set_role(if superseding_generation > 0 { ReplicaRole::Stopped } else { ReplicaRole::Learner });
+        let request = RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into() };
+        Ok(plan_recovery(&metadata, &reports, &request)?.remove(0))
+    }
+
+    #[test]
+    fn log_of_an_older_generation_is_kept_while_the_peer_is_empty() {
+        let plan = plan_with_empty_peer(2, 0).unwrap();
+        let retired_node_ids: Vec<u32> = plan.list_retirements().map(|(node_id, _)| node_id).collect();
+        assert_eq!((plan.kept_replica.unwrap().node_id, retired_node_ids, plan.new_generation), (2, vec![0], 3));
+        assert!(matches!(plan_with_empty_peer(0, 0), Err(ClusterError::NoReplica { group: 0, node_id: 0 })));
+    }
+
+    #[test]
+    fn log_of_an_older_generation_does_not_repeat_the_generation_that_superseded_its_peer() {
+        assert_eq!(plan_with_empty_peer(2, 3).unwrap().new_generation, 4);
     }
 
     #[test]
