@@ -128,3 +128,20 @@ leader falls back on that peer.
 
 A follower that was not full refused a snapshot of 52 MB for good in 1 run of 4, with 44 MB to spare. About 50 MB were
 unaccounted for, which matches three WAL files of 16 MiB. A node that lacks space now keeps only small files besides the current one.
+
+## Four of the seeds 400000 to 449999
+
+Seeds shift with any change, so each fix was also applied to the build on which its seed failed.
+
+- 412179: `min_free_disk_bytes` was 16 KiB and the manifest 48 KiB. A rewrite must leave two manifests free, so it failed and got
+  the reserve. But the disk then no longer counted as full, and the reserve grew back before the retry, about once a second for
+  good. The setting is now raised to two manifests. It cannot be refused at the start, because the manifest grows.
+- 418223: a group reported 105 KB, and its padded files took 188 KB. The planner's headroom is a quarter, so it chose a node with
+  212 KB to spare, on which the download took 221 KB. The node forgot its refusal with the replica, and was chosen again.
+  `stored_bytes` now counts each file's padding. A receiver can still write more files than its source has: 147 against 102 KB
+  with segments of 2 KiB.
+- 432808 was no matter of space, nor of the handover. The group's only segment was lost, a segment's offsets omit its lost
+  entries, and no later segment existed, so retention found nothing to trim. Once the group's last timestamp has expired, it now
+  trims to the end of the checkpoint.
+- 402566 is not fixed. A follower restarted with 435 KB in its memtable, 41 KB free and `min_free_disk_bytes` at 256 KiB. It ended
+  without a reserve, and with less free space than the manifest that would have freed its WAL.

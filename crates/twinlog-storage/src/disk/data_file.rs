@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::pacing::PacedDisk;
 use super::{Disk, ReadError, is_device_error};
 use crate::file_system::AlignedBuffer;
-use crate::{DecodeError, File, OpenMode};
+use crate::{DecodeError, File, OpenMode, PAGE_BYTES};
 
 pub(crate) const FILE_EXTENSION: &str = "data";
 /// The size of one background write. A WAL flush waits for at most one per job.
@@ -29,6 +29,11 @@ impl Extent {
     /// Returns whether `other` starts within this extent.
     pub fn contains_start_of(self, other: Self) -> bool {
         self.file_id == other.file_id && (self.position..self.position + self.length).contains(&other.position)
+    }
+
+    /// Returns `length`, in whole pages for the first extent of a file, because each file is padded once.
+    pub fn estimate_disk_bytes(self) -> u64 {
+        if self.position == 0 { self.length.next_multiple_of(PAGE_BYTES as u64) } else { self.length }
     }
 
     pub fn describe_damage(self, error: DecodeError) -> ReadError {

@@ -224,7 +224,15 @@ impl GroupLog {
             limits.min_timestamp_ms.is_some_and(is_too_old)
                 || limits.max_bytes.is_some_and(|max_bytes| remaining_bytes >= max_bytes)
         });
-        expired.last().map(|segment| segment.end_offset)
+        let expired_count = expired.count();
+        // Segments omit lost entries, so only the group's last timestamp gives the age of those at the end. That
+        // timestamp is 0 if the state has format version 1 and no entry was applied since it was decoded.
+        let is_log_expired = (1..limits.min_timestamp_ms.unwrap_or(0)).contains(&self.state.get_last_timestamp_ms());
+        if is_log_expired && expired_count == segments.len() {
+            let end_offset = self.get_end_offset_at(self.get_checkpoint_index());
+            return (end_offset > start_offset).then_some(end_offset);
+        }
+        segments[..expired_count].last().map(|segment| segment.end_offset)
     }
 
     /// Returns the index below which every idempotency key is trimmed and has a timestamp below `min_timestamp_ms`, if

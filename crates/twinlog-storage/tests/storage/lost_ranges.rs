@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef};
-use twinlog_storage::{Event, FileSystem, KeyDetail, ReadLimits, StorageConfig, StorageError, TransferOutcome};
+use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef, TimeMarkCommand};
+use twinlog_storage::{
+    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, StorageConfig, StorageError, TransferOutcome,
+};
 
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
@@ -509,4 +511,22 @@ fn trim_frees_a_full_disk_with_a_damaged_block() {
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     assert!(!pair.nodes[0].storage.get_pressure().is_disk_full && !pair.nodes[0].storage.is_damaged(GROUP));
     pair.nodes[0].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
+    let mut pair = NodePair::new(100, create_config_with_one_segment());
+    pair.delete_segment_file(0, 99);
+    pair.salvage_and_transfer();
+    assert!(pair.nodes.iter().all(|node| node.storage.list_lost_offsets(GROUP).last() == Some(&(0..100))));
+    let get_offsets = |pair: &NodePair, timestamp_ms| {
+        let limits = RetentionLimits { min_timestamp_ms: Some(timestamp_ms), max_bytes: None };
+        pair.nodes.each_ref().map(|node| node.storage.get_log(GROUP).unwrap().get_retention_offset(limits))
+    };
+    assert_eq!(get_offsets(&pair, 1001)[1], None, "a snapshot of format version 1 has no last timestamp");
+    let mark = TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000) };
+    let entry = pair.log.push_command(CommandEncoder::default().encode_time_mark(mark));
+    pair.commit_on_both(entry);
+    assert_eq!(get_offsets(&pair, 1000), [None; 2]);
+    assert_eq!(get_offsets(&pair, 1001), [Some(100); 2]);
 }

@@ -320,3 +320,39 @@ fn receiver_that_is_not_full_refuses_a_snapshot_while_it_cannot_request_a_chunk(
     pair.run_rounds(100);
     pair.transfer_snapshot();
 }
+
+#[test]
+fn stored_bytes_include_the_padding_of_data_files() {
+    let mut pair = NodePair::new(300, StorageConfig { segment_bytes: 2 << 10, ..StorageConfig::new_for_simulation() });
+    pair.transfer_snapshot();
+    pair.run_rounds(1000);
+    for (disk, node) in pair.disks.iter().zip(&pair.nodes) {
+        let files = disk.list_files().unwrap();
+        let file_bytes: u64 = files.iter().filter(|(name, _)| name.ends_with(".data")).map(|(_, size)| size).sum();
+        let storage = &node.storage;
+        let stored_bytes = storage.get_stored_bytes(storage.get_log(GROUP).unwrap());
+        assert!(stored_bytes.abs_diff(file_bytes) < file_bytes / 8, "{stored_bytes} bytes for files of {file_bytes}");
+    }
+}
+
+#[test]
+fn disk_without_space_for_two_manifests_stays_full_whatever_min_free_disk_bytes_is() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig { min_free_disk_bytes: 0, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    for group in 0..64 {
+        node.storage.create_replica(GroupId(group), Bytes::from(vec![1; 500])).unwrap();
+    }
+    node.run_checkpoint();
+    node.run_for(Duration::from_secs(5));
+    let manifest_bytes = count_manifest_bytes(&disk);
+    assert!(manifest_bytes > MAX_SMALL_MANIFEST_BYTES);
+    // The next manifest takes one of these.
+    for (manifest_count, is_full) in [(2, true), (4, false)] {
+        set_free_bytes(&disk, manifest_count * manifest_bytes);
+        for _ in 0..10 {
+            node.run_for(Duration::from_secs(1));
+            assert_eq!(node.storage.get_pressure().is_disk_full, is_full, "space for {manifest_count} manifests");
+        }
+    }
+}

@@ -11,6 +11,7 @@ pub(super) use self::monitor::{SpaceClass, SpaceMonitor};
 use super::Storage;
 use super::scheduler::IoClass;
 use super::transfer::count_exclusive_bytes;
+use crate::disk::data_file::Extent;
 use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, pacing::PacedDisk, reserve_file};
 use crate::{GroupLog, JobClass};
@@ -36,7 +37,7 @@ impl Storage {
     /// Returns the disk space of a replica, with its entries in memory and what it has received of a snapshot.
     pub fn get_stored_bytes(&self, log: &GroupLog) -> u64 {
         let layout = &log.stored.layout;
-        let extent_bytes: u64 = layout.get_extents().map(|extent| extent.length).sum();
+        let extent_bytes: u64 = layout.get_extents().map(Extent::estimate_disk_bytes).sum();
         let staged_bytes = log.stored.staged.as_ref().map_or(0, |staged| count_exclusive_bytes(&staged.layout, layout));
         extent_bytes + staged_bytes + log.get_bytes_after(log.get_checkpoint_index())
     }

@@ -55,7 +55,7 @@ struct Measurement {
 }
 
 pub(in crate::storage) struct SpaceMonitor {
-    min_free_bytes: u64,
+    configured_min_free_bytes: u64,
     measurement: Measurement,
     /// An upper bound of the space that the appends and transfers of this process have taken.
     consumed_bytes: u64,
@@ -90,7 +90,7 @@ impl SpaceMonitor {
         }
         let target_reserve_bytes = reserve_file::compute_size(config, data_bytes + memtable_bytes, manifest_bytes);
         Ok(Self {
-            min_free_bytes: config.min_free_disk_bytes.max(1),
+            configured_min_free_bytes: config.min_free_disk_bytes.max(1),
             measurement: Measurement {
                 available_bytes: file_system.get_available_bytes()?,
                 reserve_bytes,
@@ -118,7 +118,7 @@ impl SpaceMonitor {
 
     /// Returns whether the disk is full, or so far into `min_free_disk_bytes` that it must not wait for a check to say so.
     pub fn is_exhausted(&self) -> bool {
-        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.min_free_bytes / 4)
+        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.get_min_free_bytes() / 4)
     }
 
     /// Returns whether half of `min_free_disk_bytes` is used up. The rest is only for work that frees space.
@@ -276,13 +276,19 @@ impl SpaceMonitor {
         }
     }
 
+    /// Returns `min_free_disk_bytes`, raised to the two manifests that new data files must leave space for. With less, a
+    /// disk would not count as full, and would refill its reserve file, while every rewrite fails.
+    fn get_min_free_bytes(&self) -> u64 {
+        self.configured_min_free_bytes.max(2 * self.manifest_bytes)
+    }
+
     fn get_margin_bytes(&self) -> u64 {
-        self.min_free_bytes / MARGIN_DIVISOR
+        self.get_min_free_bytes() / MARGIN_DIVISOR
     }
 
     fn can_borrow_bytes(&self, byte_count: u64) -> bool {
         self.trial_write_at.is_none()
-            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.min_free_bytes / 2)
+            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.get_min_free_bytes() / 2)
     }
 
     fn leaves_margin(&self, added_bytes: u64, freed_bytes: u64) -> bool {
@@ -296,7 +302,7 @@ impl SpaceMonitor {
     fn get_spare_bytes_after(&self, byte_count: u64) -> i64 {
         let needed_bytes = self.measurement.unwritten_bytes + self.get_unmeasured_bytes() + byte_count;
         clamp_to_signed(self.measurement.available_bytes)
-            .saturating_sub_unsigned(self.min_free_bytes)
+            .saturating_sub_unsigned(self.get_min_free_bytes())
             .saturating_sub_unsigned(needed_bytes)
     }
 }
