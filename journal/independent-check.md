@@ -246,6 +246,8 @@ Kept: no scrub reads the manifest's base. It has two copies, and the loss of bot
 | `random_faults` accepts `SlowLookups`, and drops the snapshot event of a removed replica. | Yes | The refusal is documented, and the final reads do not accept it. Storage withdraws that event too. |
 | `trim_makes_room_on_a_full_disk` counts the reserve file apart. | Yes | The reserve grew from 32 to 48 KiB by design, so the old sum failed for 527 of 2,999 boot IDs. The other files keep their 68 KiB. |
 | `full_disk_stalls_writes_across_a_restart_and_recovers` writes 1,000 keys instead of 200. The test of a foreign file also deletes the manifest. | Yes | Both are preconditions, and the assertions are the same. |
+| `election_does_not_send_a_full_follower_its_backlog` added 8 groups, and cut the witness delay from 500 to 100 ms. | **No, restored** | The case with one group has 500 ms again. |
+| `fill_both_disks` appends until the status shows both disks as full. | Yes | The condition is the same. |
 | Two storage tests wait 100 ms for a job. | Yes | Pacing used to take no simulated time. |
 | Simulation: an append may commit again after a forced recovery has lost it. | Yes | It still commits at most once in each history, and an unlogged "not applied" still holds in all generations. |
 | Simulation: the operator restarts a node that yielded to its copy, and repeats a recovery whose node has stopped. | Yes | Each needs its injected fault. |

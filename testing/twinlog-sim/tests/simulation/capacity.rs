@@ -72,10 +72,11 @@ fn trim_frees_a_full_follower_that_is_behind() {
 #[test]
 fn election_does_not_send_a_full_follower_its_backlog() {
     // With 8 groups, each backlog is one that a peer with space would receive while paired.
-    [1, 8].into_iter().for_each(run_election_beside_full_follower);
+    run_election_beside_full_follower(8, SECOND / 10);
+    run_election_beside_full_follower(1, SECOND / 2);
 }
 
-fn run_election_beside_full_follower(group_count: u32) {
+fn run_election_beside_full_follower(group_count: u32, witness_delay: std::time::Duration) {
     run_on_small_disks(group_count, &[None, SMALL_DISK], |simulation| {
         wait_until_full(simulation, &[NODE_B])?;
         let full_disk = simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 100 << 10 });
@@ -86,7 +87,7 @@ fn run_election_beside_full_follower(group_count: u32) {
         };
         let expected_index = get_last_index(simulation);
         // The new term starts paired, and stays so until the witness has answered its fence.
-        simulation.inject_fault(Fault::WitnessDelay { delay: SECOND / 10, reply_loss: 0.0 }, SECOND * 5);
+        simulation.inject_fault(Fault::WitnessDelay { delay: witness_delay, reply_loss: 0.0 }, SECOND * 5);
         simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
         simulation.run_for(SECOND * 8)?;
         assert_eq!(get_last_index(simulation), expected_index);
