@@ -15,6 +15,8 @@ const MEBIBYTE: u64 = 1 << 20;
 const MAX_RACK_BYTES: usize = 64;
 /// The shard, its WAL, its background jobs and the client thread can then all run at once.
 const MIN_CPUS_FOR_CLIENT_THREAD: usize = 4;
+/// With a longer one, forwarding nodes would take this node for silent, and only once it is busy.
+const MAX_CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A stream gets half of this, which must hold a message, its calls and the budget's headroom.
 const MIN_BUFFER_PER_ADDRESS_MB: u32 = 24;
@@ -244,6 +246,10 @@ impl NodeConfig {
     }
 
     fn check_ranges(&self) -> Result<(), String> {
+        if self.client_poll_interval > MAX_CLIENT_POLL_INTERVAL {
+            let interval = self.client_poll_interval;
+            return Err(format!("client_poll_interval is {interval:?}, expected at most {MAX_CLIENT_POLL_INTERVAL:?}"));
+        }
         let limits = &self.limits;
         let address_mb = u128::from(limits.max_buffer_per_address_mb);
         let get_setting = |setting: Option<u32>| setting.map_or(u128::MAX, u128::from);
@@ -264,5 +270,16 @@ impl NodeConfig {
             Some((name, value, minimum)) => Err(format!("{name} is {value}, expected at least {minimum}")),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_poll_interval_in_the_wrong_unit_is_refused() {
+        let config = NodeConfig { client_poll_interval: Duration::from_millis(500), ..NodeConfig::default() };
+        assert_eq!(config.check_ranges(), Err("client_poll_interval is 500ms, expected at most 10ms".into()));
     }
 }
