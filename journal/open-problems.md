@@ -58,7 +58,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Probes and failure detection
 
-- Solo p50 at 600 machines is 3.3 times the healthy one (target 1.4).
+- At 600 machines the solo p50 is 1.95 times the healthy one, and the catch-up p50 1.59 times (target 1.4). The wait is the probe's
+  (`separate-machines.md`). The witness stalled once for about 1.5 s there, cause unknown, which took the solo p99 to 161 ms.
 - `many-nodes`: the stall is 138 to 380 ms (target 200), the solo p99 3.6 to 29 ms (10), and the catch-up p99 60 to 112 ms (20). The
   storms saturate the one machine (`failover-timing.md`). On etcd with relays the storm takes 2 to 5 s, and the solo p99 is 367 to 482 ms (15).
 - 500,000 probes/s have a p99 of 8 to 12 ms (target 3) when senders and relays share 32 cores. 250,000/s have 1.6 ms (`relays.md`).

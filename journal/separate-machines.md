@@ -42,3 +42,28 @@ A later run with 8 one-core nodes gave one group the same 4,500 writes/s, with t
 37 MB went in one bulk transfer, and it was paired 4.4 s after the heal. Its node was a fifth busy, and it had a p99 of about
 50 ms even when healthy. So pacing alone does not explain the 600-machine run. Both ends of the transfer falsely suspected each other once, 200 ms
 after they had connected.
+
+## 0.3.0, with relays
+
+Two-core nodes and payments. `docs/performance.md` has the setup, and `relays.md` how the number of relays was chosen. One run each.
+
+| Nodes | Relays | Floor | Healthy | Solo | Catch-up | Solo p50 over healthy |
+|---|---|---|---|---|---|---|
+| 60, 0.2.0 | None | 5.9 / 30 | 6.0 / 21 | 8.0 / 20 | | 1.33 |
+| 60 | 2, without a budget | 6.7 / 22 | 7.4 / 25 | 14.0 / 30 | 9.5 / 27 | 1.88 |
+| 60 | 4, at 600/s each | 9.1 / 34 | 7.9 / 26 | 11.5 / 28 | 10.4 / 30 | 1.46 |
+| 600, 0.2.0 | None | 7.7 / 123 | 6.9 / 309 | 22.6 / 138 | | 3.3 |
+| 600 | 32, at 700/s each | 8.2 / 34 | 7.1 / 24 | 13.8 / 161 | 11.3 / 35 | 1.95 |
+
+Cells are p50 / p99 in ms. We expected about 1.45 at 600, because probes alone had taken 5.1 ms at the same rate.
+
+- The wait for a probe after the commit had a median of about 9 ms at 600 nodes, and about 6 ms at 60. Replication took under 4 ms at
+  both sizes. So the whole excess is in the probe.
+- Each witness machine received 17,000 probes/s beside 1,000 record writes/s, which the experiment with probes alone lacked. The hosts
+  withheld 24 to 69% as much CPU time as the witness machines used, and 2 to 65% for the relays. Which hop was slow is not known: a relay has no
+  histogram of its own probes. That is the next thing to add.
+- At second 30 the witness's leader missed the heartbeats of both others, and about 840 connections to the witness or a relay were
+  replaced within 3 s. No call failed.
+- Peers were suspected 97 and 37 times in the five seconds around the two returns, and 32 times at other times without a new fault. In
+  the run with 60 nodes, such silences lasted 137 to 200 ms on links that had just connected, which fits a lost packet.
+- With a round trip this long inside the witness's site, relays gain nothing at 60 nodes.
