@@ -40,10 +40,17 @@ of its own now takes the faults, before the allocator reaches those addresses.
 
 Nearly all of that p99 was one second, in which the key cache was copied (`commit-path.md`). The other seconds had 8 to 21 ms
 against 8 to 20. The committed thread was timed only on a busy machine, with two nodes at 100,000/s and before the cache was
-fixed: p99 4.4 and 8.6 ms against 90. **No gain is shown after that fix.** Three pairs on an overloaded machine
+fixed: p99 4.4 and 8.6 ms against 90. After that fix, three pairs on an overloaded machine
 were noise, and on three 8-core machines, populating small pages gave a p99 of 4.6, 25 and 24 ms against 5.5, 20 and 24 with huge
 ones. `--set storage.memory_budget_mb=890` turns the thread off, for a comparison with 900. In the shard's benchmark, huge pages took the
 leader from 6.5 and 6.7 µs to 5.3 and 5.8.
+
+On a quiet machine at `f765487`, peak-payments.toml for 10 s shows a small gain outside the range, so the thread stays:
+
+| Three alternating runs | p50 (ms) | p99 (ms) | p99 at the leader (ms) | Node CPU (µs) | Largest node (MB) |
+|---|---|---|---|---|---|
+| Off (890) | 3.9, 3.8, 3.7 | 8.5, 8.2, 8.0 | 7.3, 7.1, 7.0 | 37.3 to 37.7 | 365 to 382 |
+| On (900) | 3.6, 3.6, 3.3 | 7.9, 7.5, 7.8 | 6.6, 6.3, 5.9 | 37.3 to 37.5 | 626 to 629 |
 
 - It starts only once a node has 64 MiB and grows by 8 MiB/s, so 600 lightly loaded nodes still fit on one machine.
 - Each page is advised as huge only while it is populated. Otherwise the shard would take a huge fault after a purge.
