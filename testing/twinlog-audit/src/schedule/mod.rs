@@ -120,7 +120,7 @@ impl Driver<'_> {
         for process in self.cluster.read_layout()?.processes {
             ensure!(process.is_running(), "{} exited although no fault was in force", process.name);
         }
-        Ok(())
+        self.wait_for_final_placement().await
     }
 
     async fn inject_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {

@@ -29,7 +29,22 @@ impl Driver<'_> {
         self.hold_faults(&[], None).await;
         self.heal_faults().await?;
         self.wait_until_paired(self.recovery_timeout).await?;
-        self.cluster.run_command("cluster rebalance").await?;
-        self.load.client.refresh_metadata(&addresses).await
+        // Until then the controller can start further moves.
+        self.wait_for_nodes("no node is slow", |nodes| nodes.iter().all(|node| node["slow"].is_null())).await?;
+        self.cluster.run_command("cluster rebalance").await.map(drop)
+    }
+
+    /// Reads the placement until it has no move. The expectations of the next scenario name the groups of a node.
+    pub(super) async fn wait_for_final_placement(&self) -> anyhow::Result<()> {
+        let addresses = self.cluster.read_layout()?.list_node_addresses();
+        let deadline = Instant::now() + self.recovery_timeout;
+        loop {
+            self.load.client.refresh_metadata(&addresses).await?;
+            if !self.load.client.has_moves() {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "a move has not ended after {:?}", self.recovery_timeout);
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 }
