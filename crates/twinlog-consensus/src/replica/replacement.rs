@@ -78,6 +78,9 @@ impl Replica {
     /// Starts a paired subterm with the learner. The old peer must be fenced in the current subterm.
     fn promote_learner(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
+        if let Some(previous_peer) = &mut leadership.peer {
+            previous_peer.reset_progress(context);
+        }
         leadership.peer = leadership.learner.take();
         leadership.pair_change_index = self.log.get_last_index().get_next();
         let peer_index = leadership.get_peer_progress().map(|progress| progress.durable_index).unwrap_or_default();

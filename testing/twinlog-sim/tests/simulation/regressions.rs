@@ -2,7 +2,7 @@
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{
-    AppendRequest, ErrorCode, NewRecord, ReadRequest, call::Request, call_reply::Result as CallResult,
+    AppendRequest, ErrorCode, NewRecord, NodeInfo, ReadRequest, call::Request, call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 use twinlog_storage::StorageConfig;
@@ -65,6 +65,39 @@ fn append_large_records(simulation: &mut Simulation, group: u32, record_count: u
             .execute_request(group, Request::Append(AppendRequest { group: Some(group), generation: 1, ..append }))?;
     }
     Ok(())
+}
+
+#[test]
+fn group_moves_back_to_a_peer_that_was_replaced_during_its_catch_up() -> TestResult {
+    const NEW_PEER: u32 = 3;
+    let mut config = SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(0, 4, 1) };
+    // B gets its backlog by entries, which takes 10 s. The new peer gets the whole log sooner, by a transfer.
+    config.storage = StorageConfig::default();
+    config.shard.bulk_transfer_threshold_bytes = 1 << 20;
+    config.shard.catch_up_bytes_per_second = 64 << 10;
+    let mut simulation = start_cluster(config)?;
+    append_large_records(&mut simulation, 0, 32)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.start_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Witness });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    append_large_records(&mut simulation, 0, 20)?;
+    simulation.end_all_faults();
+    let replace_peer = |simulation: &mut Simulation, node_id, new_node_id| {
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id }), MoveGoal::default());
+        simulation.run_until("the peer is replaced", SECOND * 30, |simulation| {
+            Ok(simulation.find_pair(0) == Some([NODE_A, new_node_id]))
+        })
+    };
+    replace_peer(&mut simulation, NODE_B, NEW_PEER)?;
+    let get_last_index = |node_id| simulation.get_replica(node_id, 0).unwrap().get_log().get_last_index().0;
+    assert!(get_last_index(NODE_B) + 5 < get_last_index(NODE_A), "B has caught up before its replacement");
+    simulation.run_for(SECOND * 5)?;
+
+    let newest_format_version = simulation.get_metadata().format_version;
+    let info = NodeInfo { node_id: NODE_B, rack: "rack-1".to_owned(), newest_format_version, ..NodeInfo::default() };
+    simulation.change_cluster(Some(MetadataChange::AddNode(info)), MoveGoal::default());
+    replace_peer(&mut simulation, NEW_PEER, NODE_B)?;
+    simulation.finish()
 }
 
 #[test]
