@@ -14,6 +14,9 @@ Every known fault, failing seed and missed target, with its figure.
   `retention_frees_two_disks_that_filled_in_turn` needs over 30 s in 1 of 100 seeds.
 - Unapplied entries in the WAL and the manifest can exceed the reserve, and the node then stays full until it gets space
   (seeds 303805 and 402566; in the latter a manifest of 82 KB, 70 KB free). Seeds shift with any change.
+- At `332b559`, five of the 50,000 simulation seeds from 1000000 fail with "Liveness: not every group is paired after 30s": 1002463,
+  1016584, 1036266, 1039598 and 1049858. Raising `min_free_disk_bytes` to two manifests caused them: a node stays full on a disk
+  that the simulated operator sizes for the configured 16 KiB (`simulation.md`). The default is raised only by a manifest over 128 MiB.
 - The controller does not remember a refused move. If a copy takes over a quarter more space than its source, it moves the group
   back and forth between two nodes that are that close to full. That was seen only with segments of a few KiB (`full-disks.md`).
 

@@ -66,3 +66,21 @@ an eighth of the transfer rate on slow disks, and the drawn rate was raised from
 reading showed that this hid a product bug. A first fix used the full rate once retention had outrun a
 transfer. With the original rate restored, 4 of 75,000 seeds (26030, 36625, 62545, 63604) still missed the bound without any
 retention. So the minimum rate now rises with the duration of the catch-up, whatever the cause.
+
+## The campaign at `332b559`
+
+Seeds 1000000 to 1049999 simulated 171 hours. None violated a safety property. Five failed, each with
+"Liveness: not every group is paired after 30s", `min_free_disk_bytes` at 16 KiB, and a node that stayed full:
+
+| Seed | Group | Disk bytes | Manifest bytes | Spare bytes |
+|---|---|---|---|---|
+| 1002463 | 0 | 516,766 | 90,112 | -111,970 |
+| 1016584 | 0 | 349,684 | 40,960 | -1,898 |
+| 1036266 | 13 | 1,537,762 | 106,496 | -146,722 |
+| 1039598 | 0 | 474,296 | 57,344 | -61,390 |
+| 1049858 | 0 | 527,993 | 65,536 | -59,169 |
+
+The fix for seed 412179 (`full-disks.md`) caused them. It raises `min_free_disk_bytes` to two manifests, while
+`compute_min_capacity` still sizes a disk by the configured value. All five pass without that fix, and also with the raised
+value in `compute_min_capacity`. Neither change is made: the first brings back 412179, and the second widens a limit of
+the test, which needs a second reader. Seeds 700000 to 709999 had passed with the fix, too few for a rate of 1 in 10,000.
