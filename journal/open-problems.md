@@ -17,6 +17,7 @@ Every known fault, failing seed and missed target, with its figure.
 - At `332b559`, five of the 50,000 simulation seeds from 1000000 fail with "Liveness: not every group is paired after 30s": 1002463,
   1016584, 1036266, 1039598 and 1049858. Raising `min_free_disk_bytes` to two manifests caused them: a node stays full on a disk
   that the simulated operator sizes for the configured 16 KiB (`simulation.md`). The default is raised only by a manifest over 128 MiB.
+  They pass if the operator sizes the disk for the raised value. That would widen a limit of the test after a failure, so it was not done.
 - The controller does not remember a refused move. If a copy takes over a quarter more space than its source, it moves the group
   back and forth between two nodes that are that close to full. That was seen only with segments of a few KiB (`full-disks.md`).
 
@@ -33,6 +34,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Operator commands
 
+- Found by reading, not reproduced: if a kept replica is superseded between the plan and the execution of `cluster recover`, the group
+  restarts empty although the plan says "kept". The replica's data is quarantined.
 - An import accepts a line that is missing inside an append while all keys so far are distinct, because `scan` writes such files.
 
 ## Formats and upgrades
@@ -66,6 +69,9 @@ Every known fault, failing seed and missed target, with its figure.
 - `many-nodes`: the stall is 138 to 380 ms (target 200), the solo p99 3.6 to 29 ms (10), and the catch-up p99 60 to 112 ms (20). The
   storms saturate the one machine (`failover-timing.md`). On etcd with relays the storm takes 2 to 5 s, and the solo p99 is 367 to 482 ms (15).
 - 500,000 probes/s have a p99 of 8 to 12 ms (target 3) when senders and relays share 32 cores. 250,000/s have 1.6 ms (`relays.md`).
+- Two simulator tests pass with their own seeds only: `link_with_jitter_gets_longer_timeouts_until_it_is_stable_again` fails with 5 of 16
+  seeds, and `paused_node_stalls_writes_for_less_than_200_ms` with some.
+- Single-copy acknowledgements under load alone, as 0.2.0 had with 16 nodes, did not reproduce, so their cause is unknown.
 - One lost packet on a nearly idle link is a silence of TCP's 200 ms, which causes a suspicion.
 - A relay does not prove that it probes the nodes' own store.
 - A node's first start with 0.3 has no record of its mount, so that start is not checked (`late-mounts.md`).
