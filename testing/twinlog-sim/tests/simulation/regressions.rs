@@ -82,6 +82,10 @@ fn group_moves_back_to_a_peer_that_was_replaced_during_its_catch_up() -> TestRes
     wait_until_solo(&mut simulation, NODE_A)?;
     append_large_records(&mut simulation, 0, 20)?;
     simulation.end_all_faults();
+    let sent_bytes = simulation.sum_metric("catch_up_bytes")?;
+    simulation.run_until("B receives entries", SECOND * 30, |simulation| {
+        Ok(simulation.sum_metric("catch_up_bytes")? > sent_bytes)
+    })?;
     let replace_peer = |simulation: &mut Simulation, node_id, new_node_id| {
         simulation.change_cluster(Some(MetadataChange::DrainNode { node_id }), MoveGoal::default());
         simulation.run_until("the peer is replaced", SECOND * 30, |simulation| {
