@@ -31,7 +31,9 @@ impl Driver<'_> {
         self.wait_until_paired(self.recovery_timeout).await?;
         // Until then the controller can start further moves.
         self.wait_for_nodes("no node is slow", |nodes| nodes.iter().all(|node| node["slow"].is_null())).await?;
-        self.cluster.run_command("cluster rebalance").await.map(drop)
+        self.cluster.run_command("cluster rebalance").await?;
+        // Without a restart, the controllers would refuse this node as the destination of a later scenario's moves.
+        self.inject_fault("kill --target nodes").await
     }
 
     /// Reads the placement until it has no move. The expectations of the next scenario name the groups of a node.
