@@ -288,3 +288,38 @@ grpcio and grpcurl got the specified statuses for deadlines, oversized and compr
 | A repeated `--old-disk` is refused, and a node survives a replaced directory. | Stricter | Both old behaviours could hide a write, which the tests now make. |
 | Imports pass `--allow-other-groups`. The upgrade tests start from 0.2.0. | Yes | Upgrades now also check idempotency keys and lost witness directories. |
 | The allocator's test, which failed 2 of 16 runs beside other tests, has its own process. That of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewer made these changes. | Yes | The expected values are the same. |
+
+## Release 0.3.0: the check from outside
+
+This is a model-written check, by a model that wrote none of the code. It ran on one machine with 32 cores and one disk, at a load
+average of 20 to 260. No run lost a write or gave a wrong answer.
+
+| Promise | Method |
+|---|---|
+| The five promises, one outcome per request, "not applied" through the forwarder, relays | The audit, now with TLS in half of the seeds. Appends without a key follow `leader_address`. |
+| The retry loop in a cut, idle subscriptions, moves off a slow node | Three new scenarios. Each fails on 0.2.0, as it must. |
+| A rolling upgrade and its reversal, with catch-up and repair between the releases | `--previous-program`, with each rack in turn on the new release |
+| Full disks, etcd and S3 | `remote` against nodes on tmpfs mounts that another program fills, with kills and pauses, on each of the three stores |
+| The deployment guide, certificate renewal, restart waves, `move-group`, `move-leader` | Its configurations and commands on 2 cores, without systemd. The retry loop of `docs/api.md` ran meanwhile with grpcio and TLS, also through a paused rack and a wipe. Each of 8,623 and 10,869 payments is in the log once. |
+| Programs for 0.2.0 keep working. | 34 data commands of its CLI print the same against both releases. Its Python example and tests, its ledger, and configurations with every key work. |
+| Data of 0.1.0 opens. | `migrate`, then the same records, keys and producer result |
+
+| Commit | Seeds | Runs of the audit | Replies | Acknowledged with two copies, one copy | `fault-test` | Reproductions of known faults |
+|---|---|---|---|---|---|---|
+| `33700f3`, `6337161`, `f01af5b` | 930100 to 931403 | 92, 21 of them upgrades | 11.5 million | 766,477, 354,037 | 12 schedules | 31 of 32 |
+| `2064b6a` | 940000 to 940503 | 43, 8 of them upgrades | 5.4 million | 370,368, 124,066 | 24 schedules | 31 of 31. The longest had not ended. |
+
+| Finding, each fixed | Found by | Cause |
+|---|---|---|
+| A move back to a former peer never started, and `cluster rebalance` waited for nine minutes until it was interrupted. | Seed 931403 | Replacing a peer did not end its queued stream, which the next learner on that node inherited. The first regression test passed without the fix, because its peer had no stream yet. |
+| A node that exited after a failed flush aborted with a panic of Tokio. | Seeds 930602 and 930606. In 60 scenarios of `disk-error` it happened 5 times before the fix, and never after it. | A task that had changed threads polled a timer of the runtime that had shut down. |
+| The ledger, of 0.2.0 and of today, compiled only as a part of the workspace. | Compiling it alone | `TlsOptions` had lost `clap::Args`. That is now a default feature of the client. |
+
+| Other failure | Cause |
+|---|---|
+| Seed 931204: acknowledgements were faster than the slow node's flush. | The audit had an outdated placement. The logs show that the controller had moved groups off that node 8 s earlier. It now reads the placement after each scenario. |
+| Seed 940301: no replica left a slow node. | The only destination had been slow a minute earlier, which excludes it by design, but the docs did not say so. The scenario now ends with a restart of the controllers, and four seeds of three such scenarios pass. Nobody else has read these two changes. |
+| With 1,000 new subscribers, one append took 649 ms (limit 500) at a load average of 136. | Not measured. Four other runs had 117 to 410 ms, and three with one subscriber 6 to 7 ms. |
+| `fault-test` seed 940406 verifies reads but no record. | Its retention of 4 s trims them before the final reads. |
+
+Real power loss, partitions between separate machines and a fresh clone were not part of this check.

@@ -34,6 +34,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Operator commands
 
+- `--stall-timeout` does not cover a move that has started and makes no progress. The command then waits until it is interrupted.
 - Found by reading, not reproduced: if a kept replica is superseded between the plan and the execution of `cluster recover`, the group
   restarts empty although the plan says "kept". The replica's data is quarantined.
 - An import accepts a line that is missing inside an append while all keys so far are distinct, because `scan` writes such files.
@@ -45,6 +46,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## The front end of a node
 
+- On an overloaded machine, 1,000 new subscribers delay an append of another group by 117 to 649 ms (`independent-check.md`).
 - Unary clients without a limit on their calls in progress take a node's successes to 0 from about 1.5 times its CPU capacity
   (target: 80% at twice), and can start that collapse just below the capacity. Discarding their retries takes the whole
   thread. With 128 calls per client, successes stay at the capacity up to four times the load (`front-end.md`).
