@@ -40,4 +40,4 @@ virtual CPUs waited 286, 644, 137, 77, 68 and 98 s for it.
 
 The medians of p99 fell by a third to a half, but the ranges overlap. In that set the later code was also overloaded at
 300,000 writes/s, took 3.5 to 5.6 s to pair, and had a p99 of 10 and 15 ms on the hot group, which was overloaded in the first run.
-`docs/performance.md` has the next set, from a quiet host, where the baseline was not run.
+`release-comparison.md` has the next set, from a quiet host, where the baseline was not run.

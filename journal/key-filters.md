@@ -51,7 +51,7 @@ Without the inline record, each row would have two reads more. On whole clusters
 
 ## What is left
 
-authorizations.toml misses a p99 of 5 ms, with 32 ms in its one full run (`docs/performance.md`). Lookups are unlikely to be the cause: the disk
+authorizations.toml misses a p99 of 5 ms, with 32 ms in its one full run (`release-comparison.md`). Lookups are unlikely to be the cause: the disk
 did 5,000 to 14,000 reads/s, and a copy with a fifth of the data and 0.036 reads per operation was nearly as slow as the full
 data on the same host (29 against 39 ms). What was seen, without an experiment that separates the causes:
 

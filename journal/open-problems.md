@@ -2,6 +2,41 @@
 
 Every known fault, failing seed and missed target, with its figure.
 
+## Speed targets
+
+The median of three runs, with the worst in parentheses, from `release-comparison.md`. Latencies are p99 in ms unless named. A figure with
+† is from `f765487`, before `client_poll_interval`. One that names a journal entry is from an earlier build of 0.3.0, and was not repeated.
+
+| Measure | Target | Figure | Result |
+|---|---|---|---|
+| `many-clients`, healthy and solo | Under 10 | 5.1 (5.3) and 6.6 (6.6), in the first 17 s, without the kill | Met |
+| The same with `--tls`, whole | Under 10, within 3 s of the start | 7.6 (8.1) and 13.7 (17.2). The warm-up of 5 s is not measured. | Healthy met, solo missed |
+| Its cut between the clients and a node | Stall of 300, no failed call | 261 (277), with TLS 261 (292), none failed | Met |
+| `authorizations-rack-cut`, unary at 50,000/s | 10 healthy, 15 solo, stall of 300, no failed call | 35 (55), 219 (424), 410 (530), none failed | Missed |
+| `peak-payments`, unary at 100,000/s | Under 10 | 10.0 (10.5), for 8 s | Missed |
+| Payments beside 1,000 subscribers | Under 20, no fence, within the memory budget | Appends: 14.1 (18.5), no fence, 125 MiB (`front-end.md`) | Met |
+| Twice the capacity | 80% of it succeeds, normal p99 after 2 s | Disk reads 88%. CPU 100%, but 0 for unary clients without a limit (`front-end.md`, busy machine). | Missed for those clients, otherwise met. The p99 afterwards is not measured. |
+| `authorizations-rack-cut`, catch-up | Under 10, paired within 3 s | 12.4 (13.2). Paired after 2.3 s (2.6, and once 4.4 †). | p99 missed, pairing met |
+| The same with a cut of two minutes | Every second under 10, paired within 30 s | One cut of 50 s: worst second 15, paired after 10 s (`catch-up-by-transfers.md`) | Not measured, and missed at 50 s |
+| The same while a wiped node is rebuilt | Every second under 10 | Worst second 9 (`catch-up-by-transfers.md`) | Met in one shortened run |
+| A group with a fifth of the load, whose leader hangs | As for the rack cut | 10.0, paired after 2.8 s (`catch-up-by-transfers.md`) | p99 missed in one shortened run |
+| `many-nodes`, solo and catch-up | Under 10 and 20 | 17 (29) and 86 (112), eight runs (`failover-timing.md`) | Missed |
+| `many-nodes`, stall | 200 in every run | 184 (380), the same runs | Missed |
+| `many-nodes` on etcd with relays, solo | Under 15 | 367 and 482, two runs (`failover-timing.md`) | Missed |
+| 500,000 probes/s from 2,000 connections | Under 3 | 10 (12) with 10 or 12 relays, up to 86 with more (`relays.md`) | Missed |
+| `slow-node` | `slow` within 10 s, under 10 within 60 s, no single-copy acknowledgement | 5 s, 11 s (12), none (`slow-nodes.md`) | Met |
+| 600 machines, solo and catch-up p50 over the healthy one | 1.4 | 1.95 and 1.59, one run (`separate-machines.md`) | Missed |
+| 600 machines, pairing and failed calls | 5 s, none | 2.2 s, none, the same run | Met |
+| `peak-payments`, highest rate under 10 | 800,000/s | 500,000/s has 8.6 (9.7), for 5 s. No rate between that and overload, at 816,000/s (805,000), was run. | Missed |
+| Node CPU per payment at 400,000/s | 20 µs | 33.3 (33.6) | Missed |
+| Node CPU per payment in overload | 10 µs | 16.6 (16.8) | Missed |
+| Client and load per payment at 400,000/s | 7 µs | 16.9 (16.9) | Missed |
+| `peak`, highest rate under 10 | 600,000/s | 300,000/s has 7.5 and 10.5. 400,000/s has 105 (106) †. | Missed |
+| `authorizations`, all 150 s | 4.5, at most 3 seconds at 10 or more | For 40 s †: 8.1 (8.1), 3 seconds (4). One whole run: 7.3, 1 second (`background-cost.md`). | Missed |
+| The same on 16 cores | Under 10 | | Not measured |
+| Bytes written per payment there | 2,000 | 2,176 (2,188), for 40 s † | Missed |
+| `slow-node` before its fault, node CPU per payment | 350 µs | 599 (644) (`front-end.md`) | Missed |
+
 ## Damage, disk space and pairing
 
 - A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
@@ -50,17 +85,20 @@ Every known fault, failing seed and missed target, with its figure.
 - Unary clients without a limit on their calls in progress take a node's successes to 0 from about 1.5 times its CPU capacity
   (target: 80% at twice), and can start that collapse just below the capacity. Discarding their retries takes the whole
   thread. With 128 calls per client, successes stay at the capacity up to four times the load (`front-end.md`).
-- Unary peak-payments.toml at 100,000/s has a p99 of 9.8, 11.4 and 10.2 ms in runs of 5 s (target 10). Nodes and load take 23 of 32 CPUs.
+- The unary rack cut has a healthy p99 of 12 to 55 ms and a solo p99 of 116 to 424 ms, against 4.0 and 13.5 in shorter runs of an earlier build.
+  The time is outside the leader, and its cause is not measured (`release-comparison.md`).
+- In unary peak-payments.toml at 100,000/s, nodes and load take 23 of 32 CPUs.
 - Without TLS, a member cannot tell a forwarding node of 0.1.0 or 0.2.0 from a client, and accepts its calls.
 - The memory of a connection (25 KiB with TLS, and up to 4 MiB of unread `Batch` requests) is outside the memory budget.
 - The shard still counts each call against `max_pending_call_bytes`, besides the client's budget, and builds the reply to a scan.
 
 ## Clients
 
-- Client and load take 18.5 µs per payment at 400,000/s (target 7), and 120 to 134 µs with 200 clients. The cause is the cost of a message (`client-cost.md`).
-- many-clients.toml, shortened to 8 s, three runs each: no payment fails, but p99 during its faults is 12, 41 and 90 ms, and 69, 79 and 96 with TLS
-  (target 10). Outside them it is 5.7, 6.4 and 49 ms, and 24, 32 and 91 with TLS. The cause is not measured. The cut between the clients
-  and a node stalls for 263 to 349 ms (target 300), above 300 in two of the six runs.
+- Client and load take 16.9 µs per payment at 400,000/s (target 7), and 120 to 134 µs with 200 clients. The cause is the cost of a message (`client-cost.md`).
+- With TLS, 6 to 12 of the 35 seconds of many-clients.toml have a p99 of 10 ms or more, mostly in its faults. The cause is not measured.
+  In runs of 8 s of an earlier build, the cut stalled for over 300 ms in two of six, at most 349.
+- One Python process does not keep up with 50,000 payments/s. At 20,000/s, one run of three had a p99 of 71 ms.
+- The import of a million records takes 4.2 s, against the 2.5 s published for 0.1.0. Those runs did not alternate.
 - A node counts a call's timeout from when it reads the call. Nodes with under a third of the CPU that they need answer calls that
   expired in the socket, and send no `OVERLOADED` in time: with 200 new TLS clients, 63 to 76% of the calls then failed.
 
@@ -80,7 +118,7 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Catch-up and background I/O
 
-- Catch-up p99 is 10.4 ms in one run of `authorizations-rack-cut.toml` (target 10). Its first second took 37 ms, for an unknown reason.
+- The first second of catch-up in `authorizations-rack-cut.toml` has a p99 of 35 to 49 ms, for an unknown reason.
   Otherwise the shared disk's flushes, at a p50 of 0.8 instead of 0.6 ms, add 2 to 4 ms (`catch-up-by-transfers.md`).
 - After a cut of 50 s, three seconds had 12 to 15 ms. `authorizations-long-cut.toml`, with two minutes, has not been run.
 - A follower's memtable does not limit catch-up by entries. That matters only where no transfer is possible.
@@ -95,10 +133,8 @@ Every known fault, failing seed and missed target, with its figure.
 
 `commit-path.md` has the causes.
 
-- A payment takes 38 µs of node CPU at 400,000/s (target 20), and 17.5 µs in overload (target 10).
-- peak-payments.toml has a p99 of 10 to 16 ms at 400,000/s, and saturates at 750,000/s (target 800,000 under 10 ms).
 - peak.toml saturates at 540,000/s (target 600,000 under 10 ms). In overload its shard takes a fifth more per write than in 0.2.0.
-- Populating the heap costs a busy node about 200 MB, and its gain by itself is not shown (`huge-pages.md`).
+- Populating the heap costs a busy node about 260 MB, and gains only 0.4 ms of p99 (`huge-pages.md`).
 - A payment takes about 600 µs of node CPU in slow-node.toml (target 350). The two flushes take 230 of them.
 
 ## Cost in storage

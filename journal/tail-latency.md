@@ -94,6 +94,6 @@ Without a client thread, sends are 38% of the shard thread's time at this load, 
 the sender also runs the receiver's TCP and wakes it. The rest of the tail is the disk, which stalls all nodes at once for
 3 to 20 ms a few times a minute.
 
-The final runs are in `docs/performance.md`. Their p99 is 1.6 to 2.1 times the floor's, because the floor gained more than
+The final runs are in `release-comparison.md`. Their p99 is 1.6 to 2.1 times the floor's, because the floor gained more than
 the product. Two of three had one second of catch-up above 10 ms, which the runs above did not have. They had the client
 thread, which those lacked, but no run tested whether that is the cause.
