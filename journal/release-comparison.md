@@ -72,7 +72,10 @@ At 400,000/s the poll interval saves 11% of the node CPU and adds 0.4 ms to p50,
 than at `f765487`, but those runs were on different machines.
 
 The unary rack cut is far worse than in `front-end.md`, which had 4.0 and 13.5 ms and a stall of 155 ms in runs of 11 s. Among other changes since,
-the load got its limit of 128 calls in progress, and the node its poll interval. Neither was timed by itself on this workload.
+the load got its limit of 128 calls in progress, and the node its poll interval. The interval is not the main cause. In three
+alternating runs of 16 s at `8fdb4b1`, p99 was 17, 23 and 33 ms healthy with it, and 25, 46 and 46 without. On one copy it was 74 and 141
+with it (one run had no solo phase in its report), and 57, 53 and 64 without. The stalls were 178, 272 and 338 ms, against 199, 166 and 186.
+So it helps healthy and hurts in a cut, and both settings miss the targets. The limit was not timed by itself.
 
 The p99 of each second of `authorizations-rack-cut`, which `docs/rack-cut.svg` shows:
 
