@@ -1,10 +1,14 @@
 //! What other tasks and threads send to the event loop.
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use twinlog_consensus::NodeId;
 use twinlog_proto::v1::{Call, Error};
-use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
+use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input, LinkId};
 
-use crate::{peer::PeerEvent, shard_queue::AdmissionPermit};
+use crate::peer_handshake::PeerConnection;
+
+/// Held by calls until the event loop takes them.
+pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
 
 pub(crate) enum Event {
     /// Only causes an iteration.
@@ -43,4 +47,11 @@ impl EventSender {
     pub fn send_event(&self, event: Event) {
         let _ended = self.0.send(event);
     }
+}
+
+/// A report from one of the transport's tasks.
+pub(crate) enum PeerEvent {
+    Connected(Box<PeerConnection>),
+    ConnectionRefused { node_id: NodeId },
+    LinkEnded { link_id: LinkId, reason: String },
 }

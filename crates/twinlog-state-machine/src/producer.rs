@@ -108,7 +108,9 @@ impl Producer {
         self.results.iter()
     }
 
-    pub(crate) fn prefetch_results(&self) {
+    /// Starts to load the oldest result into the CPU's cache.
+    #[inline]
+    pub fn prefetch_results(&self) {
         prefetch_front(&self.results);
     }
 

@@ -8,10 +8,11 @@ mod collector;
 mod config;
 mod disk;
 mod error;
+mod file_names;
 mod file_system;
+mod fuzzing;
 #[cfg(test)]
 mod golden;
-mod job;
 mod memory;
 mod offline;
 mod recovery;
@@ -25,14 +26,14 @@ pub use config::StorageConfig;
 pub use disk::node_file::NodeFile;
 pub use error::{OpenError, StorageError};
 pub use file_system::{
-    DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
-    SimulatedFileSystem,
+    DiskFaults, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
 };
-pub use job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
-pub use memory::{CommitPrefetchStep, GroupLog};
+pub use fuzzing::{decode_metadata_bytes, replay_wal_bytes};
+pub use memory::GroupLog;
 pub use offline::OfflineReader;
-pub use storage::{LayoutTotals, ScanPage, ScanPosition, ScanQuery, Storage};
+pub use recovery::{RecoveredReplica, Recovery};
+pub use storage::job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
+pub use storage::{ErasureStatus, LayoutTotals, Storage};
 pub use twinlog_format::FormatVersion;
 pub use twinlog_state_machine::{LatestRecord, Record, RecordPage};
 pub use types::*;
-pub use wal::fuzzing::replay_wal_bytes;

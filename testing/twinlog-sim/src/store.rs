@@ -96,8 +96,9 @@ impl StoreCall {
 
 impl Store {
     pub fn create_registers(&mut self, registers: impl Iterator<Item = Register>) {
-        self.contents.registers = registers.map(|register| Some(self.assign_version(register))).collect();
-        self.sent_fences = vec![Vec::new(); self.contents.registers.len()];
+        let registers: Vec<_> = registers.map(|register| Some(self.assign_version(register))).collect();
+        self.contents.registers.extend(registers);
+        self.sent_fences.resize(self.contents.registers.len(), Vec::new());
     }
 
     fn assign_version(&mut self, register: Register) -> VersionedRegister {

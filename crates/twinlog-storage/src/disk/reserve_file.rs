@@ -6,8 +6,7 @@
 use std::io;
 
 use super::Disk;
-use super::data_file::WRITE_BYTES;
-use super::pacing::PacedDisk;
+use super::pacing::{PacedDisk, WRITE_BYTES};
 use crate::file_system::AlignedBuffer;
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, StorageConfig};
 

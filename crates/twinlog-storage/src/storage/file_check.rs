@@ -8,9 +8,11 @@ use twinlog_consensus::GroupId;
 
 use super::Storage;
 use super::scheduler::IoClass;
-use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
-use crate::timer::Timer;
-use crate::wal::{self, writer::WalFileInfo};
+use crate::disk::layout::Layout;
+use crate::disk::{Disk, ReadError, atomic_file, manifest, orphans};
+use crate::file_names::{DATA_EXTENSION, WAL_EXTENSION, is_orphan, parse_file_number};
+use crate::timer::TimerId;
+use crate::wal::writer::WalFileInfo;
 use crate::{DecodeError, JobClass};
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,9 +21,9 @@ const INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct FileCheck {
-    /// Stopped while a check runs.
-    timer: Timer,
     has_orphans: bool,
+    /// The size of all files at the last check.
+    pub file_bytes: u64,
     /// Set if a WAL file that the running check expects is being created anew.
     has_outdated_wal_files: bool,
 }
@@ -35,6 +37,7 @@ struct ExpectedFiles {
 #[derive(Default)]
 struct CheckResult {
     file_count: u32,
+    file_bytes: u64,
     /// A file that a rewrite has replaced since the check started can be among them.
     unreadable_extents: Vec<(GroupId, ReadError)>,
     defective_wal_numbers: Vec<u64>,
@@ -43,10 +46,6 @@ struct CheckResult {
 }
 
 impl FileCheck {
-    pub fn get_timer(&self) -> &Timer {
-        &self.timer
-    }
-
     /// Leaves the WAL files to the next check.
     pub fn discard_wal_findings(&mut self) {
         self.has_outdated_wal_files = true;
@@ -62,7 +61,7 @@ impl Storage {
     }
 
     pub(super) fn poll_file_check(&mut self) {
-        if !self.file_check.timer.poll_expiry(self.now) {
+        if !self.timers[TimerId::FileCheck].poll_expiry(self.now) {
             return;
         }
         self.file_check.has_outdated_wal_files = false;
@@ -74,7 +73,7 @@ impl Storage {
                 storage.stop_after_failure("listing the data directory", &error);
             }
             Err(error) => {
-                storage.file_check.timer.ensure_started(MIN_CHECK_INTERVAL);
+                storage.timers[TimerId::FileCheck].ensure_started(MIN_CHECK_INTERVAL);
                 storage.report_write_error("the check of the data directory", &error);
             }
         });
@@ -108,8 +107,9 @@ impl Storage {
     }
 
     fn handle_findings(&mut self, findings: CheckResult) {
-        self.file_check.timer.ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
+        self.timers[TimerId::FileCheck].ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
         self.file_check.has_orphans = findings.has_orphans;
+        self.file_check.file_bytes = findings.file_bytes;
         for (group_id, error) in &findings.unreadable_extents {
             self.report_read_error(*group_id, error);
         }
@@ -118,8 +118,7 @@ impl Storage {
         }
         if findings.is_manifest_defective {
             tracing::error!("the manifest is missing or too short, and is written again");
-            self.publisher.is_dirty = true;
-            self.publisher.has_new_repair = true;
+            self.request_urgent_manifest();
         }
     }
 }
@@ -130,11 +129,12 @@ impl ExpectedFiles {
         let collect_sizes = |extension| -> BTreeMap<u64, u64> {
             files.iter().filter_map(|(name, size)| Some((parse_file_number(name, extension)?, *size))).collect()
         };
-        let data_sizes = collect_sizes(data_file::FILE_EXTENSION);
-        let wal_sizes = collect_sizes(wal::FILE_EXTENSION);
+        let data_sizes = collect_sizes(DATA_EXTENSION);
+        let wal_sizes = collect_sizes(WAL_EXTENSION);
         let mut findings = CheckResult {
             file_count: files.len() as u32,
-            has_orphans: files.iter().any(|(name, _)| orphans::is_orphan(name)),
+            file_bytes: files.iter().map(|(_, size)| size).sum(),
+            has_orphans: files.iter().any(|(name, _)| is_orphan(name)),
             ..CheckResult::default()
         };
         for (group_id, layout) in &self.layouts {

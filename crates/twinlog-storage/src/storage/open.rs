@@ -1,6 +1,7 @@
 //! Opens a data directory for writing.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
@@ -12,6 +13,7 @@ use crate::disk::{
     pacing::{PacedDisk, run_unpaced},
 };
 use crate::recovery::{RecoveredDirectory, recover_directory};
+use crate::timer::{TimerId, Timers};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::start_history::StartHistory;
@@ -61,12 +63,18 @@ impl Storage {
             file_system.write_restart_marker(&marker.encode())?;
         }
 
+        let mut timers = Timers::default();
+        if directory.has_damage {
+            // The checkpoint takes the damaged part of the WAL out of use.
+            timers[TimerId::CheckpointDelay].ensure_started(Duration::ZERO);
+        }
         let mut storage = Self {
             wal: WalQueue::new(writer, &directory),
             checkpoint: CheckpointState::new(&directory, options.boot_id),
             publisher: Publisher::new(directory.wal_start),
             space: SpaceMonitor::measure(&*file_system, &directory.disk.config, directory.replicas.memtable_bytes)?,
-            scrub: ScrubState::new(&directory.disk.config, options.boot_id),
+            scrub: ScrubState::new(&directory.disk.config, options.boot_id, &mut timers),
+            erasure: super::erasure::Erasure::new(&directory.disk.config, options.boot_id, &mut timers),
             transfers: super::transfer::Transfers::new(options.boot_id),
             scheduler: super::scheduler::IoScheduler::new(&directory.disk.config),
             disk: directory.disk,
@@ -82,6 +90,8 @@ impl Storage {
             compaction: Default::default(),
             counters: Default::default(),
             events: VecDeque::new(),
+            timers,
+            groups_per_poll: 0,
             jobs: Vec::new(),
             now: MonotonicTime(0),
             needs_poll: true,
@@ -131,10 +141,10 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
         None => (directory.wal_start.file_number, 0, Vec::new()),
     };
     let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
-        Some(info) => WalFile::open(&*disk.file_system, *info)?,
+        Some(info) => run_unpaced(WalFile::inherit(&PacedDisk::new(disk.clone()), *info))?,
         None => {
             run_unpaced(WalFile::create(&PacedDisk::new(disk.clone()), file_number, disk.config.min_wal_file_bytes))?
         }
     };
-    Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
+    Ok(WalWriter::resume(file, position, &tail, identity, boot_id, disk)?)
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use twinlog_storage::{FileSystem, SimulatedFileSystem, StorageConfig};
+use twinlog_simulated_disk::SimulatedFileSystem;
+use twinlog_storage::{FileSystem, StorageConfig};
 
 use crate::key_index::open_node;
 use crate::model::ModelLog;

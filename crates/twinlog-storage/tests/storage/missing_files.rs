@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_storage::{DiskStatus, FileSystem, OpenMode, SimulatedFileSystem};
+use twinlog_simulated_disk::SimulatedFileSystem;
+use twinlog_storage::{DiskStatus, FileSystem, OpenMode};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode};

@@ -11,10 +11,11 @@ use std::{
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
+use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
     Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery, ScanPage,
-    ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+    ScanQuery, SharedFileSystem, Storage, StorageConfig, StorageError,
 };
 
 use crate::model::ModelLog;
@@ -161,7 +162,7 @@ impl TestNode {
         &mut self,
         group_id: GroupId,
         from_offset: u64,
-        limits: ReadLimits,
+        limits: impl Into<twinlog_storage::RecordLimits>,
     ) -> Result<Vec<Record>, StorageError> {
         let lookup = self.storage.read_records(group_id, from_offset, limits)?;
         let page = self.wait_for_read(lookup, |event| {

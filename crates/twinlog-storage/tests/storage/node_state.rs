@@ -1,7 +1,8 @@
 //! The state of the node as a whole, which holds the stamps of its record (R17).
 
 use bytes::Bytes;
-use twinlog_storage::{DiskStatus, SimulatedFileSystem};
+use twinlog_simulated_disk::SimulatedFileSystem;
+use twinlog_storage::DiskStatus;
 
 use crate::node::{GROUP, TestNode};
 

@@ -1,0 +1,192 @@
+//! `twinlog append --records-file`: appends JSON Lines in batches, and continues an interrupted run.
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::sync::mpsc;
+use twinlog_client::{AppendRequest, Client};
+use twinlog_net::listen_for_termination;
+
+use super::appender::{AppendedRecords, BatchAppender, get_log_end};
+use super::input::{Batch, InputReader};
+use super::lines::InputPosition;
+use super::progress::{
+    InputIdentity, MAX_PENDING_BATCH_COUNT, PendingBatch, Progress, ProgressFile, create_progress_directory,
+};
+use crate::output::{print_json, print_line};
+
+/// What a run does about an interrupted run that had the same group and first line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Resumption {
+    /// Continues it.
+    Automatic,
+    /// Continues it, and fails if there is none.
+    Required,
+    /// Only mentions it. A pipe can deliver new records that equal earlier ones, and skipping those would lose them.
+    Offered,
+    /// Deletes its progress.
+    Discarded,
+}
+
+/// The result of a complete run.
+#[derive(Default, serde::Serialize)]
+struct ImportSummary {
+    group: u32,
+    #[serde(flatten)]
+    appended: AppendedRecords,
+    /// The lines that earlier runs are known to have appended.
+    skipped_line_count: u64,
+}
+
+impl ImportSummary {
+    fn print(&self, is_json: bool) -> anyhow::Result<()> {
+        if is_json {
+            return print_json(self);
+        }
+        let AppendedRecords { record_count, first_offset, copies } = self.appended;
+        let location =
+            first_offset.zip(copies).map(|(offset, copies)| format!(" from offset {offset}, copies {copies}"));
+        print_line(format_args!("group {}, {record_count} records{}", self.group, location.unwrap_or_default()))
+    }
+}
+
+/// Appends the records of `reader` with the other fields of `template`, and prints a summary. An error says how many
+/// lines are appended.
+pub async fn append_records(
+    client: Client,
+    mut reader: InputReader,
+    template: AppendRequest,
+    resumption: Resumption,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let group = template.group.unwrap_or_default();
+    let Some(first_line_hash) = reader.hash_next_line()? else {
+        ensure!(resumption != Resumption::Required, "--resume: the input is empty");
+        return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
+    };
+    let identity = InputIdentity {
+        cluster_id: client.get_metadata().cluster_id,
+        log_id: client.get_log_id(),
+        group,
+        first_line_hash,
+    };
+    let (file, progress) = open_run(&client, identity, template.generation, resumption).await?;
+    let pending_batches = skip_appended_lines(&mut reader, &progress)?;
+    let skipped_line_count = progress.appended.line_count;
+
+    let mut appender = BatchAppender::new(client, template, file, progress);
+    if let Err(error) = append_batches(&mut appender, pending_batches, reader).await {
+        return Err(suspend_run(appender, resumption, error));
+    }
+    // If this fails, the progress file stays, so that a repeated command appends nothing.
+    let summary = ImportSummary { group, appended: appender.get_appended_records(), skipped_line_count };
+    summary.print(is_json).context("every line is appended")?;
+    appender.finish_run()
+}
+
+/// Returns the progress of the run to continue, or that of a new run in `generation` (0 for the current one).
+async fn open_run(
+    client: &Client,
+    identity: InputIdentity,
+    generation: u64,
+    resumption: Resumption,
+) -> anyhow::Result<(ProgressFile, Progress)> {
+    let directory = create_progress_directory()?;
+    match (ProgressFile::find_interrupted(&directory, identity)?, resumption) {
+        (Some(run), Resumption::Automatic | Resumption::Required) => return Ok(run),
+        (Some((_, progress)), Resumption::Offered) => eprintln!(
+            "warning: an interrupted run with the same first line has appended {} lines; without --resume, this run \
+             starts at line 1",
+            progress.appended.line_count
+        ),
+        (Some((file, _)), Resumption::Discarded) => file.delete_file()?,
+        (None, Resumption::Required) => bail!(
+            "--resume: {} has no interrupted run with this first line in group {}",
+            directory.display(),
+            identity.group
+        ),
+        (None, _) => {}
+    }
+    let log_end = get_log_end(client, identity.group).await.context("stopped after appending the first 0 lines")?;
+    let progress = Progress {
+        generation: if generation == 0 { log_end.generation } else { generation },
+        appended: InputPosition::default(),
+        min_next_offset: log_end.offset,
+        pending: None,
+    };
+    Ok((ProgressFile::create(&directory, identity)?, progress))
+}
+
+/// Moves `reader` past the lines that earlier runs have sent, and returns the batches whose outcome is unknown.
+fn skip_appended_lines(reader: &mut InputReader, progress: &Progress) -> anyhow::Result<Vec<Batch>> {
+    let describe_mismatch = || {
+        format!(
+            "an interrupted run {}, but this input differs in those lines: restore them, or pass --restart to append \
+             every line of this input",
+            describe_progress(progress)
+        )
+    };
+    ensure!(reader.skip_lines(progress.appended)?, describe_mismatch());
+    let mut pending_batches = Vec::new();
+    for end in progress.pending.iter().flat_map(PendingBatch::list_ends) {
+        pending_batches.push(reader.reread_batch(end)?.with_context(describe_mismatch)?);
+    }
+    if progress.appended.line_count > 0 || !pending_batches.is_empty() {
+        eprintln!("continuing an interrupted run after line {}", progress.appended.line_count);
+    }
+    Ok(pending_batches)
+}
+
+/// Appends `pending_batches` and the rest of `reader`. SIGINT and SIGTERM stop it between two batches.
+async fn append_batches(
+    appender: &mut BatchAppender,
+    mut pending_batches: Vec<Batch>,
+    mut reader: InputReader,
+) -> anyhow::Result<()> {
+    let logged_count = appender.count_logged_batches(&pending_batches).await?;
+    pending_batches.drain(..logged_count);
+    let mut termination = std::pin::pin!(listen_for_termination()?);
+    // A thread parses the next batches meanwhile. It may block on a pipe, so nothing waits for it after an error.
+    let (sender, mut receiver) = mpsc::channel(MAX_PENDING_BATCH_COUNT);
+    let parser = std::thread::spawn(move || {
+        pending_batches.into_iter().try_for_each(|batch| sender.blocking_send(batch))?;
+        while let Some(batch) = reader.read_batch()? {
+            sender.blocking_send(batch)?;
+        }
+        Ok(())
+    });
+    let style = ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?;
+    let progress_bar = ProgressBar::new_spinner().with_style(style);
+    loop {
+        let mut batches = Vec::new();
+        tokio::select! {
+            biased;
+            () = &mut termination => bail!("interrupted by a signal"),
+            _ = receiver.recv_many(&mut batches, MAX_PENDING_BATCH_COUNT) => {}
+        }
+        let Some(last_batch) = batches.last() else {
+            return parser.join().ok().context("the thread that reads the records has failed")?;
+        };
+        let result = appender.append_batches(&batches).await;
+        let first_line_number = appender.get_progress().appended.line_count + 1;
+        result.with_context(|| format!("lines {first_line_number} to {}", last_batch.end.line_count))?;
+        progress_bar.set_position(appender.get_appended_records().record_count);
+    }
+}
+
+/// Saves the progress, and returns `error` with the position at which the run has stopped.
+fn suspend_run(appender: BatchAppender, resumption: Resumption, error: anyhow::Error) -> anyhow::Error {
+    let position = describe_progress(appender.get_progress());
+    let advice = match (appender.suspend_run(), resumption) {
+        (Ok(false), _) => String::new(),
+        (Ok(true), Resumption::Automatic | Resumption::Required) => "\nto continue, run the same command again".into(),
+        (Ok(true), _) => "\nto continue, run the command again with the same input and --resume".into(),
+        (Err(save_error), _) => format!("\n{save_error:#}"),
+    };
+    anyhow::anyhow!("{position}: {error:#}{advice}")
+}
+
+fn describe_progress(progress: &Progress) -> String {
+    let pending_end = progress.pending.iter().flat_map(PendingBatch::list_ends).last();
+    let pending = pending_end.map(|end| format!(", and maybe up to line {}", end.line_count));
+    format!("stopped after appending the first {} lines{}", progress.appended.line_count, pending.unwrap_or_default())
+}
