@@ -156,16 +156,3 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} repeatedly lost a running peer. Check the network and the peer's disk."
-
-      - alert: TwinlogArchiveBehind
-        expr: max by (log, cursor) (twinlog_cursor_lag_seconds{holding="true",cursor=~"archive-.*"}) > 60
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.cursor }} is over a minute behind, and retention waits for it. Check `twinlog archive run`."
-
-      - alert: TwinlogErasureLate
-        expr: twinlog_storage_erasure_lag_seconds > 3600
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} may have kept trimmed values in its files for over an hour."

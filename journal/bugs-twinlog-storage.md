@@ -26,13 +26,3 @@ file alone, and passes for 600 boot IDs. A second reader found it as strict as b
 After the loss of the only WAL file since a checkpoint, the last writer is unknown and reported as 0. The history of starts
 took that for a different writer, so the disk was `Unverified` instead of `RolledBack`. The test had passed only because a new
 directory started at format version 1, which kept no history. It failed once directories started at version 2.
-
-## A power loss counted as corruption of the WAL
-
-Seed 1101467. A kill left the next WAL file empty. The next process used it, and prepared its successor during the first flush. A power
-loss then left an empty file before a later one, which recovery takes for a lost file. An inherited file is now completed and flushed first.
-
-## Retention trimmed lost records early
-
-Seed 1121920. I suspected its clock steps, but the age limit was right. A segment without records counted as expired at any age, and its
-end offset covered the lost records before it, which the peer might still have refilled. Only a segment with records now sets the trim offset.

@@ -40,10 +40,3 @@ That is 4 to 5% of the CPU at both ends, for 0.2 ms of p50, and far less than ho
 At 800,000/s the load sends on time (p99 delay 1.4 to 1.9 ms) for 15 µs per payment, the nodes answer 719,000 to 758,000/s, and the history is verified.
 
 Not built: a compact table of idle groups. First touches of groups and calls are about a fifth of the 7 µs.
-
-## The limit
-
-A profile of one load thread at 50,000 payments/s, which took 13.6 µs each on a busy machine, has half of its samples in the kernel:
-loopback TCP, the wake-up of the node, and the thread's own 10,000 sleeps per second. The other half is flat, with no function above 4%.
-So 7 µs needs fewer messages and wake-ups, and those cost latency. On a quiet machine at 400,000/s, a generator that wakes every 500 µs took
-11 µs instead of 17, and sent its calls 1.2 ms late at p99 instead of 0.2. That gain is not the library's, and is not kept.

@@ -28,7 +28,15 @@ The instruction count fell by only 2%. The gain is in misses: a lookup followed 
 group's previous entry, which had left the cache by then. Hashing and the fingerprint are 3% of the samples, so they did not
 move to the gRPC thread.
 
-`commit-path-prototypes.md` has the gain of each prefetch.
+| Prefetch turned off, shard figures | With it (µs) | Without | Decision |
+|---|---|---|---|
+| Of a batch of calls, leader | 4.2, 4.5, 5.9 | 5.5, 6.1, 6.8 | Kept |
+| Of its lookups alone, leader | 4.2, 4.5, 5.9 | 4.9, 5.3, 5.9 | Kept |
+| Of a frame's groups, follower | 1.2, 1.4, 1.7 | 2.1, 2.2, 2.7 | Kept |
+| Of ready and flushed groups, leader | 4.2, 4.5, 5.9 | 4.1, 4.3, 5.2 | Removed |
+| Of the arena's next bytes, leader | 4.2, 4.5, 5.9 | 4.3, 4.8, 5.7 | Removed, and restored: the stall that it hides then took over 4% of a real shard's samples in peak.toml |
+
+The prefetch of the WAL buffer went too: a quiet run without the last two and it had the same p50.
 
 ## Wake-ups
 
@@ -45,6 +53,8 @@ thresholds were not tried.
 
 | Not built or not kept | Reason |
 |---|---|
+| The restart marker in mapped memory | Its write is 0.5% of the samples. A kill between two stores would tear it, and a truncated file would raise SIGBUS. |
+| One table of storage timers, and polling only the due parts | `poll_jobs` is 0.6% of the samples at 250/s. Polling everything also hides a forgotten wake-up. |
 | Writing sectors instead of pages to the WAL | Built. The test disk has physical sectors of 4 KiB, where a smaller write needs a read, so it changed nothing. |
 | Flushes through asynchronous I/O | A kernel worker would wait instead of the WAL thread. That moves two wake-ups out of the process's account, and saves one. |
 
@@ -92,5 +102,9 @@ the lowest latency with every version.
 | 0.2.0 | 14, 15 | 125, 139, 205, 61 | 9.7 to 11.1, mean 10.3 | 1.5 to 1.8 |
 | 0.3 | 8, 10 | 31, 32, 42, 27 | 10.2 to 11.9, mean 11.1 | 2.3 to 2.6 |
 
-The shard of 0.2.0 takes 5% more per write. Near its capacity that multiplies the wait (`commit-path-prototypes.md`).
-The commits were not bisected.
+The regression repeats, and 0.3 is below 0.1.0 in five of six runs. Its cause is narrowed down, not found. The shard of 0.2.0
+takes only 5% more, and its page faults are the same (37,000 against 32,000 in 10 s). Its WAL thread does less work, so its
+flushes are fewer and longer. That points to background writes, whose pacing 0.3 has replaced. The commits were not bisected.
+
+In overload these blind appends gained nothing: 184,000 to 282,000/s against 180,000 to 298,000 for 0.2.0 in twelve pairs,
+while the arena's prefetch was off. The shard's thread took about a fifth more per write, and the background half as much.

@@ -45,8 +45,6 @@ and a lookup in such a group hashes its key once more. A group without losses pa
 | 18 | A new range took its first offset from the nearest intact record, so it overlapped an older range. Filling it dropped the older one's rows, and a key became absent. | Ranges bound each other's offsets, and a fill keeps the rows of every remaining range. |
 | 80 | An intact idempotency key was trusted although a range with unknown keys came after it. | The same rule as for records |
 | 299, 321 | A fill had to rewrite a damaged segment, and had priority over that segment's salvage. | The salvage comes first. |
-| 61465, 62738 | The peer had forgotten its lost ranges, but kept the rows of an expiry or a tombstone. Its compacted chunks were therefore partial for ever, and no refill accepted them. | The first chunk carries those rows, and the refill takes them over, as a snapshot does. |
-| 62251 | A replica was reported as intact up to 250 ms before its repair was in the manifest, and a crash brought the damage back. Its source could have been removed meanwhile. | It stays damaged until that manifest is durable. |
 
 ## A salvaged replica overwrote its intact peer
 

@@ -86,7 +86,7 @@ processes queued for the lock of one directory. It now writes in place, on anoth
 - On etcd 3.4 with three relays, the storm took 2.2 and 5.2 s. After it, seconds had a p99 of 8 to 15 ms and the solo p50 was 4.5 and
   4.8 ms, but the storm's end takes the phase's p99 to 482 and 367 ms.
 
-`storms.md` continues this.
+Spreading the idle fences and the rejoins over a second would probably lower both tails, and prolong the time on one copy. Not built.
 
 ## Wrong suspicions
 
@@ -99,20 +99,6 @@ even before that fix. So its cause in 0.2.0 was not found.
 A ping leaves some time after a delay has begun, so a pause of 90 ms was recorded as about 60. A later pause of 300 ms then caused a
 fence in 26 of 40 simulated seeds. A ping that takes 40 ms now counts as the largest jitter, which leaves 2 of 16, and 3 with a fence
 in an earlier pause.
-
-## One detector
-
-The detector had six levels of suspicion, from two computations joined by `max`, and reconciliation had two more functions that chose a
-level. It now returns a cause and the start of the failure, and one pure function gives each replica's delay from that start.
-
-That changed one thing. A follower used to wait 40 ms after its ping had timed out, however old the silence was. With a paused leader and
-an idle link, its ping starts only when the client asks, 75 ms late, so the stall was 145 to 178 ms and at times 208. Counting its 140 ms from
-the last frame gave 103 to 177 ms in 32 seeds. But a follower that a stray client had asked then beat a live leader in a cut, even with 180 ms.
-So that applies only if the call is a client's hedge, which proves that the leader has had a call for 75 ms.
-
-The test of growing pauses (40, 65, 90 and 300 ms without a register call) failed in 12 of 32 seeds at 1,000 requests/s. It asked for
-knowledge that no node has: heartbeats are 50 ms apart, so a pause of 40 ms shows only to a node that has a request in its first 19 ms,
-and 9% of the nodes have none. With the same pauses and limits at 4,000 requests/s, 32 of 32 seeds pass.
 
 ## `OVERLOADED` in a failover
 

@@ -30,8 +30,6 @@ them would lengthen the stall behind a slow witness.
   moment before it suspects the leader and campaigns, so a subscription ended in an ordinary failover. It now reports its suspicion.
 - A `Batch` call that the shard had refused was admitted again, and if that failed, the shard's `NOT_LEADER` reached a client
   that had allowed forwarding. The audit found it.
-- A call that expired during a failover named the silent leader, or no node, so the loop spent its next timeout of 500 ms on a
-  dead node. It now names the replica that answers.
 
 ## Fields that a node does not know
 

@@ -143,37 +143,5 @@ Seeds shift with any change, so each fix was also applied to the build on which 
 - 432808 was no matter of space, nor of the handover. The group's only segment was lost, a segment's offsets omit its lost
   entries, and no later segment existed, so retention found nothing to trim. Once the group's last timestamp has expired, it now
   trims to the end of the checkpoint.
-- 402566 was fixed later, with 1232649 below. A follower restarted with 435 KB in its memtable, 41 KB free and `min_free_disk_bytes` at 256 KiB. It ended
+- 402566 is not fixed. A follower restarted with 435 KB in its memtable, 41 KB free and `min_free_disk_bytes` at 256 KiB. It ended
   without a reserve, and with less free space than the manifest that would have freed its WAL.
-
-## Raising `min_free_disk_bytes` treated a symptom
-
-It made five of 50,000 seeds fail (`simulation.md`). The cause of 412179 was that the reserve grew back before the job for which
-it had been released ran again. It now waits 1.5 s after a release, and the setting is used as it is. That fixes 412179 on the build
-on which it failed, and the five others. The same 50,000 seeds then had two other failures, both in the checkpoint of a trimmed memtable:
-
-- 1016040: the checkpoint passed the estimate and failed in the write, so it never omitted its trimmed records. Lost records in old
-  segments also forbade that. On a full disk it now always omits them, under the conditions of a compaction.
-- 1031938: the entries were captured while they were unapplied, so they needed twice their size in the manifest, also after they had
-  been applied and trimmed. A checkpoint that does not fit now captures such a replica again.
-
-## The seeds 1200000 to 1399999
-
-Each fix was applied to the build on which its seed failed (`8231548` below 1300000, `16e72ef` above), and the seed then passed.
-
-| Seed | Cause | Fix |
-|---|---|---|
-| 1232649 | A manifest file has two copies, and is written beside its predecessor, so an unapplied entry takes four times its size. Admission counted twice. The manifest grew from 8 to 48 KiB, and then every job had to leave 100 KiB of the 72 that were free, also the checkpoint that would have shrunk it. | A checkpoint is admitted by the manifest that it produces, larger or smaller. A compaction leaves one manifest where other jobs leave two. Either fixes the seed. |
-| 1231899 | 100 files held a few hundred bytes each, and the manifest had 48 KiB. With 178 KiB free, the disk was full by 4 KB, and so skipped the merges that would have ended that. | A merge of extents under half a page always runs. |
-| 1235146 | No matter of space at first. The store was lost again during its rebuild, and each leader repeated the creation of its register, with a new subterm, once per round trip: 120 times in 0.3 s for one group. That filled the disk, and no manifest fitted afterwards. | A write that finds the store lost is followed by the back-off and a read. |
-| 1241413, 1243827 | A refusal counted while the log's last index was the same. In 1241413 a truncation and two appends led to that index again, in an idle group. | It counts while the applied index is the same, and not for an offer that is applied already. |
-| 1311584 | The search for a lost range is a download, and any download hid the refusal from the status. So the operator never trimmed. | Only the download of a snapshot hides it. |
-| 1350474 | A repair had no space to request a chunk. Its rewrite could get the reserve, but its download could not. | It can. |
-| 1352590 | The repair of 1.5 KB staged 224 KiB of the compacted prefix, ran out of space, and waited for its timeout of 60 s. | It drops that, and uses the key index. |
-| 1351600 | A fault of the simulator: it restored an image of 368 KB onto a disk of 332 KB, so releasing the reserve freed nothing. | Such a disk now has exactly no free byte. |
-
-Not built for 1231899: moving small files together. A move rewrites one extent of each group per batch, so with few groups it would
-turn each small file into another, for ever. A merge reduces the number of extents, and so ends.
-
-Not built: a memory of refused moves in the controller. Each of the four controllers would need its own, and it would delay a rebuild
-after a trim has made the group fit. The repeated move wastes I/O and risks no data.

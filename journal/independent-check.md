@@ -323,31 +323,3 @@ average of 20 to 260. No run lost a write or gave a wrong answer.
 | `fault-test` seed 940406 verifies reads but no record. | Its retention of 4 s trims them before the final reads. |
 
 Real power loss, partitions between separate machines and a fresh clone were not part of this check.
-
-## Release 0.3.0: the second check from outside
-
-This is a model-written check, by a model that wrote none of the code. It follows named logs, consumers, the archive and the last
-fixes. No run lost a write or gave a wrong answer. The local runs shared 32 cores and one disk, at a load average of up to 170.
-
-| Commit | Seeds | Local runs of the audit | Acknowledged with two copies, one copy | Reproductions of known faults |
-|---|---|---|---|---|
-| `5e2cfb4` | 950000 to 950211 | 40, 12 of them upgrades from 0.2.0 | 331,266, 184,884 | 19 of 19 |
-| `78915a9` | 960000 to 960211 | 40, 12 of them upgrades from 0.2.0 | 336,329, 212,335 | 19 of 19 |
-
-| Promise | Method and result |
-|---|---|
-| The five promises through real power loss and partitions | `remote` against 4 nodes, 3 witness processes and 2 relays on 7 machines. TLS needed a patch of the audit, which is not merged. `5e2cfb4`: 6 partitions and 5 power losses, 2 of them of all machines, 85,815 acknowledgements. `78915a9`: about 30 such faults in 170 s, 124,501 acknowledgements. `remote` does not know when a fault is in force, so only the local runs check promise 4. |
-| Full disks | `78915a9`, two runs of `remote` against nodes on tmpfs mounts, with kills. Another program filled one node, each rack, and all nodes. |
-| `Consume` has no gap or repeat, and `two_copies` withholds a record with one copy. A cursor never moves back. `History` and `from_time` equal the log. | A separate Python program with generated stubs loaded a named log through cuts, pauses, reboots and wipes, without TLS or trims. Three runs for each commit, 75,419 appends. |
-| The archive survives killed and concurrent archivers. A restore equals the log, and applies no request again. | The same runs. Each append and each of 34,506 declines was repeated in the restored cluster, and got its first result. |
-| Programs for 0.2.0 keep working. | `5e2cfb4`: 22 data commands of its CLI print the same against both releases, except timestamps. Its Python example runs with its stubs. Its ledger and the Rust example of its docs compile and run with the new client. `78915a9`: its 9 Python tests pass. |
-
-| Failure | Cause |
-|---|---|
-| An archiver had exited in each of the three runs of the Python program on `78915a9`. | It started while all nodes were down, and does not wait for the first metadata. The other archiver continued. Not fixed. |
-| The second run on separate machines had 1,385 violations of `ScanResult`, one for each scan without a prefix. | A fault of the audit, not fixed: with `--exclusive` it rejects keys from before the run. Without the first run's records the history passes, and those without `expires` are equal in all scans. Nobody else has checked that filter. |
-| Three earlier runs with full disks acknowledged nothing. | Wrong setup: the mounts were no larger than `min_free_disk_mb`. |
-| A Python test of 0.2.0 failed against both releases. | Wrong setup: it needs a short `producer_idle_timeout`. |
-
-Not checked: erasure, holding cursors against trims, the forgetting of expired producers, imports and exports, grants, certificate
-revocation, an archive in S3, and the new calls through a forced recovery.

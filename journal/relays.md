@@ -16,7 +16,7 @@ machines. On etcd the spacing alone was 120 ms.
 | A node's own limit | At least 0.5 ms between probes | At 500 writes/s a fifth of the writes would wait for a timer that fires 1 to 2 ms late. It is now a mean, with a burst of four. |
 | Fallback | Inside the store client | It could not see the budget, so silent relays would send every probe of 600 nodes to etcd. It is a second channel of the scheduler, which the simulator runs too. |
 | Relay to CAS service | An ordinary probe | Three round trips in all. The relay asks all three processes and takes two answers, which makes two. The ordinary probe remains for 0.2.0. |
-| Choice of relay | The next in the list after a failure | A rolling restart would collect all nodes on one relay. Each node shuffles the list, and draws again every 5 s. |
+| Choice of relay | The next in the list after a failure | A rolling restart would collect all nodes on one relay. Each node shuffles the list, and draws again each minute. |
 
 ## On one machine
 
@@ -38,21 +38,6 @@ runs the senders. Several values are separate runs.
 Every probe was answered. A relay holds a p99 of 1.6 ms at 36,000/s, and not at 50,000/s. Twice the relays and senders of that row
 need 30 busy threads beside the witness on 31 usable cores, and each further relay made the tail worse. So the machine is the likely
 limit at 500,000/s, but no run has shown 3 ms there.
-
-Those senders used the nodes' client, with a task and three timers per probe. In a cluster that work is on the nodes' machines, so they now
-use plain sockets. The relays did not change, and the gain is the load generator's.
-
-| Relays | Sender threads | Probes/s | p99 (ms) | CPU per probe of senders / relays (µs) |
-|---|---|---|---|---|
-| 7 | 6 | 250,000 | 1.3 | 16 / 22 |
-| 10 | 8 | 500,000 | 3.0 | 14 / 19 |
-| 12 | 10 | 500,000 | 1.4, 1.4, 1.5, 1.6, and 4.4 on a contended host | 15 / 21 |
-| 14 | 12 | 500,000 | 2.3 | 17 / 24 |
-| 16 | 10, 12 | 500,000 | 3.5, 3.8 | 16 / 26 |
-| 18 | 10 | 500,000 | 4.5 | 16 / 27 |
-
-More relays make smaller batches, and take more of the shared machine. Polling a relay's sockets only every 60 or 150 µs saved no CPU time,
-and had a p99 of 2.4 to 3.7 ms.
 
 ## On separate machines
 

@@ -32,17 +32,3 @@ layout could then find a valid index page of another run at its position, where 
 ## Result
 
 Together with `tail-latency.md`, the ten minutes have a p99 of 6.8 ms, and 19 instead of 549 seconds above 10 ms.
-
-## Payments on data that is not cached
-
-`authorizations-retention.toml` ran once, with the retention and the idempotency window at 60 s. Memory was level at 5.2 GB over 8 nodes, but the files grew from 23 GB after two minutes
-to 43 GB after ten. The payment p99 was 15.1 ms, with 377 of 600 seconds at 10 ms or more and a CPU steal of 1.7%. The changes below were compared on a busy machine, with debug builds and two nodes, one run each.
-
-| Change | Before | After | Verdict |
-|---|---|---|---|
-| Trim three times per age, at another time in each group, instead of at every maintenance (time scaled by 6) | 71 MB/s of reads, background threads 29% of the CPU time | 48 MB/s, 20% | Kept. The ten minutes had it. |
-| Guarantee compaction its limit while trims wait | 1,230 MB of segments after 160 s | 1,225 MB | Dropped: the scheduler was not the limit. |
-| Prefetch the small segments and runs of each task | 105 tasks/s, and 1,054, 1,141 and 1,206 MB of segments at intervals of 28 s | 169 tasks/s, and 1,049, 1,064 and 1,027 MB | Kept |
-
-One job does all rewrites of a node, and a task read about ten segments and nine runs one after another from the device. The ten minutes were not repeated with the prefetch. In its run of 155 s the files
-still grew, by 75 MB in the last 28 s against 219, while new accounts were still being added. Its p99 was 71 against 63 ms, which on that machine says little.

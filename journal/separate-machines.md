@@ -67,62 +67,3 @@ Cells are p50 / p99 in ms. We expected about 1.45 at 600, because probes alone h
 - Peers were suspected 97 and 37 times in the five seconds around the two returns, and 32 times at other times without a new fault. In
   the run with 60 nodes, such silences lasted 137 to 200 ms on links that had just connected, which fits a lost packet.
 - With a round trip this long inside the witness's site, relays gain nothing at 60 nodes.
-
-## The probe's wait, at 60 nodes
-
-Eight relay machines, and a histogram of each relay's own round trip. The cut was injected in the nodes, so that its times are exact. One run
-each. The wait is the mean time from the commit to the reply on the median node, in ms.
-
-| Relays | Probes/s of the busiest relay | Relay's round trip | Wait | Healthy p50 | Solo p50 | Ratio |
-|---|---|---|---|---|---|---|
-| None | | | 7.8 | 6.4 | 11.0 | 1.72 |
-| 8, started with the nodes | 13,700, and 0 at the median | 5.1 | 10.6 | 6.7 | 12.4 | 1.85 |
-| 8, started before the nodes | 2,900 | 2.3 | 3.8 | 6.9 | 8.7 | 1.26 |
-| The same with the earlier build | 3,500 | | 4.5 | 6.5 | 8.3 | 1.28 |
-| 8, with a budget of 400/s each | 2,800 | 2.2 | 4.9 | 6.4 | 9.6 | 1.50 |
-| 32, four per machine | 1,100 | | 4.9 | 7.3 | 9.7 | 1.33 |
-
-So there were two causes. Every node stayed for a minute on the first relay that had answered, and a budget adds half a spacing and a late
-timer. The run at 600 had a budget, and its relays' loads were not recorded. A node now draws its relay again every 5 s.
-
-What remains is one more round trip than a healthy write has: three against two and a flush, which tends to 1.5 where the flush is short.
-The probe already overlaps the flush. A node could ask two witness processes itself, in one round trip, but that triples its packets and
-the witness's. It gains nothing where the witness's site has a short round trip, so it was not built.
-
-## The witness's stall
-
-| Paused | The worst second's p99 (ms) | Replaced connections |
-|---|---|---|
-| The leader, for 0.3 or 1.5 s | Unchanged | 25, 42 |
-| Both followers, for 0.4 s | 276 | 136 |
-| Both followers, for 1.1 s | 1,115 | 264 |
-
-The last rows have the signs of the run at 600: the leader misses both heartbeats, and every node replaces connections. The stall lasts as
-long as the silence, so the product does not prolong it. Afterwards one relay had 40% of the probes. Why two processes were silent at 600
-is inferred: a witness machine takes 1.75 cores at 9,000 probes/s and 1.95 at 11,000, its tunnel included, and there it received 17,000.
-
-## The last runs
-
-At `18631c5`, with eight relays and no budget. Cells are the clients' p50 / p99 / the leaders' p99, in ms. The floor had 5.8 / 20 before
-the first run, and 6.2 / 23 after the third. Shares are those of the eight load machines in the slowest 1%, without the failover.
-
-| Cut | Healthy | Solo | Catch-up | Ratios | Stall | Paired | Shares of the tail (%) |
-|---|---|---|---|---|---|---|---|
-| In the nodes | 5.2 / 16 / 11 | 7.1 / 19 / 15 | 6.4 / 24 / 16 | 1.37, 1.23 | 120 | 1,225 | 13, 14, 10, 14, 10, 10, 12, 17 |
-| In the nodes | 5.5 / 16 / 12 | 8.5 / 18 / 14 | 7.4 / 22 / 16 | 1.55, 1.35 | 152 | 712 | 14, 17, 10, 11, 12, 11, 9, 16 |
-| In the nodes | 6.0 / 18 / 12 | 8.5 / 21 / 13 | 7.5 / 21 / 14 | 1.42, 1.25 | 132 | 846 | 58, 6, 4, 5, 4, 7, 6, 9 |
-| In the network | 5.7 / 15 / 11 | 7.9 / 45 / 15 | 7.4 / 23 / 13 | 1.39, 1.30 | 209 | 2,111 | 23, 7, 31, 8, 8, 7, 7, 9 |
-
-The host of the machine with 58% withheld 27% of its CPU time.
-
-## Eight machines of four cores
-
-`peak-payments` for 10 s, with `18631c5` and 0.2.0 in alternation, each with its own load generator. No call failed. Why the latency is
-far above that on one machine was not measured.
-
-| Rate | Build | p50 (ms) | p99 (ms) | Node CPU per payment (µs) | Client CPU |
-|---|---|---|---|---|---|
-| 100,000 | 0.2.0 | 13.2, 11.5, 12.3 | 38, 29, 35 | 73, 70, 72 | 45, 46, 44 |
-| 100,000 | 0.3.0 | 14.5, 11.4, 11.9 | 69, 27, 25 | 66, 67, 67 | 42, 41, 41 |
-| 300,000 | 0.2.0 | 44, 37, 31 | 222, 241, 181 | 35, 34, 34 | 21, 20, 20 |
-| 300,000 | 0.3.0 | 23, 24, 19 | 64, 77, 72 | 30, 29, 29 | 19, 19, 18 |

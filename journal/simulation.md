@@ -84,35 +84,3 @@ The fix for seed 412179 (`full-disks.md`) caused them. It raises `min_free_disk_
 `compute_min_capacity` still sizes a disk by the configured value. All five pass without that fix, and also with the raised
 value in `compute_min_capacity`. Neither change is made: the first brings back 412179, and the second widens a limit of
 the test, which needs a second reader. Seeds 700000 to 709999 had passed with the fix, too few for a rate of 1 in 10,000.
-
-## The campaigns of 0.3.0
-
-| Commit | Seeds | Failures |
-|---|---|---|
-| `16e72ef` | 1300000 to 1399999 | 1311584, 1350474, 1351600 and 1352590 (`full-disks.md`), and 1370222. `c76aef6` fixes 1308451, 1323048 and 1399904. In 1343956, 1350417, 1376849 and 1387690 a sequence was logged again after over 60 s, which matches the forgetting of producers, and was not traced. 1328352 left an erased value in a data file, and was not traced. At least two seeds never ended. |
-| Shortly before `8802bde` | 1400000 to 1499999 | 1430863 and 1468980. At least one seed never ended. |
-| `5e2cfb4` | 2000000 to 2099999 | 2031804 and 2070211, both of liveness on a full disk, and not fixed (`open-problems.md`). |
-
-The six seeds at the end of `release-comparison.md` pass at `5e2cfb4`.
-
-- 1468980 gave a wrong answer: a scan returned three deleted keys. A full compaction pass had kept their records in its first step.
-  A checkpoint on a full disk then added their trimmed tombstones to the compacted prefix, and the next step dropped those. The
-  replica's own key index still hid the records, but a transfer rebuilds that index from the segments. Such a checkpoint now ends the pass.
-- The seeds that never ended, such as 27088, were an endless loop in one iteration of the shard. The simulator limits only
-  consecutive iterations, so an assertion in that loop now fails the seed.
-- 1370222: a move waited 18 s, because the rebuilt replica counted as fragmented while any merge was due.
-- 1430863 was a fault of the checker. A forced recovery lost an append, another one took its idempotency key, and the repeat got
-  a mismatch. Like a logged refusal, a mismatch is now checked against the log of its generation.
-
-## The tests behind the formerly failing seeds
-
-A seed shifts with any change, so a test that only runs one cannot claim a scenario.
-
-| Seed | Scripted test |
-|---|---|
-| 26030, 36625, 62545, 63604 | `catch_up_ends_on_a_disk_that_is_always_slow` |
-| 27088 | None. A script that fenced groups with waiting learners passed without the fix. |
-| 75003, 83455, 810674 | The simulator's `recoveries.rs` |
-| 86477 | `unapplied_entries_of_a_checkpoint_leave_space_for_the_next_manifest` |
-| 136396 | `idempotency_key_of_a_lost_entry_does_not_expire_with_the_intact_part_of_its_segment` |
-| 1202016 | `erasure_drops_staged_data_that_no_transfer_continues` |

@@ -9,7 +9,6 @@ import itertools
 import os
 import random
 import sys
-import threading
 import time
 import uuid
 from collections.abc import Callable
@@ -23,9 +22,6 @@ from twinlog.v1 import log_pb2, log_pb2_grpc
 # The timeouts of successive attempts. The first is short, because a node without power sends no error.
 ATTEMPT_TIMEOUTS_S = (0.25, 0.5, 1.0, 2.0)
 MAX_BACKOFF_S = 0.5
-MIN_PAYMENT_LIMIT, MAX_PAYMENT_LIMIT = 4, 128
-SLOW_ATTEMPT_S = 0.15
-MAX_PERMIT_WAIT_S = 0.5
 MAX_AMOUNT = 2**63 - 1
 TRANSIENT_CODES = {
     log_pb2.ERROR_CODE_UNAVAILABLE,
@@ -66,32 +62,6 @@ def decode_error(failure: grpc.RpcError) -> log_pb2.Error:
     return log_pb2.Error(code=log_pb2.ERROR_CODE_UNAVAILABLE, message=failure.details() or "transport failure")
 
 
-class PaymentLimit:
-    """Limits the payments in progress. Otherwise the retries of an overload can take all of a node's CPU."""
-
-    def __init__(self) -> None:
-        self.limit = MAX_PAYMENT_LIMIT
-        self.in_progress_count = 0
-        self.condition = threading.Condition()
-
-    def __enter__(self) -> None:
-        with self.condition:
-            if not self.condition.wait_for(lambda: self.in_progress_count < self.limit, MAX_PERMIT_WAIT_S):
-                message = f"not sent: {self.in_progress_count} payments are in progress"
-                raise CallError(log_pb2.Error(code=log_pb2.ERROR_CODE_OVERLOADED, message=message))
-            self.in_progress_count += 1
-
-    def __exit__(self, *_exception: object) -> None:
-        with self.condition:
-            self.in_progress_count -= 1
-            self.condition.notify(max(self.limit - self.in_progress_count, 0))
-
-    def record_attempt(self, duration_s: float) -> None:
-        with self.condition:
-            step = 1 if duration_s < SLOW_ATTEMPT_S else -1
-            self.limit = min(max(self.limit + step, MIN_PAYMENT_LIMIT), MAX_PAYMENT_LIMIT)
-
-
 class GroupClient:
     """Calls one group through any node. Threads can share it."""
 
@@ -102,7 +72,6 @@ class GroupClient:
         # Selects the node for first attempts. A random start spreads the processes over the nodes.
         self.endpoint_index = random.randrange(len(endpoints))
         self.stubs: dict[str, log_pb2_grpc.LogStub] = {}
-        self.payment_limit = PaymentLimit()
 
     def get_stub(self, address: str) -> log_pb2_grpc.LogStub:
         if address not in self.stubs:
@@ -117,13 +86,10 @@ class GroupClient:
             endpoint_index = self.endpoint_index
             address = error.leader_address or self.endpoints[endpoint_index]
             timeout_s = ATTEMPT_TIMEOUTS_S[min(attempt_index, len(ATTEMPT_TIMEOUTS_S) - 1)]
-            start_time = time.monotonic()
             try:
                 return send_attempt(self.get_stub(address), timeout_s)
             except grpc.RpcError as failure:
                 error = decode_error(failure)
-            finally:
-                self.payment_limit.record_attempt(time.monotonic() - start_time)
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
                 break
             if not error.leader_address and address == self.endpoints[endpoint_index]:
@@ -139,8 +105,7 @@ def append_payment(client: GroupClient, payment_id: bytes, *records: log_pb2.New
         raise ValueError("payment_id is empty")
     request = log_pb2.AppendRequest(group=client.group, idempotency_key=payment_id, records=records)
     try:
-        with client.payment_limit:
-            reply = client.call_with_retries(lambda stub, timeout_s: stub.Append(request, timeout=timeout_s))
+        reply = client.call_with_retries(lambda stub, timeout_s: stub.Append(request, timeout=timeout_s))
     except CallError as failure:
         if failure.error.code == log_pb2.ERROR_CODE_IDEMPOTENCY_MISMATCH:
             raise ValueError(f"payment_id {payment_id!r} was used for another payment") from failure

@@ -3,7 +3,6 @@
 It must be a local cluster of four nodes in TWINLOG_LOCAL_DIRECTORY, in which the binary TWINLOG injects faults.
 """
 
-import contextlib
 import json
 import os
 import subprocess
@@ -140,17 +139,6 @@ class PaymentTest(unittest.TestCase):
         self.assert_balances(60, 40, 0)
         # The two clients on the wrong side have learned the leader's address from an error.
         self.assertGreaterEqual(sum(len(client.stubs) > 1 for client in clients), 2)
-
-    def test_payment_is_not_sent_while_the_lowered_limit_is_reached(self) -> None:
-        for _ in range(200):
-            self.client.payment_limit.record_attempt(1.0)
-        with contextlib.ExitStack() as payments, self.assertRaisesRegex(CallError, "not sent: 4 payments"):
-            for _ in range(4):
-                payments.enter_context(self.client.payment_limit)
-            self.pay_bob(30)
-        self.assert_balances(100, 0, 0)
-        self.assertEqual(self.pay_bob(30), self.pay_bob(30))
-        self.assert_balances(70, 30, 0)
 
     def test_client_works_after_the_idle_time_that_expires_producers(self) -> None:
         first_result = self.pay_bob(30)

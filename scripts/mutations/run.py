@@ -14,7 +14,6 @@ import subprocess
 import sys
 import tomllib
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -106,15 +105,13 @@ def run_check(check: str) -> list[str]:
     return sorted(failed_tests)
 
 
-def run_mutation(mutation: Mutation, check_limit: int | None) -> bool:
+def run_mutation(mutation: Mutation) -> bool:
     """Prints the table row of `mutation`, and returns whether a check caught it."""
     path = SCRATCH_DIRECTORY / "crates" / mutation.file
     original = path.read_text()
     path.write_text(mutation.mutate_source())
     try:
-        failures = dict(
-            islice(((check, tests) for check in mutation.list_checks() if (tests := run_check(check))), check_limit)
-        )
+        failures = {check: tests for check in mutation.list_checks() if (tests := run_check(check))}
     finally:
         path.write_text(original)
     example = next((f"`{tests[0].split('::')[-1]}`" for tests in failures.values()), "")
@@ -122,14 +119,14 @@ def run_mutation(mutation: Mutation, check_limit: int | None) -> bool:
     return bool(failures)
 
 
-def run_mutations(mutations: list[Mutation], check_limit: int | None) -> bool:
+def run_mutations(mutations: list[Mutation]) -> bool:
     """Returns whether every mutation is caught. The checks must pass without a mutation first."""
     copy_repository()
     for check in CHECKS:
         if any(check in mutation.list_checks() for mutation in mutations) and (failed_tests := run_check(check)):
             raise MutationError(f"check {check} fails without a mutation: {', '.join(failed_tests)}")
     print("| Mutation | Rule | Caught by | One failing test |\n|---|---|---|---|", flush=True)
-    results = [run_mutation(mutation, check_limit) for mutation in mutations]
+    results = [run_mutation(mutation) for mutation in mutations]
     return all(results)
 
 
@@ -139,7 +136,6 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="the mutations to run (default: all)")
     parser.add_argument("--dry-run", action="store_true", help="only check that each mutation still applies")
     parser.add_argument("--real-processes", action="store_true", help="run the fault tests on real processes instead")
-    parser.add_argument("--check-limit", type=int, help="stop a mutation's checks once this many have caught it")
     arguments = parser.parse_args()
     table = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
     if unknown_names := [name for name in arguments.names if name not in table]:
@@ -151,7 +147,7 @@ def main() -> int:
     try:
         for mutation in mutations:
             mutation.mutate_source()
-        return 0 if arguments.dry_run or run_mutations(mutations, arguments.check_limit) else 1
+        return 0 if arguments.dry_run or run_mutations(mutations) else 1
     except MutationError as error:
         print(error, file=sys.stderr)
         return 1

@@ -2,13 +2,9 @@
 
 mod completion_queue;
 mod connection;
-mod consumer;
 mod replies;
 mod requests;
 mod runtime;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {
@@ -16,11 +12,7 @@ mod native {
     use crate::{
         completion_queue::CompletionQueue,
         connection::{Connection, Subscription},
-        consumer::{ConsumerState, Operation},
-        replies::{
-            AppendReply, ConsumedPage, Cursor, GetReply, HistoryCursor, HistoryReply, ReadReply, Record, ScanCursor,
-            ScanReply, TrimReply,
-        },
+        replies::{AppendReply, GetReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         requests::{Condition, NewRecord, Request},
     };
 }

@@ -137,33 +137,6 @@ pub struct TrimReply {
     start_offset: u64,
 }
 
-#[pyclass(frozen, get_all, module = "twinlog_client")]
-pub struct Cursor {
-    name: String,
-    offset: u64,
-    generation: u64,
-    holding: bool,
-    lag_ms: u64,
-}
-
-impl From<api::Cursor> for Cursor {
-    fn from(api::Cursor { name, offset, generation, holding, lag_ms }: api::Cursor) -> Self {
-        Self { name, offset, generation, holding, lag_ms }
-    }
-}
-
-#[pyclass(frozen)]
-pub struct HistoryCursor(pub api::HistoryCursor);
-
-#[pyclass(frozen, get_all, module = "twinlog_client")]
-pub struct HistoryReply {
-    group: u32,
-    generation: u64,
-    records: Py<PyList>,
-    next_cursor: Option<Py<HistoryCursor>>,
-    end: &'static str,
-}
-
 /// Returns the reply of `result`, or its error as a `TwinlogError`.
 pub fn convert_result(python: Python<'_>, result: CallResult) -> PyResult<Py<PyAny>> {
     let api::ReplyHeader { group, generation, .. } = result.get_header().unwrap_or_default();
@@ -201,36 +174,10 @@ pub fn convert_result(python: Python<'_>, result: CallResult) -> PyResult<Py<PyA
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
         }
-        CallResult::History(reply) => {
-            let end = reply.end().get_short_name();
-            let next_cursor = reply.next_cursor.map(|cursor| Py::new(python, HistoryCursor(cursor))).transpose()?;
-            let records = convert_records(reply.records)?.unbind();
-            HistoryReply { group, generation, records, next_cursor, end }.into_py_any(python)
-        }
-        CallResult::CommitCursor(reply) => reply.offset.into_py_any(python),
-        CallResult::ListCursors(reply) => {
-            PyList::new(python, reply.cursors.into_iter().map(Cursor::from))?.into_py_any(python)
-        }
-        CallResult::DeleteCursor(reply) => reply.deleted.into_py_any(python),
-        CallResult::ReadEntries(_) | CallResult::Restore(_) => unreachable!("the package makes no call of the archive"),
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
         }
     }
-}
-
-#[pyclass(frozen, get_all, module = "twinlog_client")]
-pub struct ConsumedPage {
-    group: u32,
-    generation: u64,
-    records: Py<PyList>,
-    next_offset: u64,
-}
-
-pub fn convert_page(python: Python<'_>, page: api::ConsumedPage) -> PyResult<ConsumedPage> {
-    let api::GroupPosition { group, offset, generation } = page.get_next_position();
-    let records = PyList::new(python, page.records.into_iter().map(Record))?.unbind();
-    Ok(ConsumedPage { group, generation, records, next_offset: offset })
 }
 
 /// Returns the `TwinlogError` for `error`.

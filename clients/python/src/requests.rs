@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 use twinlog_client as api;
 
-use crate::replies::{HistoryCursor, ScanCursor};
+use crate::replies::ScanCursor;
 
 /// The API states a duration as 32 bits of milliseconds.
 const MAX_SECONDS: f64 = (u32::MAX / 1000) as f64;
@@ -153,14 +153,10 @@ impl Request {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (
-        group, from_offset, *, from_time=0, max_records=0, max_bytes=0, generation=0, wait=0.0, timeout=None
-    ))]
-    #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
+    #[pyo3(signature = (group, from_offset, *, max_records=0, max_bytes=0, generation=0, wait=0.0, timeout=None))]
     fn create_read(
         group: u32,
         from_offset: u64,
-        from_time: u64,
         max_records: u32,
         max_bytes: u32,
         generation: u64,
@@ -168,16 +164,8 @@ impl Request {
         timeout: Option<f64>,
     ) -> PyResult<Self> {
         let wait_ms = convert_seconds("wait", wait)?.as_millis() as u32;
-        let message = api::ReadRequest {
-            group,
-            from_offset,
-            from_time,
-            max_records,
-            max_bytes,
-            generation,
-            wait_ms,
-            ..Default::default()
-        };
+        let message =
+            api::ReadRequest { group, from_offset, max_records, max_bytes, generation, wait_ms, ..Default::default() };
         Self::new(message, timeout)
     }
 
@@ -208,55 +196,8 @@ impl Request {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (key, *, group=None, cursor=None, max_records=0, timeout=None))]
-    fn create_history(
-        key: ByteString,
-        group: Option<u32>,
-        cursor: Option<&HistoryCursor>,
-        max_records: u32,
-        timeout: Option<f64>,
-    ) -> PyResult<Self> {
-        let cursor = cursor.map(|cursor| cursor.0);
-        Self::new(api::HistoryRequest { group, cursor, max_records, ..api::HistoryRequest::new(key.0) }, timeout)
-    }
-
-    #[staticmethod]
-    #[pyo3(signature = (group, before_offset, *, generation=0, force=false, timeout=None))]
-    fn create_trim(
-        group: u32,
-        before_offset: u64,
-        generation: u64,
-        force: bool,
-        timeout: Option<f64>,
-    ) -> PyResult<Self> {
-        Self::new(api::TrimRequest { group, before_offset, generation, force, ..Default::default() }, timeout)
-    }
-
-    #[staticmethod]
-    #[pyo3(signature = (group, name, offset, *, generation=0, holding=false, rewind=false, timeout=None))]
-    fn create_cursor_commit(
-        group: u32,
-        name: String,
-        offset: u64,
-        generation: u64,
-        holding: bool,
-        rewind: bool,
-        timeout: Option<f64>,
-    ) -> PyResult<Self> {
-        let message =
-            api::CommitCursorRequest { group, name, offset, generation, holding, rewind, ..Default::default() };
-        Self::new(message, timeout)
-    }
-
-    #[staticmethod]
-    #[pyo3(signature = (group, *, name=String::new(), timeout=None))]
-    fn create_cursor_list(group: u32, name: String, timeout: Option<f64>) -> PyResult<Self> {
-        Self::new(api::ListCursorsRequest { group, name, ..Default::default() }, timeout)
-    }
-
-    #[staticmethod]
-    #[pyo3(signature = (group, name, *, holding=false, timeout=None))]
-    fn create_cursor_deletion(group: u32, name: String, holding: bool, timeout: Option<f64>) -> PyResult<Self> {
-        Self::new(api::DeleteCursorRequest { group, name, holding, ..Default::default() }, timeout)
+    #[pyo3(signature = (group, before_offset, *, generation=0, timeout=None))]
+    fn create_trim(group: u32, before_offset: u64, generation: u64, timeout: Option<f64>) -> PyResult<Self> {
+        Self::new(api::TrimRequest { group, before_offset, generation, ..Default::default() }, timeout)
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
-use tokio::task::AbortHandle;
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,8 +34,8 @@ impl ProcessRuntime {
         self.process_id != std::process::id()
     }
 
-    pub fn spawn_task(self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        self.runtime.spawn(task).abort_handle()
+    pub fn spawn_task(self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
     }
 
     /// Runs `future` while other Python threads continue. A signal handler that raises, as for Ctrl-C, drops it.

@@ -1,20 +1,17 @@
 """Tests of the installed package on a local cluster with TLS. $TWINLOG names the server binary."""
 
 import asyncio
-import itertools
 import json
 import os
 import pickle
 import signal
 import subprocess
 import tempfile
-import time
 import unittest
-import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from twinlog_client import AppendReply, AsyncClient, Client, Condition, Consumer, NewRecord, TwinlogError
+from twinlog_client import AsyncClient, Client, Condition, NewRecord, TwinlogError
 from twinlog_client._options import ConnectOptions
 
 DIRECTORY = tempfile.TemporaryDirectory()
@@ -41,13 +38,6 @@ def tearDownModule() -> None:
     DIRECTORY.cleanup()
 
 
-def create_log(name: str) -> ConnectOptions:
-    """Creates a log of three groups, and returns the options that select it."""
-    command = [os.environ["TWINLOG"], "log", "create", name, "--groups", "3", "--dir", DIRECTORY.name]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    return {**OPTIONS, "log": name}
-
-
 class ClientTest(unittest.TestCase):
     def setUp(self) -> None:
         self.client = self.enterContext(Client.connect(ENDPOINTS, **OPTIONS))
@@ -61,34 +51,6 @@ class ClientTest(unittest.TestCase):
         assert record is not None
         self.assertEqual((record.balance, record.delta, record.headers), (100, 100, [("note", "café".encode())]))
         self.assertIsNone(absent_record)
-
-    def test_named_log_has_its_own_groups_and_keys(self) -> None:
-        options: ConnectOptions = {**OPTIONS, "log": "cards"}
-        with self.assertRaisesRegex(TwinlogError, "UNKNOWN_LOG"):
-            Client.connect(ENDPOINTS, **options)
-        create_log("cards")
-        with Client.connect(ENDPOINTS, **options) as cards:
-            reply = cards.append([NewRecord.add_to_balance("{carol}/card", 5), NewRecord.put("carol", "open")])
-            self.assertEqual((cards.get_group_count(), reply.balances), (3, [5]))
-            self.assertEqual(len(cards.read(cards.find_group("carol"), 0).records), 2)
-        self.assertEqual(self.client.get(["{carol}/card"]).records, [None])
-
-    def test_consumer_continues_at_its_cursor_or_at_a_position(self) -> None:
-        def receive_values(consumer: Consumer, count: int) -> list[bytes]:
-            values = (record.value for pages in consumer for page in pages for record in page.records)
-            return sorted(itertools.islice(values, count))
-
-        with Client.connect(ENDPOINTS, **create_log("events")) as client:
-            for group in range(3):
-                client.append([NewRecord.put("", f"old-{group}")], group=group)
-            consumer = client.consume(cursor="billing")
-            self.assertEqual(receive_values(consumer, 3), [b"old-0", b"old-1", b"old-2"])
-            consumer.commit_cursor()
-            client.append([NewRecord.put("", "new")], group=1)
-            self.assertEqual(receive_values(client.consume(cursor="billing"), 1), [b"new"])
-            self.assertEqual(receive_values(client.consume(positions=[(1, 0, 1)]), 2), [b"new", b"old-1"])
-            with self.assertRaisesRegex(TwinlogError, "GENERATION_MISMATCH"):
-                receive_values(client.consume(positions=[(1, 0, 2)]), 1)
 
     def test_refusal_names_its_cause_and_outcome(self) -> None:
         records = [NewRecord.put("receipt", ""), NewRecord.add_to_balance("bob", -1, minimum=0)]
@@ -125,29 +87,6 @@ class ClientTest(unittest.TestCase):
         pages = list(self.client.scan(1, max_records=2))
         self.assertGreater(len(pages), 2)
         self.assertEqual([record.key for page in pages for record in page.records], expected_keys)
-
-    def test_holding_cursor_stops_a_trim_until_it_is_deleted(self) -> None:
-        self.client.append([NewRecord.put("", "value")] * 5, group=6)
-        self.assertEqual(self.client.commit_cursor(6, "archive", 2, holding=True), 2)
-        self.assertEqual([(cursor.name, cursor.offset) for cursor in self.client.list_cursors(6)], [("archive", 2)])
-        with self.assertRaisesRegex(TwinlogError, "HELD_BY_CURSOR"):
-            self.client.trim(6, 3)
-        self.assertEqual(self.client.trim(6, 3, force=True).start_offset, 3)
-        self.assertTrue(self.client.delete_cursor(6, "archive", holding=True))
-        self.assertEqual(self.client.trim(6, 5).start_offset, 5)
-
-    def test_history_is_paged_and_reads_start_at_a_time(self) -> None:
-        for delta in range(1, 5):
-            self.client.append([NewRecord.add_to_balance("dave", delta)], group=7)
-            time.sleep(0.005)
-        self.client.trim(7, 1)
-        first_page = self.client.history("dave", group=7, max_records=2)
-        last_page = self.client.history("dave", group=7, cursor=first_page.next_cursor)
-        self.assertEqual([record.balance for record in first_page.records + last_page.records], [10, 6, 3])
-        self.assertEqual((first_page.end, last_page.end, last_page.next_cursor), ("MORE", "TRIMMED", None))
-        from_time = first_page.records[1].timestamp
-        for reply in self.client.read(7, from_time=from_time), next(self.client.subscribe(7, from_time=from_time)):
-            self.assertEqual([record.delta for record in reply.records], [3, 4])
 
     def test_signal_interrupts_a_subscription_without_a_gap(self) -> None:
         subscription = self.client.subscribe(2, 0)
@@ -191,37 +130,6 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(
             await anext(record.value async for reply in subscription for record in reply.records), b"first"
         )
-
-    async def test_commit_after_a_cancelled_wait_passes_no_unseen_record(self) -> None:
-        client = await AsyncClient.connect(ENDPOINTS, **create_log("orders"))
-        consumer = client.consume(groups=[2], cursor="billing")
-        self.assertEqual([(page.group, page.next_offset) for page in await anext(consumer)], [(2, 0)])
-        with self.assertRaises(TimeoutError):
-            await asyncio.wait_for(anext(consumer), 0.1)
-        await consumer.commit_cursor()
-        await client.append([NewRecord.put("", "first")], group=2)
-        await consumer.commit_cursor()
-        self.assertEqual([cursor.offset for cursor in await client.list_cursors(2)], [0])
-        self.assertEqual([record.value for page in await anext(consumer) for record in page.records], [b"first"])
-        await consumer.commit_cursor()
-        self.assertEqual([cursor.offset for cursor in await client.list_cursors(2)], [1])
-
-    async def test_submitted_appends_keep_their_order_and_outlive_a_close_and_a_failing_callback(self) -> None:
-        client = await AsyncClient.connect(ENDPOINTS, **create_log("submissions"))
-        results: asyncio.Queue[AppendReply | TwinlogError] = asyncio.Queue()
-
-        def queue_result_and_fail(result: AppendReply | TwinlogError) -> None:
-            results.put_nowait(result)
-            raise ValueError("a fault of the application")
-
-        with unittest.mock.patch("sys.unraisablehook") as hook:
-            for delta in [100] + [-1] * 101:
-                client.submit_append([NewRecord.add_to_balance("submitter", delta, minimum=0)], queue_result_and_fail)
-            client.close()
-            outcomes = [await results.get() for _ in range(102)]
-        self.assertEqual(hook.call_count, 102)
-        balances = [result.code if isinstance(result, TwinlogError) else result.balances[0] for result in outcomes]
-        self.assertCountEqual(balances, [*range(101), "OVERDRAFT"])
 
     async def test_payments_and_a_subscription_continue_through_a_rack_cut(self) -> None:
         self.addCleanup(run_local_command, "heal")

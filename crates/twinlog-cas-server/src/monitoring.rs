@@ -62,8 +62,6 @@ pub fn register_probe_metrics(registry: &mut Registry, probe_count: u64, confirm
     registry.register("probes", "Probes that clients have sent to this process", ConstCounter::new(probe_count));
     let spacing = ConstGauge::new(confirmer.get_requested_spacing().as_secs_f64());
     registry.register("probe_spacing_seconds", "The spacing that replies ask for, 0 below probe_capacity", spacing);
-    let help = "The round trip that confirms probes: to the store, or to another of its processes";
-    registry.register("upstream_probe_seconds", help, confirmer.get_upstream_latency());
 }
 
 /// Logs why the process is not ready whenever that changes, and when it is ready again.

@@ -15,13 +15,11 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use prometheus_client::metrics::histogram::Histogram;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep_until, timeout},
 };
 use twinlog_consensus::MonotonicTime;
-use twinlog_proto::limits::LATENCY_BOUNDS_US;
 use twinlog_proto::v1::{WitnessAcknowledgement, WitnessReply, witness_reply::Kind as Reply};
 use twinlog_witness::{PROBE_WAIT_TIMEOUT, ProbeConfig, ProbeQueue};
 
@@ -36,7 +34,6 @@ pub struct ProbeConfirmer {
     deadline_changed: Notify,
     origin: Instant,
     upstream_probe_count: AtomicU64,
-    upstream_latency: Histogram,
 }
 
 struct WaitingProbe {
@@ -52,7 +49,6 @@ impl ProbeConfirmer {
             deadline_changed: Notify::new(),
             origin: Instant::now(),
             upstream_probe_count: AtomicU64::new(0),
-            upstream_latency: Histogram::new(LATENCY_BOUNDS_US.map(|bound_us| bound_us as f64 / 1e6)),
         }
     }
 
@@ -72,11 +68,6 @@ impl ProbeConfirmer {
 
     pub fn get_upstream_probe_count(&self) -> u64 {
         self.upstream_probe_count.load(Ordering::Relaxed)
-    }
-
-    /// Returns the round trips of the answered upstream probes, in seconds.
-    pub fn get_upstream_latency(&self) -> Histogram {
-        self.upstream_latency.clone()
     }
 
     /// Returns the answer of the process `index` to a relay, which collects the second answer itself.
@@ -123,7 +114,7 @@ impl ProbeConfirmer {
             if let Some(id) = self.lock_queue().poll_upstream_probe(now) {
                 self.upstream_probe_count.fetch_add(1, Ordering::Relaxed);
                 let probe = timeout(PROBE_WAIT_TIMEOUT, probe_upstream());
-                upstream_probes.push(async move { (id, now, probe.await.ok().and_then(Result::ok)) });
+                upstream_probes.push(async move { (id, probe.await.ok().and_then(Result::ok)) });
             }
             let deadline = self.lock_queue().get_next_deadline();
             if let Some(deadline) = deadline {
@@ -131,11 +122,9 @@ impl ProbeConfirmer {
             }
             tokio::select! {
                 biased;
-                Some((id, sent_at, reply)) = upstream_probes.next() => match reply {
+                Some((id, reply)) = upstream_probes.next() => match reply {
                     Some(spacing) => {
-                        let now = self.read_time();
-                        self.upstream_latency.observe(now.duration_since(sent_at).as_secs_f64());
-                        let probes = self.lock_queue().handle_reply(now, id, spacing);
+                        let probes = self.lock_queue().handle_reply(self.read_time(), id, spacing);
                         send_replies(probes, create_acknowledgement(self.get_requested_spacing(), None));
                     }
                     None => self.lock_queue().handle_failure(self.read_time(), id),

@@ -7,21 +7,18 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
-use twinlog_proto::parse_log_selector;
 
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
 use crate::{
-    AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
-    ConsumeRequest, Consumer, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest,
-    HistoryReply, HistoryRequest, ListCursorsReply, ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply,
-    ScanRequest, SubscribeRequest, Subscription, TrimReply, TrimRequest,
+    AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, GetReply, GetRequest,
+    ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, Subscription, TrimReply, TrimRequest,
 };
 
 /// The memory that a pending call needs in addition to its encoded size.
 const CALL_OVERHEAD_BYTES: usize = 512;
 
-/// A client of one log of a cluster. Clones share connections, the producer ID and the memory limit.
+/// A client of one cluster. Clones share connections, the producer ID and the memory limit.
 ///
 /// Its tasks run on the Tokio runtime in which it was created, and that runtime must outlive it.
 /// Dropping the last clone closes the connections and fails the pending calls. Dropping the future
@@ -46,7 +43,6 @@ impl Client {
     pub async fn connect(endpoints: &[impl AsRef<str>], config: ClientConfig) -> Result<Self, Error> {
         let endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
         let metadata = fetch_metadata(&config.network, &endpoints, config.timeout).await?;
-        metadata.find_log(&config.log)?;
         Ok(Self { owner: Arc::new(DriverOwner(Driver::start(Arc::new(metadata), endpoints, config))) })
     }
 
@@ -64,29 +60,7 @@ impl Client {
         &self.owner.0.config
     }
 
-    /// Returns the name of the client's log.
-    pub fn get_log_name(&self) -> &str {
-        parse_log_selector(&self.get_config().log).0
-    }
-
-    /// Returns the ID of the client's log, which is 0 for `default`. A later log of the same name has another ID, and
-    /// this client never uses it: its calls fail with `UNKNOWN_LOG`.
-    pub fn get_log_id(&self) -> u32 {
-        self.get_metadata().get_default_log().log_id
-    }
-
-    /// Returns the number of groups of the client's log. They are numbered from 0.
-    pub fn get_group_count(&self) -> u32 {
-        self.get_metadata().get_default_log().get_group_count()
-    }
-
-    /// Returns the group that `key` selects, or `None` if the client's log is routed by group.
-    pub fn find_group(&self, key: &[u8]) -> Option<u32> {
-        self.get_metadata().find_group(key)
-    }
-
-    /// Returns the newest metadata that the client has. Its `groups`, `hash_ranges` and `retention` are those of the
-    /// client's log.
+    /// Returns the newest metadata that the client has. [`ClusterMetadata::find_group`] maps a key to its group.
     pub fn get_metadata(&self) -> Arc<ClusterMetadata> {
         self.owner.0.update_dispatcher(|dispatcher| dispatcher.get_metadata())
     }
@@ -144,37 +118,15 @@ impl Client {
         self.execute(request, self.get_config().timeout).await.try_into()
     }
 
-    /// Returns one page of the changes of a balance, newest first. For the next page, set `cursor` to its `next_cursor`.
-    pub async fn history(&self, request: HistoryRequest) -> Result<HistoryReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
-    }
-
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.
     pub async fn trim(&self, request: TrimRequest) -> Result<TrimReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
-    }
-
-    /// Creates or moves a named cursor of one group. Without `rewind` it only moves forward, so a repeat is harmless.
-    pub async fn commit_cursor(&self, request: CommitCursorRequest) -> Result<CommitCursorReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
-    }
-
-    /// Returns one named cursor of a group, or all of them if `name` is empty. Linearizable.
-    pub async fn list_cursors(&self, request: ListCursorsRequest) -> Result<ListCursorsReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
-    }
-
-    /// Deletes a named cursor of one group.
-    pub async fn delete_cursor(&self, request: DeleteCursorRequest) -> Result<DeleteCursorReply, Error> {
         self.execute(request, self.get_config().timeout).await.try_into()
     }
 
     /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.
     pub async fn get_offset_range(&self, group: u32) -> Result<Range<u64>, Error> {
         // Any get reveals the end of the log, and a read there is valid whatever has been trimmed.
-        // The default log requires a key, and a log that is routed by key refuses one of another group.
-        let key = (self.get_log_id() == 0).then_some("\0");
-        let get = self.get(GetRequest { group: Some(group), ..GetRequest::new(key) }).await?;
+        let get = self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
         let generation = get.header.unwrap_or_default().generation;
         let request =
             ReadRequest { group, from_offset: get.end_offset, max_records: 1, generation, ..Default::default() };
@@ -185,19 +137,6 @@ impl Client {
     /// Follows the committed records of a group from an offset, across failovers.
     pub fn subscribe(&self, request: SubscribeRequest) -> Subscription {
         Subscription::new(self.clone(), request)
-    }
-
-    /// Follows the committed records of many groups, across failovers. Fails if `request` is invalid.
-    pub fn consume(&self, request: ConsumeRequest) -> Result<Consumer, Error> {
-        Consumer::new(self.clone(), request)
-    }
-
-    pub(crate) fn get_runtime(&self) -> &tokio::runtime::Handle {
-        &self.owner.0.runtime
-    }
-
-    pub(crate) fn request_metadata_refresh(&self) {
-        self.owner.0.metadata_requested.notify_one();
     }
 
     /// Executes any request with its own `timeout`. At `max_pending_bytes` it waits for capacity.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use twinlog_net::Network;
-use twinlog_proto::DEFAULT_LOG_NAME;
 use twinlog_proto::limits::DEFAULT_CALL_TIMEOUT_MS;
 
 /// The settings of a [`Client`](crate::Client).
@@ -18,8 +17,6 @@ use twinlog_proto::limits::DEFAULT_CALL_TIMEOUT_MS;
 pub struct ClientConfig {
     /// Holds the TLS credentials. Default: no TLS.
     pub network: Network,
-    /// The name of the log that all calls use. Default: `default`.
-    pub log: String,
     /// The time limit of a call, with all its retries. Default: 5 s.
     pub timeout: Duration,
     /// After a leader has left a group's calls unanswered for this long, the client asks the other
@@ -40,7 +37,6 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             network: Network::default(),
-            log: DEFAULT_LOG_NAME.to_owned(),
             timeout: Duration::from_millis(DEFAULT_CALL_TIMEOUT_MS.into()),
             hedge_delay: Duration::from_millis(300),
             max_pending_bytes: 128 << 20,

@@ -60,7 +60,6 @@
 
 mod client;
 mod config;
-mod consumer;
 // Public only for the simulator, which drives it without sockets.
 #[doc(hidden)]
 pub mod dispatcher;
@@ -69,14 +68,11 @@ mod subscription;
 
 pub use client::Client;
 pub use config::ClientConfig;
-pub use consumer::Consumer;
 pub use subscription::Subscription;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
-    AppendReply, AppendRequest, BalanceChange, ClusterMetadata, CommitCursorReply, CommitCursorRequest, Condition,
-    ConsumeRequest, ConsumedPage, Cursor, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply,
-    GetRequest, GroupPosition, Header, HistoryCursor, HistoryEnd, HistoryReply, HistoryRequest, KeyResult,
-    ListCursorsReply, ListCursorsRequest, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor,
-    ScanReply, ScanRequest, SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
+    AppendReply, AppendRequest, BalanceChange, ClusterMetadata, Condition, Error, ErrorCode, GetReply, GetRequest,
+    Header, KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor, ScanReply,
+    ScanRequest, SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
 };

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use twinlog_proto::limits::MAX_READ_RECORDS;
 
-use crate::{Client, Error, ReadReply, ReadRequest, SubscribeRequest};
+use crate::{Client, Error, ErrorCode, ReadReply, ReadRequest, SubscribeRequest};
 
 /// How long one read waits for a record. An idle subscription leaves a silent leader after this
 /// time plus the hedge delay.
@@ -38,9 +38,9 @@ impl Subscription {
         let cursor = ReadRequest {
             group: request.group,
             from_offset: request.from_offset,
-            from_time: request.from_time,
             generation: request.generation,
             max_records: MAX_READ_RECORDS as u32,
+            wait_ms: READ_WAIT_MS,
             ..ReadRequest::default()
         };
         let replies = stream::try_unfold((client, cursor), |(client, mut cursor)| async move {
@@ -67,16 +67,15 @@ impl Stream for Subscription {
 /// Reads at `cursor` until a reply has records, and advances `cursor` past them.
 async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<ReadReply, Error> {
     loop {
-        match client.read(cursor.clone()).await {
+        match client.read(*cursor).await {
             Ok(reply) => {
-                cursor.advance_past(&reply);
-                // The first read has no wait, because a node lets such reads take turns.
-                cursor.wait_ms = READ_WAIT_MS;
-                if !reply.records.is_empty() {
+                cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
+                if let Some(last_record) = reply.records.last() {
+                    cursor.from_offset = last_record.offset + 1;
                     return Ok(reply);
                 }
             }
-            Err(error) if error.is_transient() => {
+            Err(error) if matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) => {
                 tracing::warn!(group = cursor.group, %error, "the subscription is waiting for its group");
             }
             Err(error) => return Err(error),

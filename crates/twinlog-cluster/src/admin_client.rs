@@ -12,9 +12,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Code, Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
-    CheckStoreRequest, ClusterMetadata, EraseTrimmedReply, EraseTrimmedRequest, GetMetadataRequest, GetNodeInfoRequest,
-    GetNodeStatusRequest, GetWitnessReportRequest, NodeDescriptor, NodeInfo, NodeStatus, WitnessReport,
-    admin_client::AdminClient as AdminStub, log_client::LogClient,
+    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor,
+    NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
 };
 
 use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
@@ -59,9 +58,8 @@ impl AdminClient {
     ) -> Result<ClusterStatus, ClusterError> {
         let metadata = self.fetch_metadata(endpoints).await?;
         let mut peer_ids = BTreeSet::new();
-        for (_, placement) in metadata
-            .list_placements()
-            .filter(|(_, placement)| placement.list_node_ids().any(|id| node_ids.contains(&id)))
+        for placement in
+            metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| node_ids.contains(&id)))
         {
             peer_ids.extend(placement.list_node_ids().filter(|id| !node_ids.contains(id)));
         }
@@ -87,27 +85,6 @@ impl AdminClient {
         };
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         self.call_node(address, call_timeout, call).await.is_ok_and(|reply| reply.error.is_empty())
-    }
-
-    /// Makes the node at `address` call each endpoint of the witness store and each relay.
-    pub(crate) async fn get_witness_report(&self, address: &str) -> Result<WitnessReport, ClusterError> {
-        let call = |channel| async move { create_stub(channel).get_witness_report(GetWitnessReportRequest {}).await };
-        self.call_node(address, REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR, call).await
-    }
-
-    /// Makes every node of `metadata` erase the trimmed records of a group, and returns the progress of each by node ID.
-    /// Nodes without a replica are asked too, because they may have had one.
-    pub async fn erase_trimmed_records(
-        &self,
-        metadata: &ClusterMetadata,
-        request: EraseTrimmedRequest,
-    ) -> Vec<(u32, Result<EraseTrimmedReply, ClusterError>)> {
-        let call = |channel| async move { create_stub(channel).erase_trimmed(request).await };
-        let calls = metadata
-            .nodes
-            .iter()
-            .map(async |node| (node.node_id, self.call_node(&node.client_address, CHANGE_TIMEOUT, call).await));
-        join_all(calls).await
     }
 
     /// Returns the newest metadata that any node has, and the report of every node in it.
@@ -140,7 +117,7 @@ impl AdminClient {
                 sleep(ENDPOINT_HEDGE_INTERVAL * (rank.ilog2() / 2)).await;
                 self.call_node(address, REPORT_TIMEOUT, |channel| async move {
                     let mut stub = LogClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
-                    stub.get_metadata(GetMetadataRequest::default()).await
+                    stub.get_metadata(GetMetadataRequest {}).await
                 })
                 .await
             })

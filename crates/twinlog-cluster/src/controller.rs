@@ -7,7 +7,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
-use twinlog_proto::v1::{ClusterMetadata, LogState, NodeState};
+use twinlog_proto::v1::{ClusterMetadata, NodeState};
 
 use crate::{
     ClusterEditor, ClusterError, MoveGoal, MoveLimits, MovePlan, NodeReports,
@@ -89,8 +89,7 @@ async fn run_round(
     detectors: &mut Detectors,
     report_slow_nodes: impl Fn(usize),
 ) -> Result<(), ClusterError> {
-    let used_node_ids: BTreeSet<u32> =
-        metadata.list_placements().flat_map(|(_, placement)| placement.list_node_ids()).collect();
+    let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).collect();
     let mut racks = split_into_racks(&metadata.nodes)?;
     racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
     if !racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id)) {
@@ -120,18 +119,11 @@ async fn run_round(
             .nodes
             .iter()
             .any(|node| node.state() == NodeState::Draining && used_node_ids.contains(&node.node_id))
-        || metadata.list_placements().any(|(_, placement)| placement.leaving_node_id.is_some());
+        || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
     if has_work {
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
         let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, ..MoveGoal::default() };
         log_plan(&goal, &editor.advance_moves(&goal, limits).await?);
-    }
-    // This completes an interrupted `log delete`. A node with wrong settings must not touch another cluster's store.
-    if metadata.logs.iter().any(|log| log.state() == LogState::Deleting)
-        && let Some(stored) = editor.witness.get_metadata().await?
-        && stored.metadata.cluster_id == metadata.cluster_id
-    {
-        editor.purge_deleted_logs(&stored.metadata).await?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ReplicaStatus};
 
 use crate::NodeReports;
-use crate::status::{ReplicasByGroup, find_leader};
+use crate::status::{GroupReplicas, find_leader};
 
 /// A destination needs this fraction more than a group's size, which grows and varies between replicas.
 const HEADROOM_DIVISOR: i64 = 4;
@@ -33,7 +33,7 @@ struct NodeSpace {
 
 /// Accounts for the space of the nodes while a placement changes. A node that reports no space has no limit.
 pub(crate) struct SpaceLedger<'a> {
-    replicas_by_group: &'a ReplicasByGroup<'a>,
+    replicas_by_group: &'a [GroupReplicas<'a>],
     nodes: BTreeMap<u32, NodeSpace>,
     /// The nodes that are full, or have refused the data of a replica.
     short_node_ids: BTreeSet<u32>,
@@ -41,7 +41,7 @@ pub(crate) struct SpaceLedger<'a> {
 
 impl<'a> SpaceLedger<'a> {
     /// Returns the ledger of the placement in `metadata`.
-    pub fn new(metadata: &ClusterMetadata, reports: &NodeReports, replicas_by_group: &'a ReplicasByGroup<'a>) -> Self {
+    pub fn new(metadata: &ClusterMetadata, reports: &NodeReports, replicas_by_group: &'a [GroupReplicas<'a>]) -> Self {
         let mut ledger = Self { replicas_by_group, nodes: BTreeMap::new(), short_node_ids: BTreeSet::new() };
         for (&node_id, report) in reports {
             let Ok(status) = report else { continue };
@@ -53,7 +53,7 @@ impl<'a> SpaceLedger<'a> {
                 ledger.nodes.insert(node_id, NodeSpace { spare_bytes: space.spare_bytes, leaving_bytes });
             }
         }
-        for (group, placement) in metadata.list_placements() {
+        for (group, placement) in metadata.groups.iter().enumerate() {
             ledger.add_group(placement.primary_node_id, group);
             ledger.add_group(placement.secondary_node_id, group);
         }
@@ -61,16 +61,16 @@ impl<'a> SpaceLedger<'a> {
     }
 
     /// Accounts for a placement of `group` on `node_id`.
-    pub fn add_group(&mut self, node_id: u32, group: u32) {
+    pub fn add_group(&mut self, node_id: u32, group: usize) {
         self.charge_group(node_id, group, 1);
     }
 
     /// Undoes [`Self::add_group`].
-    pub fn remove_group(&mut self, node_id: u32, group: u32) {
+    pub fn remove_group(&mut self, node_id: u32, group: usize) {
         self.charge_group(node_id, group, -1);
     }
 
-    fn charge_group(&mut self, node_id: u32, group: u32, sign: i64) {
+    fn charge_group(&mut self, node_id: u32, group: usize, sign: i64) {
         let (stored_bytes, missing_bytes) =
             (self.get_stored_bytes(node_id, group), self.get_missing_bytes(node_id, group));
         if let Some(node) = self.nodes.get_mut(&node_id) {
@@ -90,23 +90,23 @@ impl<'a> SpaceLedger<'a> {
     }
 
     /// Returns whether `group` can be added to `node_id` now.
-    pub fn can_add_group(&self, node_id: u32, group: u32) -> bool {
+    pub fn can_add_group(&self, node_id: u32, group: usize) -> bool {
         let missing_bytes = self.get_missing_bytes(node_id, group);
         let needed_bytes = missing_bytes + missing_bytes / HEADROOM_DIVISOR;
         !self.is_short(node_id) && self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes >= needed_bytes)
     }
 
     /// Returns the space that `group` takes on `node_id` when that replica is complete.
-    pub fn get_final_bytes(&self, node_id: u32, group: u32) -> i64 {
+    pub fn get_final_bytes(&self, node_id: u32, group: usize) -> i64 {
         self.get_stored_bytes(node_id, group) + self.get_missing_bytes(node_id, group)
     }
 
-    fn get_stored_bytes(&self, node_id: u32, group: u32) -> i64 {
-        self.replicas_by_group[&group].get(&node_id).map_or(0, |replica| get_size(replica))
+    fn get_stored_bytes(&self, node_id: u32, group: usize) -> i64 {
+        self.replicas_by_group[group].get(&node_id).map_or(0, |replica| get_size(replica))
     }
 
-    fn get_missing_bytes(&self, node_id: u32, group: u32) -> i64 {
-        let replicas = &self.replicas_by_group[&group];
+    fn get_missing_bytes(&self, node_id: u32, group: usize) -> i64 {
+        let replicas = &self.replicas_by_group[group];
         let Some((_, leader)) = find_leader(replicas) else { return 0 };
         match replicas.get(&node_id) {
             // The snapshot cannot continue this replica, and must be complete before it replaces it.
@@ -128,16 +128,16 @@ pub(crate) fn list_space_remarks(
     reports: &NodeReports,
     ledger: &SpaceLedger,
     leader_node_id: u32,
-    group: u32,
+    group: usize,
 ) -> Vec<String> {
     let get_status = |node_id| reports.get(&node_id).and_then(|report| report.as_ref().ok());
     let mut remarks = Vec::new();
-    for (&node_id, replica) in &ledger.replicas_by_group[&group] {
+    for (&node_id, replica) in &ledger.replicas_by_group[group] {
         if replica.lacks_disk_space || get_status(node_id).is_some_and(is_disk_full) {
             remarks.push(format!("node {node_id}: disk full"));
         }
     }
-    let placement = metadata.get_placement(group).unwrap_or_default();
+    let placement = metadata.groups[group];
     let second_node_id = if placement.primary_node_id == leader_node_id {
         placement.secondary_node_id
     } else {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use twinlog_proto::v1::{AccessList, ClusterMetadata, LogState, NodeInfo, NodeStatus, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, NodeInfo, NodeStatus};
 use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{
@@ -73,9 +73,8 @@ impl ClusterEditor {
     /// Ends the completed moves and starts the next ones. Call it until the plan has no work left.
     pub async fn advance_moves(&self, goal: &MoveGoal, limits: MoveLimits) -> Result<MovePlan, ClusterError> {
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
-            let mut plan = plan_moves(metadata, reports, goal, limits)?;
-            plan.apply_to(metadata);
-            plan.copy_progress = measure_copy_progress(metadata, reports);
+            let plan = plan_moves(metadata, reports, goal, limits)?;
+            metadata.groups.clone_from(&plan.groups);
             Ok(plan)
         };
         Ok(self.edit_metadata(edit).await?.1)
@@ -104,11 +103,10 @@ impl ClusterEditor {
 
     /// Sends `metadata` to the nodes that must act on it. The others find it in the store later.
     async fn notify_nodes(&self, previous: &ClusterMetadata, metadata: &ClusterMetadata, reports: &NodeReports) {
-        let affects_all_nodes =
-            previous.nodes != metadata.nodes || !list_log_settings(previous).eq(list_log_settings(metadata));
-        let changed_groups = previous.list_placements().zip(metadata.list_placements()).filter(|(old, new)| old != new);
+        let affects_all_nodes = previous.nodes != metadata.nodes || previous.retention != metadata.retention;
+        let changed_groups = previous.groups.iter().zip(&metadata.groups).filter(|(old, new)| old != new);
         let affected_node_ids: BTreeSet<u32> =
-            changed_groups.flat_map(|((_, old), (_, new))| old.list_node_ids().chain(new.list_node_ids())).collect();
+            changed_groups.flat_map(|(old, new)| old.list_node_ids().chain(new.list_node_ids())).collect();
         // A node that is new or has a new address has no report. Any other silent node would only delay the edit.
         let is_selected = |node_id| {
             let is_silent = reports.get(&node_id).is_some_and(Result::is_err)
@@ -125,21 +123,4 @@ impl ClusterEditor {
             tracing::warn!(%error, version = metadata.version, "a node will read the new metadata from the store");
         }
     }
-}
-
-/// Returns what every node must know about each log. No node acts on a log that is only reserved.
-fn list_log_settings(
-    metadata: &ClusterMetadata,
-) -> impl Iterator<Item = (u32, LogState, Option<RetentionPolicy>, &Option<AccessList>)> {
-    let named_logs = metadata.logs.iter().filter(|log| log.state() != LogState::Reserved);
-    let named_settings = named_logs.map(|log| (log.log_id, log.state(), log.retention, &log.access_list));
-    std::iter::once((0, LogState::Active, metadata.retention, &metadata.access_list)).chain(named_settings)
-}
-
-fn measure_copy_progress(metadata: &ClusterMetadata, reports: &NodeReports) -> u64 {
-    let is_moving = |group| metadata.get_placement(group).is_some_and(|placement| placement.leaving_node_id.is_some());
-    let replicas = reports.values().flatten().flat_map(|status| &status.replicas);
-    let learners = replicas
-        .filter(|replica| replica.role() == twinlog_proto::v1::ReplicaRole::Learner && is_moving(replica.group));
-    learners.map(|replica| replica.stored_bytes + replica.last_index).sum()
 }

@@ -10,10 +10,6 @@ use twinlog_proto::v1::ClusterMetadata;
 pub enum ClusterError {
     #[error(transparent)]
     Witness(#[from] twinlog_witness::WitnessError),
-    #[error(transparent)]
-    Log(#[from] crate::LogError),
-    #[error(transparent)]
-    Refused(Box<twinlog_proto::v1::Error>),
     #[error("the node at {address} failed: {reason}")]
     Node { address: String, reason: String },
     #[error("none of the {endpoint_count} endpoints returned the cluster metadata; last error: {reason}")]
@@ -107,12 +103,6 @@ pub enum ClusterError {
     NodeNotStopped { node_id: u32 },
     #[error("group {group} has no leader of a new generation after {timeout:?}; see `twinlog cluster status`")]
     RecoveryTimeout { group: u32, timeout: Duration },
-}
-
-impl From<twinlog_proto::v1::Error> for ClusterError {
-    fn from(error: twinlog_proto::v1::Error) -> Self {
-        Self::Refused(Box::new(error))
-    }
 }
 
 impl ClusterError {

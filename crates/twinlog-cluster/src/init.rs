@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use twinlog_consensus::{GroupId, NodeId, Pair, Register, ReplicaId, StorageId, StoreId};
-use twinlog_proto::LogView;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, HashRangeMap, NodeDescriptor, NodeInfo, RetentionPolicy};
 use twinlog_witness::Witness;
@@ -113,7 +112,7 @@ async fn create_registers(witness: &Witness, metadata: &ClusterMetadata) -> Resu
     Ok(())
 }
 
-pub(crate) fn check_group_count(group_count: u32) -> Result<(), ClusterError> {
+fn check_group_count(group_count: u32) -> Result<(), ClusterError> {
     if (1..=MAX_GROUP_COUNT).contains(&group_count) { Ok(()) } else { Err(ClusterError::GroupCount { group_count }) }
 }
 
@@ -141,6 +140,7 @@ pub fn build_initial_metadata(
     let mut store_id_hasher = Xxh3::with_seed(group_count.into());
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
+        generations: Default::default(),
         format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),
@@ -149,21 +149,16 @@ pub fn build_initial_metadata(
         nodes,
         hash_ranges: Some(HashRangeMap::create_even(group_count)),
         retention: Some(RetentionPolicy::default()),
-        ..ClusterMetadata::default()
     })
 }
 
 /// Returns the first register of each group of `metadata`, which [`build_initial_metadata`] built.
 pub fn build_initial_registers(metadata: &ClusterMetadata) -> Vec<(GroupId, Register)> {
-    build_registers(metadata, &metadata.get_default_log())
-}
-
-pub(crate) fn build_registers(metadata: &ClusterMetadata, log: &LogView) -> Vec<(GroupId, Register)> {
     let get_replica_id = |node_id| ReplicaId {
         node_id: NodeId(node_id),
-        storage_id: StorageId(metadata.get_initial_storage_id(log.log_id, node_id).unwrap_or(0)),
+        storage_id: StorageId(metadata.find_node(node_id).map_or(0, |node| node.initial_storage_id)),
     };
-    let registers = log.get_group_ids().zip(log.placements).map(|(group, placement)| {
+    let registers = (0..).zip(&metadata.groups).map(|(group, placement)| {
         let pair = Pair::new(get_replica_id(placement.primary_node_id), get_replica_id(placement.secondary_node_id));
         (GroupId(group), Register::new_initial(StoreId(metadata.store_id), pair))
     });

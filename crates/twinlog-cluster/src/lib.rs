@@ -9,9 +9,7 @@ mod dead_nodes;
 mod disk_space;
 mod editor;
 mod error;
-mod generations;
 mod init;
-mod logs;
 mod membership;
 mod move_planner;
 mod node_health;
@@ -23,18 +21,12 @@ mod slow_nodes;
 mod status;
 mod store_rebuild;
 mod upgrade;
-mod witness_status;
 
 pub use admin_client::AdminClient;
 pub use controller::{ControllerConfig, run_controller};
 pub use editor::ClusterEditor;
 pub use error::ClusterError;
-pub use generations::raise_generations;
 pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
-pub use logs::{
-    LogError, LogSummary, NewLog, activate_log, build_log_registers, count_unready_groups, mark_log_deleted,
-    reserve_log, start_log,
-};
 pub use membership::MetadataChange;
 pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, RequestedMove, plan_moves};
 pub use node_health::NodeFault;
@@ -49,4 +41,3 @@ pub use status::{
 };
 pub use store_rebuild::{DiskEvidence, StoreCondition, build_rebuilt_metadata};
 pub use upgrade::Finalization;
-pub use witness_status::{EndpointSummary, WitnessSummary, inspect_witness};

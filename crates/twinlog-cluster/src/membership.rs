@@ -95,8 +95,7 @@ fn remove_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), Clust
         return Ok(());
     }
     check_other_active_node(metadata, node_id)?;
-    let group_count =
-        metadata.list_placements().filter(|(_, group)| group.list_node_ids().any(|id| id == node_id)).count();
+    let group_count = metadata.groups.iter().filter(|group| group.list_node_ids().any(|id| id == node_id)).count();
     if group_count > 0 {
         return Err(ClusterError::NodeNotEmpty { node_id, group_count });
     }
@@ -116,7 +115,7 @@ fn prefer_leader(metadata: &mut ClusterMetadata, group: u32, node_id: u32) -> Re
     if placement.primary_node_id != node_id {
         swap_leader(&mut placement);
     }
-    metadata.set_placement(group, placement);
+    metadata.groups[group as usize] = placement;
     Ok(())
 }
 

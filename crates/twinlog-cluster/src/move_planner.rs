@@ -14,7 +14,7 @@ use crate::{
     node_health::find_node_faults,
     placement::{balance_leaders, find_placement, split_into_racks},
     slow_nodes::find_slow_nodes,
-    status::{ReplicasByGroup, find_leader, has_two_intact_copies, index_replicas, is_placed},
+    status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
 };
 
 /// Bounds the number of replicas that are copied at the same time.
@@ -69,30 +69,19 @@ pub struct Move {
 /// The next placement, and the work that remains after it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct MovePlan {
-    /// By group ID.
     #[serde(skip)]
-    pub groups: BTreeMap<u32, GroupPlacement>,
+    pub groups: Vec<GroupPlacement>,
     pub started_moves: Vec<Move>,
     /// The moves that are in progress under this placement, `started_moves` included.
     pub running_count: usize,
     /// The running moves that cannot advance, because their destination lacks disk space.
     pub blocked_count: usize,
-    /// Changes whenever a replica that is being filled for a move receives anything.
-    #[serde(skip)]
-    pub copy_progress: u64,
     /// The moves that wait for a limit, a healthy group, or a reachable destination with disk space.
     pub waiting_count: usize,
     /// The groups that should move, and for which no node has disk space.
     pub groups_without_space: BTreeSet<u32>,
     /// The groups whose preferred leader changes without a move.
     pub changed_leader_count: usize,
-}
-
-impl MovePlan {
-    /// Replaces the placement of `metadata`, for which the plan was made.
-    pub fn apply_to(&self, metadata: &mut ClusterMetadata) {
-        self.groups.iter().for_each(|(group, placement)| metadata.set_placement(*group, *placement));
-    }
 }
 
 /// Returns the placement that follows that of `metadata`: completed moves end and new ones start.
@@ -154,12 +143,9 @@ pub fn plan_moves(
     let mut plan = planner.plan;
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
     if (goal.rebalance || had_running_moves) && plan.running_count + plan.waiting_count == 0 {
-        let mut balanced_placements: Vec<_> = plan.groups.values().copied().collect();
-        balance_leaders(&mut balanced_placements, &racks[0]);
-        for (placement, balanced) in plan.groups.values_mut().zip(balanced_placements) {
-            plan.changed_leader_count += usize::from(*placement != balanced);
-            *placement = balanced;
-        }
+        let previous_groups = plan.groups.clone();
+        balance_leaders(&mut plan.groups, &racks[0]);
+        plan.changed_leader_count = plan.groups.iter().zip(&previous_groups).filter(|(new, old)| new != old).count();
     }
     Ok(plan)
 }
@@ -177,11 +163,11 @@ struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
     space: SpaceLedger<'a>,
-    replicas_by_group: &'a ReplicasByGroup<'a>,
+    replicas_by_group: &'a [GroupReplicas<'a>],
     /// The current leader of each group.
-    leaders: BTreeMap<u32, Option<(u32, &'a ReplicaStatus)>>,
+    leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
     /// The groups that the placement assigns to each node.
-    groups_by_node: BTreeMap<u32, BTreeSet<u32>>,
+    groups_by_node: BTreeMap<u32, BTreeSet<usize>>,
     /// The number of running moves for which each node sends or receives the data.
     move_counts: BTreeMap<u32, usize>,
     /// The number of groups that each ordered pair of nodes shares.
@@ -191,27 +177,27 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         metadata: &ClusterMetadata,
-        replicas_by_group: &'a ReplicasByGroup<'a>,
+        replicas_by_group: &'a [GroupReplicas<'a>],
         space: SpaceLedger<'a>,
         limits: MoveLimits,
     ) -> Self {
         let mut planner = Self {
-            plan: MovePlan { groups: metadata.list_placements().collect(), ..MovePlan::default() },
+            plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
             limits,
             space,
             replicas_by_group,
-            leaders: replicas_by_group.iter().map(|(group, replicas)| (*group, find_leader(replicas))).collect(),
+            leaders: replicas_by_group.iter().map(find_leader).collect(),
             groups_by_node: metadata.nodes.iter().map(|node| (node.node_id, BTreeSet::new())).collect(),
             move_counts: BTreeMap::new(),
             shared_counts: BTreeMap::new(),
         };
-        replicas_by_group.keys().for_each(|group| planner.update_counts(*group, true));
+        (0..metadata.groups.len()).for_each(|group| planner.update_counts(group, true));
         planner
     }
 
     /// Adds the group's current placement to the counts, or removes it from them.
-    fn update_counts(&mut self, group: u32, is_added: bool) {
-        let placement = self.plan.groups[&group];
+    fn update_counts(&mut self, group: usize, is_added: bool) {
+        let placement = self.plan.groups[group];
         let update = |count: &mut usize| *count = if is_added { *count + 1 } else { *count - 1 };
         let (primary, secondary) = (placement.primary_node_id, placement.secondary_node_id);
         for (node_id, peer_id) in [(primary, secondary), (secondary, primary)] {
@@ -231,10 +217,9 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn set_placement(&mut self, group: u32, placement: GroupPlacement) {
+    fn set_placement(&mut self, group: usize, placement: GroupPlacement) {
         self.update_counts(group, false);
-        let previous = self.plan.groups[&group];
-        self.plan.groups.insert(group, placement);
+        let previous = std::mem::replace(&mut self.plan.groups[group], placement);
         self.update_counts(group, true);
         self.space.remove_group(previous.primary_node_id, group);
         self.space.remove_group(previous.secondary_node_id, group);
@@ -244,19 +229,19 @@ impl<'a> Planner<'a> {
 
     /// Ends each move whose group has two intact copies on its new nodes.
     fn finish_moves(&mut self, metadata: &ClusterMetadata) {
-        for (group, placement) in metadata.list_placements() {
-            let is_complete = self.leaders[&group].is_some_and(|(_, leader)| {
-                has_two_intact_copies(&self.replicas_by_group[&group], leader) && is_placed(metadata, leader)
+        for (group, placement) in metadata.groups.iter().enumerate() {
+            let is_complete = self.leaders[group].is_some_and(|(_, leader)| {
+                has_two_intact_copies(&self.replicas_by_group[group], leader) && is_placed(metadata, leader)
             });
             if placement.leaving_node_id.is_some() && is_complete {
-                self.set_placement(group, GroupPlacement { leaving_node_id: None, ..placement });
+                self.set_placement(group, GroupPlacement { leaving_node_id: None, ..*placement });
             }
         }
     }
 
     fn evacuate_node(&mut self, node_id: u32, is_draining: bool, rack: &[u32], destinations: &[u32]) {
         for group in self.groups_by_node[&node_id].clone() {
-            let can_move = self.leaders[&group].is_some_and(|(leader_node_id, leader)| match leader.state() {
+            let can_move = self.leaders[group].is_some_and(|(leader_node_id, leader)| match leader.state() {
                 // A paired group shows that the node is alive, unless the node is only its destination.
                 GroupState::Paired => is_draining || !leader.pair_node_ids.contains(&node_id),
                 // The only complete copy stays where it is.
@@ -269,8 +254,8 @@ impl<'a> Planner<'a> {
     }
 
     fn start_requested_move(&mut self, request: RequestedMove, rack: &[u32], destinations: &[u32]) {
-        let group = request.group;
-        let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[&group];
+        let group = request.group as usize;
+        let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[group];
         let from_node_id = if rack.contains(&primary_node_id) { primary_node_id } else { secondary_node_id };
         if from_node_id == request.to_node_id {
             return;
@@ -297,8 +282,8 @@ impl<'a> Planner<'a> {
                 if self.get_replica_count(node_id) <= target_counts[&node_id] {
                     break;
                 }
-                let is_converged = self.plan.groups[&group].leaving_node_id.is_none()
-                    && self.leaders[&group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired);
+                let is_converged = self.plan.groups[group].leaving_node_id.is_none()
+                    && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired);
                 if is_converged {
                     let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
                     let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
@@ -315,8 +300,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns whether the group has a complete copy outside `rack`.
-    fn has_copy_in_other_rack(&self, group: u32, rack: &[u32]) -> bool {
-        self.leaders[&group].is_some_and(|(leader_node_id, leader)| {
+    fn has_copy_in_other_rack(&self, group: usize, rack: &[u32]) -> bool {
+        self.leaders[group].is_some_and(|(leader_node_id, leader)| {
             leader.state() == GroupState::Paired || !rack.contains(&leader_node_id)
         })
     }
@@ -330,21 +315,21 @@ impl<'a> Planner<'a> {
     }
 
     /// Replaces `from_node_id` of `rack` in the group's placement.
-    fn start_move(&mut self, group: u32, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> MoveStart {
+    fn start_move(&mut self, group: usize, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> MoveStart {
         // The leader's pair, not the placement, says where the data is. So a move that replaces an
         // unfinished one still changes only one side of the pair.
-        let Some((_, leader)) = self.leaders[&group] else { return MoveStart::Delayed };
+        let Some((_, leader)) = self.leaders[group] else { return MoveStart::Delayed };
         let find_member = |is_in_rack| leader.pair_node_ids.iter().copied().find(|id| rack.contains(id) == is_in_rack);
         let (Some(leaving_node_id), Some(staying_node_id)) = (find_member(true), find_member(false)) else {
             return MoveStart::Delayed;
         };
-        let replicas = &self.replicas_by_group[&group];
+        let replicas = &self.replicas_by_group[group];
         let is_staying_damaged = replicas.get(&staying_node_id).is_some_and(|replica| replica.damaged);
         if is_staying_damaged && replicas.contains_key(&leaving_node_id) && leader.state() == GroupState::Paired {
             // The replica that would leave is the source of the repair.
             return MoveStart::Delayed;
         }
-        let placement = self.plan.groups[&group];
+        let placement = self.plan.groups[group];
         let is_running = placement.leaving_node_id.is_some();
         let changes_running_move = is_running && placement.secondary_node_id == from_node_id;
         if is_running && !changes_running_move && leader.state() == GroupState::Paired {
@@ -401,7 +386,7 @@ mod tests {
         for _ in 0..1000 {
             let plan = plan_moves(metadata, &create_healthy_reports(metadata), goal, LIMITS).unwrap();
             assert!(plan.running_count <= LIMITS.max_moves);
-            plan.apply_to(metadata);
+            metadata.groups = plan.groups;
             moves.extend(plan.started_moves);
             if plan.running_count + plan.waiting_count == 0 {
                 return moves;
@@ -450,7 +435,7 @@ mod tests {
         };
         let plan = plan_with_damage(&metadata, true);
         assert_eq!((plan.running_count, plan.waiting_count), (0, 1));
-        plan_with_damage(&metadata, false).apply_to(&mut metadata);
+        metadata.groups = plan_with_damage(&metadata, false).groups;
         assert_eq!([true, false].map(|is_damaged| plan_with_damage(&metadata, is_damaged).running_count), [1, 0]);
     }
 
@@ -479,6 +464,6 @@ mod tests {
         let goal = MoveGoal { dead_node_ids: BTreeSet::from([0]), ..MoveGoal::default() };
         let expected_placement =
             GroupPlacement { primary_node_id: 2, secondary_node_id: 1, moved: true, leaving_node_id: Some(0) };
-        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [(0, expected_placement)].into());
+        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);
     }
 }

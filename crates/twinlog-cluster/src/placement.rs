@@ -53,9 +53,8 @@ pub fn create_placement(nodes: &[NodeDescriptor], group_count: u32) -> Result<Ve
 }
 
 pub(crate) fn find_placement(metadata: &ClusterMetadata, group: u32) -> Result<GroupPlacement, ClusterError> {
-    metadata
-        .get_placement(group)
-        .ok_or_else(|| ClusterError::UnknownGroup { group, group_count: metadata.count_groups() })
+    let group_count = metadata.groups.len();
+    metadata.groups.get(group as usize).copied().ok_or(ClusterError::UnknownGroup { group, group_count })
 }
 
 pub(crate) fn swap_leader(placement: &mut GroupPlacement) {

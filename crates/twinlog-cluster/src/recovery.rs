@@ -8,7 +8,6 @@ use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, Repl
 
 use crate::{
     AdminClient, ClusterError, NodeReports,
-    placement::find_placement,
     status::{GroupReplicas, find_leader, index_replicas},
 };
 
@@ -60,8 +59,7 @@ impl RecoveryPlan {
 
     /// Returns the request for the kept replica. Send it only after every retirement has succeeded.
     pub fn create_recovery_request(&self) -> RecoverReplicaRequest {
-        let requires_log = self.kept_replica.is_some();
-        RecoverReplicaRequest { group: self.group, minimum_generation: self.new_generation, requires_log }
+        RecoverReplicaRequest { group: self.group, minimum_generation: self.new_generation }
     }
 }
 
@@ -85,8 +83,14 @@ pub fn plan_recovery(
     }
     let replicas_by_group = index_replicas(metadata, reports);
     let plan_group = |&group: &u32| {
-        find_placement(metadata, group)?;
-        plan_group_recovery(metadata, reports, request, group, &replicas_by_group[&group])
+        let unknown_group = ClusterError::UnknownGroup { group, group_count: metadata.groups.len() };
+        plan_group_recovery(
+            metadata,
+            reports,
+            request,
+            group,
+            replicas_by_group.get(group as usize).ok_or(unknown_group)?,
+        )
     };
     request.groups.iter().map(plan_group).collect()
 }
@@ -106,17 +110,15 @@ fn plan_group_recovery(
     {
         return Err(ClusterError::GroupAvailable { group, leader_node_id });
     }
-    let mut node_ids: BTreeSet<u32> = find_placement(metadata, group)?.list_node_ids().collect();
+    let mut node_ids: BTreeSet<u32> = metadata.groups[group as usize].list_node_ids().collect();
     let generation = replicas.values().map(|replica| replica.generation).max().unwrap_or(1);
-    // The metadata remembers a generation whose replicas and register are lost.
-    let known_generation = generation.max(metadata.get_generation(group));
     let log_generation =
         replicas.values().filter(|replica| replica.last_index > 0).map(|replica| replica.generation).max();
     let holds_entries = |node_id: &u32| {
         replicas.get(node_id).is_some_and(|replica| {
             // The replica that a recovery has kept can return on an earlier disk, before its new peer has any entry.
             let is_excluded = replica.superseding_generation > 0
-                || (replica.generation < known_generation && replica.role() == ReplicaRole::Stopped);
+                || (replica.generation < generation && replica.role() == ReplicaRole::Stopped);
             Some(replica.generation) == log_generation && replica.last_index > 0 && !is_excluded
         })
     };
@@ -145,7 +147,8 @@ fn plan_group_recovery(
     let last_generation = superseding_generations.filter(|_| !may_complete_recovery).fold(generation, u64::max);
     Ok(RecoveryPlan {
         group,
-        new_generation: last_generation.max(known_generation) + 1,
+        // The metadata remembers a generation whose replicas and register are lost.
+        new_generation: last_generation.max(metadata.get_generation(group)) + 1,
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
@@ -164,9 +167,6 @@ pub async fn execute_recovery(
     mut plans: Vec<RecoveryPlan>,
     timeout: Duration,
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
-    let get_boot_id =
-        |reports: &NodeReports| Some(reports.get(&request.keep_node_id)?.as_ref().ok()?.info.as_ref()?.boot_id);
-    let mut boot_id = get_boot_id(&admin.collect_reports(metadata).await);
     for plan in &plans {
         start_recovery(admin, metadata, request.keep_node_id, plan).await?;
     }
@@ -175,7 +175,7 @@ pub async fn execute_recovery(
         let reports = admin.collect_reports(metadata).await;
         let replicas_by_group = index_replicas(metadata, &reports);
         let is_recovered = |plan: &&RecoveryPlan| {
-            let leader = find_leader(&replicas_by_group[&plan.group]);
+            let leader = find_leader(&replicas_by_group[plan.group as usize]);
             leader.is_some_and(|(_, leader)| leader.generation >= plan.new_generation)
         };
         match plans.iter().find(|plan| !is_recovered(plan)) {
@@ -185,17 +185,11 @@ pub async fn execute_recovery(
             }
             Some(_) => {}
         }
-        // A node forgets the request when it restarts.
-        let has_restarted =
-            get_boot_id(&reports).is_some_and(|current_id| boot_id.replace(current_id) != Some(current_id));
         for plan in &mut plans {
-            let replicas = &replicas_by_group[&plan.group];
+            let replicas = &replicas_by_group[plan.group as usize];
             if let Some(next_plan) = replan_empty_restart(metadata, &reports, request, plan, replicas) {
                 *plan = next_plan;
                 start_recovery(admin, metadata, request.keep_node_id, plan).await?;
-            } else if has_restarted && !is_recovered(&&*plan) {
-                let remaining_steps = RecoveryPlan { retired_replicas: Vec::new(), ..plan.clone() };
-                start_recovery(admin, metadata, request.keep_node_id, &remaining_steps).await?;
             }
         }
         sleep(POLL_INTERVAL).await;
@@ -311,21 +305,6 @@ mod tests {
     #[test]
     fn log_of_an_older_generation_does_not_repeat_the_generation_that_superseded_its_peer() {
         assert_eq!(plan_with_empty_peer(2, 3).unwrap().new_generation, 4);
-    }
-
-    #[test]
-    fn plan_does_not_keep_a_retired_log_that_has_missed_a_recorded_generation() {
-        let mut metadata = create_metadata(2, 1);
-        let mut reports = create_healthy_reports(&metadata);
-        get_node(&mut reports, 0).replicas.clear();
-        get_node(&mut reports, 2).replicas[0].set_role(ReplicaRole::Stopped);
-        let request = RecoveryRequest { groups: vec![0], keep_node_id: 2, stopped_node_ids: [].into() };
-        let requires_log = |metadata: &ClusterMetadata| {
-            plan_recovery(metadata, &reports, &request).unwrap()[0].create_recovery_request().requires_log
-        };
-        assert!(requires_log(&metadata));
-        metadata.generations.insert(0, 2);
-        assert!(!requires_log(&metadata));
     }
 
     #[test]

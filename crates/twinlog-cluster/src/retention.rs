@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use twinlog_proto::LogView;
 use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, ReplicaRole, RetentionPolicy};
 
 use crate::{AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports};
@@ -19,17 +18,17 @@ pub struct RetentionImpact {
 }
 
 impl ClusterEditor {
-    /// Sets the `policy` of `log`, unless a concurrent edit has replaced the one in `log`, from which it is derived.
-    pub async fn replace_retention(&self, log: &LogView<'_>, policy: RetentionPolicy) -> Result<(), ClusterError> {
+    /// Sets `policy`, unless a concurrent edit has replaced `expected_policy`, from which it is derived.
+    pub async fn replace_retention(
+        &self,
+        expected_policy: RetentionPolicy,
+        policy: RetentionPolicy,
+    ) -> Result<(), ClusterError> {
         let edit = |metadata: &mut ClusterMetadata, _: &NodeReports| {
-            if ![log.retention, policy].contains(&metadata.find_log(&log.get_pinned_name())?.retention) {
+            if ![expected_policy, policy].contains(&metadata.retention.unwrap_or_default()) {
                 return Err(ClusterError::RetentionChanged);
             }
-            match metadata.find_log_descriptor_mut(log.log_id) {
-                Some(descriptor) => descriptor.retention = Some(policy),
-                None => MetadataChange::SetRetention(policy).apply_to(metadata)?,
-            }
-            Ok(())
+            MetadataChange::SetRetention(policy).apply_to(metadata)
         };
         self.edit_metadata(edit).await.map(drop)
     }
@@ -37,13 +36,8 @@ impl ClusterEditor {
 
 impl AdminClient {
     /// Returns what `policy` would delete by the limits that are stricter than those of `metadata`.
-    pub async fn preview_retention(
-        &self,
-        metadata: &ClusterMetadata,
-        log: &LogView<'_>,
-        policy: RetentionPolicy,
-    ) -> RetentionImpact {
-        let current_policy = log.retention;
+    pub async fn preview_retention(&self, metadata: &ClusterMetadata, policy: RetentionPolicy) -> RetentionImpact {
+        let current_policy = metadata.retention.unwrap_or_default();
         // 0 is no limit.
         let select_stricter = |limit: u64, current: u64| if current == 0 || limit < current { limit } else { 0 };
         let stricter_limits = RetentionPolicy {
@@ -54,8 +48,7 @@ impl AdminClient {
         if stricter_limits == RetentionPolicy::default() {
             return RetentionImpact::default();
         }
-        let groups = log.get_group_ids().collect();
-        let request = GetNodeStatusRequest { groups, retention_preview: Some(stricter_limits) };
+        let request = GetNodeStatusRequest { retention_preview: Some(stricter_limits), ..Default::default() };
         let nodes: Vec<_> = metadata.nodes.iter().collect();
         let reports = self.request_reports(metadata.cluster_id, &nodes, &request).await;
 
@@ -69,7 +62,7 @@ impl AdminClient {
         RetentionImpact {
             deleted_record_count: counts_by_group.values().sum(),
             affected_group_count: counts_by_group.values().filter(|count| **count > 0).count(),
-            unknown_group_count: log.placements.len().saturating_sub(counts_by_group.len()),
+            unknown_group_count: metadata.groups.len().saturating_sub(counts_by_group.len()),
         }
     }
 }
@@ -88,11 +81,11 @@ mod tests {
         let witness = Witness::new(Arc::new(MemoryStore::default()));
         witness.create_metadata(ClusterMetadata { format_version: 3, ..Default::default() }).await.unwrap();
         let editor = ClusterEditor { admin: AdminClient::new(Network::default()), witness };
-        let initial_metadata = ClusterMetadata::default();
-        let (log, initial_policy) = (initial_metadata.get_default_log(), RetentionPolicy::default());
+        let initial_policy = RetentionPolicy::default();
         let expected_policy = RetentionPolicy { idempotency_window_ms: 1 << 40, ..initial_policy };
-        editor.replace_retention(&log, expected_policy).await.unwrap();
-        let result = editor.replace_retention(&log, RetentionPolicy { max_age_ms: 5, ..initial_policy }).await;
+        editor.replace_retention(initial_policy, expected_policy).await.unwrap();
+        let result =
+            editor.replace_retention(initial_policy, RetentionPolicy { max_age_ms: 5, ..initial_policy }).await;
         assert!(matches!(result, Err(ClusterError::RetentionChanged)), "{result:?}");
         assert_eq!(editor.load_cluster().await.unwrap().0.metadata.retention, Some(expected_policy));
     }

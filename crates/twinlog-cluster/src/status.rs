@@ -6,11 +6,9 @@ use std::{
 };
 
 use serde::Serialize;
-use twinlog_proto::cursor_lag::{CursorLag, CursorLags};
 use twinlog_proto::v1::{ClusterMetadata, GroupState, NodeState, NodeStatus, ReplicaRole, ReplicaStatus};
 
 use crate::disk_space::{SpaceLedger, is_short_of_space, list_space_remarks};
-use crate::logs::{LogSummary, summarize_logs};
 use crate::node_health::{NodeFault, find_node_faults};
 use crate::slow_nodes::{Slowness, find_slow_nodes};
 use crate::upgrade::{can_finalize_upgrade, find_format_version};
@@ -20,9 +18,6 @@ pub type NodeReports = BTreeMap<u32, Result<NodeStatus, String>>;
 
 /// The replicas of one group on the nodes that answered, by node ID.
 pub(crate) type GroupReplicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
-
-/// The replicas of each group of each log, by group ID.
-pub(crate) type ReplicasByGroup<'a> = BTreeMap<u32, GroupReplicas<'a>>;
 
 /// The state of the cluster, as far as its reachable nodes know it.
 #[derive(Clone, Debug, Serialize)]
@@ -41,17 +36,10 @@ pub struct ClusterStatus {
     /// The committed bytes that exist on one replica only, over all groups.
     pub exposed_bytes: u64,
     pub nodes: Vec<NodeSummary>,
-    /// The other fields name groups by their cluster-wide IDs.
-    pub logs: Vec<LogSummary>,
     /// The groups that are solo or catching up, those with the most exposed bytes first.
     pub single_copy_groups: Vec<SingleCopyGroup>,
     pub unavailable_groups: Vec<UnavailableGroup>,
     pub lost_records: Vec<LostRecords>,
-    /// The groups whose live keys defeat their retention, and the size of those keys on one replica.
-    pub groups_above_retention: Vec<u32>,
-    pub excess_live_key_bytes: u64,
-    /// The named cursors of the available groups.
-    pub cursors: Vec<CursorLag>,
     /// Not in the JSON form, whose size does not grow with the healthy groups.
     #[serde(skip)]
     pub available_groups: Vec<AvailableGroup>,
@@ -157,13 +145,12 @@ impl ClusterStatus {
     }
 }
 
-/// Returns the reported replicas of each group.
-pub(crate) fn index_replicas<'a>(metadata: &ClusterMetadata, reports: &'a NodeReports) -> ReplicasByGroup<'a> {
-    let mut replicas_by_group: ReplicasByGroup =
-        metadata.list_placements().map(|(group, _)| (group, GroupReplicas::new())).collect();
+/// Returns the reported replicas of each group, indexed by group ID.
+pub(crate) fn index_replicas<'a>(metadata: &ClusterMetadata, reports: &'a NodeReports) -> Vec<GroupReplicas<'a>> {
+    let mut replicas_by_group = vec![GroupReplicas::new(); metadata.groups.len()];
     for (&node_id, report) in reports {
         for replica in report.iter().flat_map(|status| &status.replicas) {
-            if let Some(replicas) = replicas_by_group.get_mut(&replica.group) {
+            if let Some(replicas) = replicas_by_group.get_mut(replica.group as usize) {
                 replicas.insert(node_id, replica);
             }
         }
@@ -190,7 +177,7 @@ pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a 
 
 /// Returns true if the pair in the log of `leader` is on the nodes of the group's placement.
 pub(crate) fn is_placed(metadata: &ClusterMetadata, leader: &ReplicaStatus) -> bool {
-    let placement = metadata.get_placement(leader.group).unwrap_or_default();
+    let placement = &metadata.groups[leader.group as usize];
     [placement.primary_node_id, placement.secondary_node_id]
         .iter()
         .all(|node_id| leader.pair_node_ids.contains(node_id))
@@ -208,32 +195,26 @@ fn is_damaged(replicas: &GroupReplicas, node_id: u32) -> bool {
 /// Computes the state of every group and node from `reports`.
 pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> ClusterStatus {
     let mut nodes = summarize_nodes(metadata, reports);
-    let replicas_by_group = index_replicas(metadata, reports);
     let mut status = ClusterStatus {
         cluster_id: format!("{:016x}", metadata.cluster_id),
         metadata_version: metadata.version,
         format_version: find_format_version(metadata, reports),
         can_finalize_upgrade: can_finalize_upgrade(metadata, reports),
-        groups: GroupCounts { total: metadata.count_groups(), ..GroupCounts::default() },
+        groups: GroupCounts { total: metadata.groups.len(), ..GroupCounts::default() },
         moving_group_count: 0,
         displaced_leader_count: 0,
         exposed_bytes: 0,
         nodes: Vec::new(),
-        logs: summarize_logs(metadata, &replicas_by_group),
         single_copy_groups: Vec::new(),
         unavailable_groups: Vec::new(),
         lost_records: Vec::new(),
-        groups_above_retention: Vec::new(),
-        excess_live_key_bytes: 0,
-        cursors: Vec::new(),
         available_groups: Vec::new(),
     };
-    let mut cursor_lags = CursorLags::default();
-    for (&group, replicas) in &replicas_by_group {
+    let replicas_by_group = index_replicas(metadata, reports);
+    for (group, replicas) in (0..).zip(&replicas_by_group) {
         let required_node_ids: BTreeSet<u32> = match find_leader(replicas) {
             Some((leader_node_id, leader)) => {
                 status.count_available_group(metadata, replicas, leader_node_id);
-                cursor_lags.add_leader(leader);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
                 let committing_node_ids = find_committing_nodes(&nodes, replicas, leader_node_id, leader);
                 committing_node_ids.into_iter().chain(find_repair_sources(replicas, leader)).collect()
@@ -253,13 +234,12 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     }
     let ledger = SpaceLedger::new(metadata, reports, &replicas_by_group);
     for group in &mut status.single_copy_groups {
-        for remark in list_space_remarks(metadata, reports, &ledger, group.leader_node_id, group.group) {
+        for remark in list_space_remarks(metadata, reports, &ledger, group.leader_node_id, group.group as usize) {
             group.remark += if group.remark.is_empty() { "" } else { "; " };
             group.remark += &remark;
         }
     }
     status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
-    status.cursors = cursor_lags.into_sorted_list();
     status.nodes = nodes.into_values().collect();
     status
 }
@@ -272,11 +252,7 @@ impl ClusterStatus {
         self.available_groups.push(AvailableGroup { group, leader_node_id, node_ids, end_offset, stored_bytes });
         self.moving_group_count += usize::from(!is_placed(metadata, leader));
         self.displaced_leader_count +=
-            usize::from(metadata.get_placement(group).unwrap_or_default().primary_node_id != leader_node_id);
-        if leader.excess_live_key_bytes > 0 {
-            self.groups_above_retention.push(group);
-            self.excess_live_key_bytes += leader.excess_live_key_bytes;
-        }
+            usize::from(metadata.groups[leader.group as usize].primary_node_id != leader_node_id);
         for range in &leader.lost_ranges {
             self.lost_records.push(LostRecords { group: leader.group, offsets: range.start_offset..range.end_offset });
         }
@@ -386,7 +362,7 @@ fn explain_unavailable_group(
     group: u32,
     replicas: &GroupReplicas,
 ) -> UnavailableGroup {
-    let placement = metadata.get_placement(group).unwrap_or_default();
+    let placement = &metadata.groups[group as usize];
     let node_ids: BTreeSet<u32> = placement.list_node_ids().chain(replicas.keys().copied()).collect();
     let is_reachable = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_reachable);
     let describe_node = |node_id: &u32| match replicas.get(node_id) {
@@ -435,7 +411,7 @@ pub(crate) mod tests {
     pub(crate) fn create_healthy_reports(metadata: &ClusterMetadata) -> NodeReports {
         let mut reports: NodeReports =
             metadata.nodes.iter().map(|node| (node.node_id, Ok(NodeStatus::default()))).collect();
-        for (group, placement) in metadata.list_placements() {
+        for (group, placement) in (0..).zip(&metadata.groups) {
             let pair_node_ids = vec![placement.primary_node_id, placement.secondary_node_id];
             for (&node_id, role) in pair_node_ids.iter().zip([ReplicaRole::Leader, ReplicaRole::Follower]) {
                 get_node(&mut reports, node_id).replicas.push(ReplicaStatus {

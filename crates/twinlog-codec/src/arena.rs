@@ -1,7 +1,7 @@
 //! Allocation of entry payloads.
 
 use bytes::{Bytes, BytesMut};
-use twinlog_consensus::prefetch_next_append;
+use twinlog_consensus::prefetch_value;
 
 /// Packs small byte strings into shared chunks. A chunk is freed with its last string.
 #[derive(Debug, Default)]
@@ -12,6 +12,7 @@ pub struct ByteArena {
 impl ByteArena {
     /// Below the size at which allocators map fresh pages for each allocation.
     const CHUNK_BYTES: usize = 32 << 10;
+    const PREFETCH_MARGIN_BYTES: usize = 256;
 
     /// Returns a copy of `bytes`.
     #[inline]
@@ -23,7 +24,9 @@ impl ByteArena {
             self.chunk = BytesMut::with_capacity(Self::CHUNK_BYTES);
         }
         self.chunk.extend_from_slice(bytes);
-        prefetch_next_append(self.chunk.spare_capacity_mut(), bytes.len());
+        // The atomic operation of `split` waits for the stores above, so the next ones must not miss the cache.
+        let spare_bytes = self.chunk.spare_capacity_mut();
+        prefetch_value(&spare_bytes[..spare_bytes.len().min(bytes.len() + Self::PREFETCH_MARGIN_BYTES)]);
         self.chunk.split().freeze()
     }
 }

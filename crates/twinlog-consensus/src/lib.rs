@@ -33,7 +33,7 @@ pub use log_summary::{EpochRun, LogSummary, LogSummaryError};
 pub use message::{Acknowledgement, Append, Message, MessageBody, SynchronizeReply, VoteDecision};
 pub use node_record::*;
 pub use output::{Context, DiskWrite, Output};
-pub use prefetch::{prefetch_address, prefetch_front, prefetch_next_append, prefetch_value};
+pub use prefetch::{prefetch_address, prefetch_front, prefetch_value};
 pub use register::{
     Register, RegisterCallTag, RegisterRank, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet,
     VersionedRegister, Vote,

@@ -3,13 +3,11 @@
 //! On a node with thousands of replicas, a write finds its group's state in about 30 cold cache lines. Loading them
 //! for a whole batch first overlaps those misses (journal/node-speed.md).
 
-use std::{collections::VecDeque, mem::MaybeUninit};
+use std::collections::VecDeque;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The most bytes that one hint loads.
 const MAX_PREFETCH_BYTES: usize = 1280;
-/// How much longer than its predecessor an append can be without a cache miss.
-const APPEND_MARGIN_BYTES: usize = 256;
 
 /// Starts to load up to `MAX_PREFETCH_BYTES` of `value`, without following its pointers.
 #[inline]
@@ -29,24 +27,10 @@ pub fn prefetch_front<T>(queue: &VecDeque<T>) {
     prefetch_address(queue.as_slices().0.as_ptr());
 }
 
-/// Starts to load the part of `spare_capacity` that the next append writes, after one of `appended_bytes`.
-///
-/// The next atomic operation, such as the drop of a `Bytes`, would otherwise wait for the cache misses of those stores.
-#[inline]
-pub fn prefetch_next_append(spare_capacity: &[MaybeUninit<u8>], appended_bytes: usize) {
-    let byte_count = spare_capacity.len().min(appended_bytes + APPEND_MARGIN_BYTES);
-    visit_cache_lines(spare_capacity.as_ptr().cast(), byte_count, branches::prefetch_write_data::<u8, 0>);
-}
-
 #[inline]
 fn prefetch_bytes(start: *const u8, byte_count: usize) {
-    visit_cache_lines(start, byte_count, branches::prefetch_read_data::<u8, 0>);
-}
-
-#[inline]
-fn visit_cache_lines(start: *const u8, byte_count: usize, visit: impl Fn(*const u8)) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     for offset in (0..misalignment + byte_count.min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
-        visit(start.wrapping_sub(misalignment).wrapping_add(offset));
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

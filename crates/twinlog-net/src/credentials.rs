@@ -1,32 +1,24 @@
 //! Keeps the TLS credentials of a process current, and warns before they expire.
 
 use std::{
-    fs, io,
+    fs,
     sync::{Arc, PoisonError, RwLock, Weak},
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use rustls::pki_types::ServerName;
-use tokio_rustls::TlsStream;
-
 use crate::{
     NetError, TlsOptions,
-    connection::ByteStream,
-    revocation::RemoteEnds,
     tls::{TlsContext, create_tls_error},
-    trust::PresentedChain,
 };
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(14 * 24);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
 
-/// The last valid contents of the credential files. New connections use them. Open ones continue, unless the CA file
-/// rejects their remote certificate.
+/// The last valid contents of the credential files. New connections use them, and open ones continue.
 pub(crate) struct Credentials {
     context: RwLock<Arc<TlsContext>>,
-    remote_ends: RemoteEnds,
 }
 
 impl Credentials {
@@ -34,8 +26,7 @@ impl Credentials {
     pub fn load_and_watch(options: &TlsOptions) -> Result<Option<Arc<Self>>, NetError> {
         let contents = read_files(options);
         let Some(context) = TlsContext::load(options)? else { return Ok(None) };
-        let credentials =
-            Arc::new(Self { context: RwLock::new(Arc::new(context)), remote_ends: RemoteEnds::default() });
+        let credentials = Arc::new(Self { context: RwLock::new(Arc::new(context)) });
         let (weak_credentials, options) = (Arc::downgrade(&credentials), options.clone());
         // A thread, because a read can block, and a client may be created outside a runtime.
         let builder = thread::Builder::new().name("certificates".into());
@@ -47,58 +38,21 @@ impl Credentials {
         self.context.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Returns a stream that fails once a CA file rejects the remote certificate of `stream`. `server_name` is that of
-    /// an outgoing connection.
-    pub fn guard_stream(
-        &self,
-        handshake_context: &Arc<TlsContext>,
-        stream: TlsStream<Box<dyn ByteStream>>,
-        server_name: Option<ServerName<'static>>,
-    ) -> io::Result<Box<dyn ByteStream>> {
-        let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-        let remote_end = self.remote_ends.add_remote_end(PresentedChain { certificates, server_name });
-        // A reload during the handshake has not seen this connection. Any later one does.
-        let context = self.get_context();
-        if !Arc::ptr_eq(&context, handshake_context) {
-            remote_end.verify_chain(&context.trust).map_err(io::Error::other)?;
-        }
-        Ok(remote_end.guard_stream(stream))
-    }
-
-    fn set_context(&self, context: TlsContext) {
-        let context = Arc::new(context);
-        *self.context.write().unwrap_or_else(PoisonError::into_inner) = context.clone();
-        self.remote_ends.verify_chains(&context.trust);
-    }
-
-    /// Adopts the CA file alone if it still has the issuer of the own certificate. So an unusable certificate file
-    /// delays no revocation.
-    fn reload_ca_file(&self, options: &TlsOptions) {
-        if let Some(ca_path) = &options.ca
-            && let Ok(context) = self.get_context().reload_ca_file(ca_path)
-            && (context.verification_error.is_none()
-                || context.is_revoked()
-                || self.get_context().get_expiry_time() < SystemTime::now())
-        {
-            self.set_context(context);
-        }
-    }
-
     fn reload_files(&self, options: &TlsOptions) -> Result<(), NetError> {
         let Some(context) = TlsContext::load(options)? else { return Ok(()) };
         let previous_context = self.get_context();
-        let (role, expected_role) = (context.get_role(), previous_context.get_role());
-        if role != expected_role {
-            return Err(create_tls_error(format!("the role is {role:?}, expected {expected_role:?}")));
+        let expected_role = previous_context.role;
+        if context.role != expected_role {
+            return Err(create_tls_error(format!("the role is {:?}, expected {expected_role:?}", context.role)));
         }
-        if context.get_expiry_time() < SystemTime::now() {
+        if context.expiry_time < SystemTime::now() {
             return Err(create_tls_error("the certificate or its CA has expired"));
         }
         // An external store may verify its clients with another CA than its own, so a start does not require this.
         if let (Some(error), None) = (&context.verification_error, &previous_context.verification_error) {
             return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
         }
-        self.set_context(context);
+        *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
         Ok(())
     }
 }
@@ -127,14 +81,12 @@ fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut loaded
                 }
                 Err(_) if rejected_contents.as_ref() == Some(&contents) => {}
                 Err(error) => {
-                    tracing::warn!(%error, "cannot use the changed TLS files; the previous certificate stays in use");
-                    credentials.reload_ca_file(options);
+                    tracing::warn!(%error, "cannot use the changed TLS files; the previous ones stay in use");
                     rejected_contents = Some(contents);
                 }
             }
         }
-        let remaining =
-            credentials.get_context().get_expiry_time().duration_since(SystemTime::now()).unwrap_or_default();
+        let remaining = credentials.get_context().expiry_time.duration_since(SystemTime::now()).unwrap_or_default();
         if remaining < EXPIRY_WARNING_PERIOD && Instant::now() >= next_warning_time {
             next_warning_time = Instant::now() + EXPIRY_WARNING_INTERVAL;
             let remaining_hours = remaining.as_secs() / 3600;

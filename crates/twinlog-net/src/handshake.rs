@@ -7,12 +7,12 @@
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use tokio::{io::Interest, net::TcpStream, sync::Semaphore, time::timeout};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     BackgroundRuntime, Role,
     connection::ByteStream,
-    credentials::Credentials,
     tls::{get_certificate_role, get_valid_certificate_name},
 };
 
@@ -21,8 +21,6 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 /// A handshake that takes longer waits for its client, and gives up its permit.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(100);
-/// A refused client has this long to read the TLS alert. Closing at once could fail its first write, and hide the cause.
-const MAX_ALERT_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct HandshakeThread {
     runtime: BackgroundRuntime,
@@ -47,7 +45,7 @@ impl HandshakeThread {
     /// Runs the handshake on `wrap_socket(socket)`. The socket stays registered with the caller's runtime.
     pub async fn authenticate_client(
         &self,
-        credentials: Arc<Credentials>,
+        acceptor: TlsAcceptor,
         socket: TcpStream,
         wrap_socket: impl FnOnce(TcpStream) -> Box<dyn ByteStream>,
     ) -> io::Result<AuthenticatedStream> {
@@ -56,7 +54,7 @@ impl HandshakeThread {
         if socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::Error::other("the client has closed the connection"));
         }
-        let handshake = self.runtime.get_handle().spawn(run_handshake(credentials, wrap_socket(socket)));
+        let handshake = self.runtime.get_handle().spawn(run_handshake(acceptor, wrap_socket(socket)));
         let mut handshake = pin!(AbortOnDropHandle::new(handshake));
         let result = timeout(MAX_PERMIT_DURATION, &mut handshake).await;
         drop(permit);
@@ -67,19 +65,10 @@ impl HandshakeThread {
     }
 }
 
-async fn run_handshake(credentials: Arc<Credentials>, stream: Box<dyn ByteStream>) -> io::Result<AuthenticatedStream> {
-    let context = credentials.get_context();
-    let acceptor = context.acceptor.as_ref().ok_or_else(|| io::Error::other("the listener has no certificate"))?;
-    let stream = match acceptor.accept(stream).into_fallible().await {
-        Ok(stream) => stream,
-        Err((error, mut stream)) => {
-            let _closed = timeout(MAX_ALERT_WAIT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
-            return Err(error);
-        }
-    };
+async fn run_handshake(acceptor: TlsAcceptor, stream: Box<dyn ByteStream>) -> io::Result<AuthenticatedStream> {
+    let stream = acceptor.accept(stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| io::Error::other("no client certificate"))?;
     let (role, certificate_name) = (get_certificate_role(certificate)?, get_valid_certificate_name(certificate)?);
-    let stream = credentials.guard_stream(&context, stream.into(), None)?;
-    Ok(AuthenticatedStream { stream, role, certificate_name })
+    Ok(AuthenticatedStream { stream: Box::new(stream), role, certificate_name })
 }

@@ -17,14 +17,10 @@ mod listener;
 mod logging;
 mod network;
 mod process;
-mod revocation;
-#[cfg(feature = "program")]
-mod revocation_list;
 mod role;
 mod runtime;
 mod socket;
 mod tls;
-mod trust;
 
 #[cfg(feature = "program")]
 pub use certificates::CertificateAuthority;
@@ -45,5 +41,5 @@ pub use logging::{LogFormat, LogOptions, initialize_logging};
 pub use network::Network;
 pub use process::{listen_for_termination, raise_open_file_limit};
 pub use role::{Permission, PermissionDenied, Role};
-pub use runtime::{BackgroundRuntime, delay_next_poll};
+pub use runtime::BackgroundRuntime;
 pub use tls::{ServerIdentity, TlsOptions};

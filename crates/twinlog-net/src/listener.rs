@@ -129,11 +129,12 @@ impl Authenticator {
             _ => self.network.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
         let mut info = ConnectionInfo { remote_address, role: None, certificate_name: None };
-        let stream = match self.handshake_thread.as_ref().zip(self.network.tls.clone()) {
+        let acceptor = self.network.get_tls_context().and_then(|tls| tls.acceptor.clone());
+        let stream = match self.handshake_thread.as_ref().zip(acceptor) {
             None => wrap_socket(socket),
-            Some((thread, credentials)) => {
+            Some((thread, acceptor)) => {
                 let client =
-                    timeout(HANDSHAKE_TIMEOUT, thread.authenticate_client(credentials, socket, wrap_socket)).await??;
+                    timeout(HANDSHAKE_TIMEOUT, thread.authenticate_client(acceptor, socket, wrap_socket)).await??;
                 (info.role, info.certificate_name) = (Some(client.role), client.certificate_name);
                 client.stream
             }

@@ -55,29 +55,21 @@ impl Network {
 
     /// Returns the Unix time at which this process's certificate or its CA expires, or 0 if TLS is off.
     pub fn get_certificate_expiry_s(&self) -> u64 {
-        let unix_time = self.get_tls_context().and_then(|tls| tls.get_expiry_time().duration_since(UNIX_EPOCH).ok());
+        let unix_time = self.get_tls_context().and_then(|tls| tls.expiry_time.duration_since(UNIX_EPOCH).ok());
         unix_time.unwrap_or_default().as_secs()
-    }
-
-    /// Returns whether this process has TLS credentials.
-    pub fn has_tls(&self) -> bool {
-        self.tls.is_some()
     }
 
     pub(crate) fn get_tls_context(&self) -> Option<Arc<TlsContext>> {
         self.tls.as_deref().map(Credentials::get_context)
     }
 
-    /// Checks that this process's own certificate has the role `expected` and is not revoked, if TLS is on.
+    /// Checks that this process's own certificate has the role `expected`, if TLS is on.
     pub fn check_own_role(&self, expected: Role) -> Result<(), NetError> {
         match self.get_tls_context() {
-            Some(tls) if tls.get_role() != Some(expected) => Err(NetError::InvalidTls(format!(
+            Some(tls) if tls.role != Some(expected) => Err(NetError::InvalidTls(format!(
                 "--tls-cert must be a certificate with the role {expected}, but its role is {}",
-                tls.get_role().map_or("missing".into(), |role| role.to_string())
+                tls.role.map_or("missing".into(), |role| role.to_string())
             ))),
-            Some(tls) if tls.is_revoked() => {
-                Err(NetError::InvalidTls("--tls-ca revokes --tls-cert; issue a new certificate".into()))
-            }
             _ => Ok(()),
         }
     }
@@ -105,11 +97,10 @@ impl Network {
         address: &str,
         identity: ServerIdentity,
     ) -> io::Result<Connection> {
-        let Some(credentials) = &self.tls else { return Ok(connection) };
-        let (context, server_name) = (credentials.get_context(), identity.get_server_name(address)?);
-        let handshake = context.get_connector(address).connect(server_name.clone(), connection.stream);
-        let stream = handshake.await.map_err(explain_handshake_error)?;
-        connection.stream = credentials.guard_stream(&context, stream.into(), Some(server_name))?;
+        if let Some(tls) = self.get_tls_context() {
+            let handshake = tls.get_connector(address).connect(identity.get_server_name(address)?, connection.stream);
+            connection.stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
+        }
         Ok(connection)
     }
 

@@ -13,8 +13,6 @@ pub enum Role {
     ReadOnly,
     /// Also appends.
     Client,
-    /// Reads, and keeps history from being trimmed until it is archived.
-    Archiver,
     /// Also trims, runs operator commands and uses the witness store.
     Operator,
     /// A storage node.
@@ -26,15 +24,13 @@ pub enum Role {
 /// A class of requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permission {
-    /// Every read, the status of a node, and the calls on cursors that are not holding.
+    /// Get, Read, Subscribe and GetMetadata.
     Read,
     /// Append.
     Append,
     /// Trim. Nodes have it in order to forward an operator's call.
     Trim,
-    /// Creating, moving and deleting a holding cursor.
-    HoldHistory,
-    /// Admin calls that read any replica, or make a node use its witness store.
+    /// Admin calls that only report. Nodes have it in order to run the placement controller.
     Inspect,
     /// Admin calls that change state.
     Administer,
@@ -58,8 +54,7 @@ pub struct PermissionDenied {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 6] =
-        [Self::ReadOnly, Self::Client, Self::Archiver, Self::Operator, Self::Node, Self::Witness];
+    pub const ALL: [Self; 5] = [Self::ReadOnly, Self::Client, Self::Operator, Self::Node, Self::Witness];
 
     /// Returns the subject alternative name that gives a certificate this role.
     pub fn get_dns_name(self) -> String {
@@ -74,7 +69,6 @@ impl Role {
             Permission::Trim | Permission::Inspect | Permission::UpdateMetadata | Permission::UseWitness => {
                 matches!(self, Self::Operator | Self::Node)
             }
-            Permission::HoldHistory => matches!(self, Self::Archiver | Self::Operator | Self::Node),
             Permission::Administer => self == Self::Operator,
             Permission::Replicate => self == Self::Node,
             Permission::ReplicateWitness => self == Self::Witness,
@@ -87,7 +81,6 @@ impl fmt::Display for Role {
         formatter.write_str(match self {
             Self::ReadOnly => "read-only",
             Self::Client => "client",
-            Self::Archiver => "archiver",
             Self::Operator => "operator",
             Self::Node => "node",
             Self::Witness => "witness",

@@ -9,22 +9,16 @@ use std::{
 };
 
 use rustls::{
-    CertificateError, ClientConfig, ServerConfig,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::ParsedCertificate,
-    sign::{CertifiedKey, SingleCertAndKey},
+    server::{ParsedCertificate, WebPkiClientVerifier},
 };
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{
-    NetError, Role,
-    config::read_text_file,
-    parse_address,
-    trust::{PresentedChain, TrustStore},
-};
+use crate::{NetError, Role, config::read_text_file, parse_address};
 
 /// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,64 +68,17 @@ impl ServerIdentity {
     }
 }
 
-/// The certificate chain of this process, with its key.
-#[derive(Clone)]
-struct Identity {
-    certified_key: Arc<CertifiedKey>,
-    role: Option<Role>,
-    expiry_time: SystemTime,
-}
-
-impl Identity {
-    fn load(cert_path: &Path, key_path: &Path) -> Result<Self, NetError> {
-        let chain = parse_certificates(cert_path, &read_text_file(cert_path)?)?;
-        if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
-            let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
-            return Err(create_file_error(cert_path, format!("its certificate {cause}")));
-        }
-        let mut expiry_time = read_expiry_time(cert_path, &chain[0])?;
-        for certificate in &chain[1..] {
-            expiry_time = expiry_time.min(read_expiry_time(cert_path, certificate)?);
-        }
-        let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
-            .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
-        let role = get_certificate_role(&chain[0]).ok();
-        let certified_key = CertifiedKey::from_der(chain, key, &create_crypto_provider()).map_err(|error| {
-            create_file_error(key_path, format!("it is not a usable key for {}: {error}", cert_path.display()))
-        })?;
-        Ok(Self { certified_key: Arc::new(certified_key), role, expiry_time })
-    }
-
-    fn create_resolver(&self) -> Arc<SingleCertAndKey> {
-        Arc::new(self.certified_key.clone().into())
-    }
-
-    fn create_acceptor(&self, trust: &TrustStore) -> Result<TlsAcceptor, rustls::Error> {
-        let mut config = ServerConfig::builder_with_provider(create_server_provider().into())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(trust.client_verifier.clone())
-            .with_cert_resolver(self.create_resolver());
-        // The default cache holds the sessions of 256 clients. Tickets need no memory here.
-        config.ticketer = ring::Ticketer::new()?;
-        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
-        Ok(TlsAcceptor::from(Arc::new(config)))
-    }
-
-    fn verify_chain(&self, trust: &TrustStore) -> Result<(), rustls::Error> {
-        let chain = PresentedChain { certificates: self.certified_key.cert.clone(), server_name: None };
-        trust.verify_chain(&chain, UnixTime::now())
-    }
-}
-
-/// The loaded credentials of a process. No session of another context can be resumed, so none outlives a revocation.
+/// The loaded credentials of a process.
 pub(crate) struct TlsContext {
-    identity: Option<Identity>,
     client_config: ClientConfig,
     /// By the address of the server.
     connectors: Mutex<HashMap<String, TlsConnector>>,
-    pub trust: TrustStore,
     /// `None` if the process has no certificate of its own.
     pub acceptor: Option<TlsAcceptor>,
+    /// The role of the process's own certificate.
+    pub role: Option<Role>,
+    /// When the own certificate chain, or the last of the CAs, expires.
+    pub expiry_time: SystemTime,
     /// Why a peer with the same CA file would refuse the own certificate at the time of loading.
     pub verification_error: Option<rustls::Error>,
 }
@@ -139,52 +86,64 @@ pub(crate) struct TlsContext {
 impl TlsContext {
     /// Loads the files of `options`. Returns `None` if TLS is off.
     pub fn load(options: &TlsOptions) -> Result<Option<Self>, NetError> {
-        match (&options.ca, &options.cert, &options.key) {
-            (None, None, None) => Ok(None),
-            (Some(ca), None, None) => Self::new(TrustStore::load(ca)?, None).map(Some),
-            (Some(ca), Some(cert), Some(key)) => {
-                Self::new(TrustStore::load(ca)?, Some(Identity::load(cert, key)?)).map(Some)
-            }
-            (None, _, _) => Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
-            _ => Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
+        let (ca_path, identity_paths) = match (&options.ca, &options.cert, &options.key) {
+            (None, None, None) => return Ok(None),
+            (Some(ca), None, None) => (ca, None),
+            (Some(ca), Some(cert), Some(key)) => (ca, Some((cert, key))),
+            (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
+            _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
+        };
+        let mut roots = RootCertStore::empty();
+        let mut expiry_time = SystemTime::UNIX_EPOCH;
+        for certificate in load_certificates(ca_path)? {
+            expiry_time = expiry_time.max(read_expiry_time(ca_path, &certificate)?);
+            roots.add(certificate).map_err(|error| create_file_error(ca_path, error))?;
         }
-    }
-
-    fn new(trust: TrustStore, identity: Option<Identity>) -> Result<Self, NetError> {
+        let roots = Arc::new(roots);
+        let provider = Arc::new(create_crypto_provider());
         // An external store may offer only TLS 1.2. Every listener of twinlog requires 1.3.
-        let client_builder = ClientConfig::builder_with_provider(create_crypto_provider().into())
+        let client_builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(create_tls_error)?
-            .with_webpki_verifier(trust.server_verifier.clone());
-        let (client_config, acceptor, verification_error) = match &identity {
-            None => (client_builder.with_no_client_auth(), None, None),
-            Some(identity) => (
-                client_builder.with_client_cert_resolver(identity.create_resolver()),
-                Some(identity.create_acceptor(&trust).map_err(create_tls_error)?),
-                identity.verify_chain(&trust).err(),
-            ),
+            .with_root_certificates(roots.clone());
+        let Some((cert_path, key_path)) = identity_paths else {
+            let client_config = client_builder.with_no_client_auth();
+            return Ok(Some(Self {
+                client_config,
+                connectors: Mutex::default(),
+                acceptor: None,
+                role: None,
+                expiry_time,
+                verification_error: None,
+            }));
         };
-        Ok(Self { identity, client_config, connectors: Mutex::default(), trust, acceptor, verification_error })
-    }
 
-    /// Returns a context with the same own certificate, and the present contents of the CA file.
-    pub fn reload_ca_file(&self, ca_path: &Path) -> Result<Self, NetError> {
-        Self::new(TrustStore::load(ca_path)?, self.identity.clone())
-    }
-
-    /// Returns the role of the process's own certificate.
-    pub fn get_role(&self) -> Option<Role> {
-        self.identity.as_ref()?.role
-    }
-
-    /// Returns when the own certificate chain, or the last of the CAs, expires.
-    pub fn get_expiry_time(&self) -> SystemTime {
-        self.identity.iter().map(|identity| identity.expiry_time).fold(self.trust.expiry_time, Ord::min)
-    }
-
-    /// Returns whether the CA file revokes the process's own certificate.
-    pub fn is_revoked(&self) -> bool {
-        self.verification_error == Some(CertificateError::Revoked.into())
+        let chain = load_certificates(cert_path)?;
+        if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
+            let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
+            return Err(create_file_error(cert_path, format!("its certificate {cause}")));
+        }
+        for certificate in &chain {
+            expiry_time = expiry_time.min(read_expiry_time(cert_path, certificate)?);
+        }
+        let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
+            .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
+        let role = get_certificate_role(&chain[0]).ok();
+        let client_config = client_builder.with_client_auth_cert(chain.clone(), key.clone_key()).map_err(|error| {
+            create_file_error(key_path, format!("it is not a usable key for {}: {error}", cert_path.display()))
+        })?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
+        let verification_error = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).err();
+        let mut server_config = ServerConfig::builder_with_provider(create_server_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map_err(create_tls_error)?;
+        // The default cache holds the sessions of 256 clients. Tickets need no memory here.
+        server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
+        server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
+        let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
+        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role, expiry_time, verification_error }))
     }
 
     /// Each address has its own session cache. All nodes have one server name, and none accepts another's tickets.
@@ -206,7 +165,7 @@ const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions, and X25519, the fastest key exchange.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds much faster than aws-lc")]
-pub(crate) fn create_crypto_provider() -> CryptoProvider {
+fn create_crypto_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
@@ -236,7 +195,6 @@ fn describe_certificate_error(error: &rustls::Error) -> Option<&'static str> {
         CertificateError::UnknownIssuer | CertificateError::BadSignature => {
             Some("is not signed by a CA in the configured CA file")
         }
-        CertificateError::Revoked => Some("is revoked in the configured CA file"),
         CertificateError::Other(other) => match other.0.downcast_ref()? {
             webpki::Error::UnsupportedCertVersion => {
                 Some("has X.509 version 1, expected version 3: issue one with a subjectAltName extension")
@@ -258,16 +216,16 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
     NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
 }
 
-/// Returns the certificates in `text`, the contents of the PEM file `path`: at least one.
-pub(crate) fn parse_certificates(path: &Path, text: &str) -> Result<Vec<CertificateDer<'static>>, NetError> {
-    CertificateDer::pem_slice_iter(text.as_bytes())
+/// Returns the certificates of a PEM file, at least one.
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetError> {
+    CertificateDer::pem_slice_iter(read_text_file(path)?.as_bytes())
         .collect::<Result<Vec<_>, _>>()
         .ok()
         .filter(|certificates| !certificates.is_empty())
         .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
 }
 
-pub(crate) fn read_expiry_time(path: &Path, certificate: &CertificateDer<'_>) -> Result<SystemTime, NetError> {
+fn read_expiry_time(path: &Path, certificate: &CertificateDer<'_>) -> Result<SystemTime, NetError> {
     let (_, certificate) =
         x509_parser::parse_x509_certificate(certificate).map_err(|error| create_file_error(path, error))?;
     let unix_s = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);

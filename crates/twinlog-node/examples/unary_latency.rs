@@ -20,8 +20,6 @@ use twinlog_proto::v1::{AppendRequest, GetMetadataRequest, NewRecord, SubscribeR
 
 const SUBSCRIBED_RECORD_COUNT: u64 = 100_000;
 const SUBSCRIBERS_PER_CONNECTION: u32 = 50;
-/// All subscribers start together, while appends are already timed.
-const SUBSCRIBER_START_DELAY: Duration = Duration::from_millis(100);
 static RECEIVED_RECORD_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Parser)]
@@ -48,7 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let arguments = Arguments::parse();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _guard = runtime.enter();
-    let metadata = runtime.block_on(create_client(&arguments.endpoint)?.get_metadata(GetMetadataRequest::default()))?;
+    let metadata = runtime.block_on(create_client(&arguments.endpoint)?.get_metadata(GetMetadataRequest {}))?;
     let metadata = metadata.into_inner();
     let placement = metadata.groups.first().ok_or("the cluster has no group")?;
     let other_node = metadata.nodes.iter().find(|node| placement.list_node_ids().all(|id| id != node.node_id));
@@ -69,10 +67,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let get_percentile = |percent: usize| latencies[latencies.len() * percent / 100];
         let record_count = RECEIVED_RECORD_COUNT.swap(0, Relaxed);
         println!(
-            "{name}: p50 {:.2?}, p99 {:.2?}, max {:.2?}, {record_count} records to subscribers",
+            "{name}: p50 {:.2?}, p99 {:.2?}, {record_count} records to subscribers",
             get_percentile(50),
-            get_percentile(99),
-            latencies[latencies.len() - 1]
+            get_percentile(99)
         );
     }
     Ok(())
@@ -96,7 +93,6 @@ fn start_subscribers(
 }
 
 async fn subscribe_repeatedly(mut client: LogClient<Channel>, group: u32) {
-    tokio::time::sleep(SUBSCRIBER_START_DELAY).await;
     loop {
         let Ok(mut replies) = client.subscribe(SubscribeRequest { group, ..Default::default() }).await else {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -10,7 +10,6 @@ use std::{
     time::Duration,
 };
 
-use tokio::sync::Semaphore;
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
     v1::{Error, ErrorCode},
@@ -189,36 +188,6 @@ impl ClientBudgets {
         let budget = Budget::new(ADDRESS_SCOPE, self.address_limit_bytes, Some(self.node_budget.clone()));
         budgets.insert(address, Arc::downgrade(&budget));
         budget
-    }
-}
-
-/// One page can be read from the disk while another is encoded.
-const MAX_CONCURRENT_PAGES: usize = 2;
-const MAX_CONCURRENT_SMALL_PAGES: usize = 32;
-const MAX_FEED_BATCHES_PER_POLL: usize = 4;
-
-/// Readers get the permits in FIFO order.
-pub(crate) struct PagePermits {
-    pub large: Semaphore,
-    pub small: Semaphore,
-    feeds: Semaphore,
-}
-
-impl PagePermits {
-    /// Lets only a few feeds encode their batches between two polls of the sockets. One commit can wake thousands.
-    pub async fn wait_for_feed_turn(&self) {
-        let _permit = self.feeds.acquire().await;
-        tokio::task::yield_now().await;
-    }
-}
-
-impl Default for PagePermits {
-    fn default() -> Self {
-        Self {
-            large: Semaphore::new(MAX_CONCURRENT_PAGES),
-            small: Semaphore::new(MAX_CONCURRENT_SMALL_PAGES),
-            feeds: Semaphore::new(MAX_FEED_BATCHES_PER_POLL),
-        }
     }
 }
 

@@ -63,7 +63,7 @@ pub struct NodeConfig {
     /// One thread lowers p99 by a tenth, and raises the rate that holds 10 ms by a third or more. Its hand-offs cost
     /// about 40% more CPU, so the default is 0 on a machine with few CPUs (journal/node-speed.md).
     pub client_threads: u8,
-    /// The least time between two wake-ups of a client thread with unary calls or many streams (journal/front-end.md).
+    /// The least time between two wake-ups of a client thread. It lowers p99 and raises p50 (journal/front-end.md).
     #[serde(with = "humantime_serde")]
     pub client_poll_interval: Duration,
     pub witness: WitnessConfig,
@@ -119,8 +119,6 @@ pub struct StorageSettings {
     pub scrub_mb_per_s: Option<u32>,
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Option<Duration>,
-    #[serde(with = "humantime_serde")]
-    pub erasure_interval: Option<Duration>,
     /// For fault tests: a few megabytes then cause checkpoints, merges, WAL recycling and chunked transfers.
     /// It is off because it multiplies the file operations.
     pub small_files: bool,
@@ -147,7 +145,6 @@ impl StorageSettings {
         ] {
             *field = setting.map_or(*field, convert_to_bytes);
         }
-        config.erasure_interval = self.erasure_interval.unwrap_or(config.erasure_interval);
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config
     }

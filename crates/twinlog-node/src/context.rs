@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
-use twinlog_net::Network;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus, call_reply};
 use twinlog_shard::{AdminReply, AdminRequest, UnreadyReason};
-use twinlog_witness::{Witness, WitnessConfig};
+use twinlog_witness::Witness;
 
-use crate::budget::{ClientBudgets, PagePermits};
-use crate::client_threads::ClientSpawner;
-use crate::error::{create_reply_type_error, create_stopped_error, create_stopping_error};
-use crate::event::{Event, EventSender};
-use crate::feed_queue::FeedQueue;
-use crate::forwarding::Forwarder;
-use crate::metadata::MetadataCache;
-use crate::metrics::{NodeMetrics, add_process_metrics};
-use crate::shard_queue::ShardQueue;
+use crate::{
+    budget::ClientBudgets,
+    client_threads::ClientSpawner,
+    event::{Event, EventSender},
+    grpc::{Forwarder, PagePermits},
+    metadata::MetadataCache,
+    metrics::{NodeMetrics, add_process_metrics},
+    shard_queue::ShardQueue,
+};
 
 pub(crate) struct NodeContext {
     /// Without the fields that depend on the metadata.
@@ -27,13 +26,10 @@ pub(crate) struct NodeContext {
     pub events: EventSender,
     pub metadata: Arc<MetadataCache>,
     pub witness: Witness,
-    pub witness_config: WitnessConfig,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
     pub spawner: ClientSpawner,
     pub shard_queue: ShardQueue,
-    pub feed_queue: FeedQueue,
-    pub network: Network,
     pub page_permits: PagePermits,
     pub unready_reason: watch::Sender<Option<UnreadyReason>>,
     pub metrics: NodeMetrics,
@@ -126,10 +122,25 @@ impl NodeContext {
         }
         add_process_metrics(&mut status);
         status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
-        let group_count = self.metadata.get_current().map_or(0, |metadata| metadata.count_groups());
+        let group_count = self.metadata.get_current().map_or(0, |metadata| metadata.groups.len());
         status.gauges.insert("cluster_groups".into(), group_count as u64);
         let store_error = self.metadata.get_store_error();
         let (store_unreachable, store_error) = (store_error.is_some(), store_error.unwrap_or_default());
         Ok(NodeStatus { info: Some(self.get_node_info()), store_unreachable, store_error, ..status })
     }
+}
+
+/// Returns the status with which a stopping node ends a stream whose calls all have their replies.
+pub(crate) fn create_stopping_error() -> Error {
+    Error::not_applied(ErrorCode::Unavailable, "the node is stopping")
+}
+
+/// Returns the error for a call that the shard had not answered when it ended.
+pub(crate) fn create_stopped_error() -> Error {
+    Error::outcome_unknown(ErrorCode::Unavailable, "the node has stopped")
+}
+
+/// Returns the error for an [`AdminReply`] that does not match its request.
+pub(crate) fn create_reply_type_error() -> Error {
+    Error::outcome_unknown(ErrorCode::Unspecified, "the shard's reply does not match the type of the request")
 }

@@ -1,14 +1,10 @@
 //! What other tasks and threads send to the event loop.
 
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use twinlog_consensus::NodeId;
+use tokio::sync::{mpsc, oneshot};
 use twinlog_proto::v1::{Call, Error};
-use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input, LinkId};
+use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
 
-use crate::peer_handshake::PeerConnection;
-
-/// Held by calls until the event loop takes them.
-pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
+use crate::{peer::PeerEvent, shard_queue::AdmissionPermit};
 
 pub(crate) enum Event {
     /// Only causes an iteration.
@@ -47,11 +43,4 @@ impl EventSender {
     pub fn send_event(&self, event: Event) {
         let _ended = self.0.send(event);
     }
-}
-
-/// A report from one of the transport's tasks.
-pub(crate) enum PeerEvent {
-    Connected(Box<PeerConnection>),
-    ConnectionRefused { node_id: NodeId },
-    LinkEnded { link_id: LinkId, reason: String },
 }

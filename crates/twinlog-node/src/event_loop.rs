@@ -15,14 +15,15 @@ use twinlog_proto::v1::Error;
 use twinlog_shard::{AdminReply, Input, Now, Output, Shard, UnreadyReason};
 use twinlog_witness::Witness;
 
-use crate::NodeError;
-use crate::context::NodeContext;
-use crate::event::Event;
-use crate::generations::record_generations;
-use crate::metadata::Generations;
-use crate::peer::PeerTransport;
-use crate::storage_workers::StorageWorkers;
-use crate::time_file::TimeFile;
+use crate::{
+    NodeError,
+    context::NodeContext,
+    event::Event,
+    generations::{Generations, record_generations},
+    peer::PeerTransport,
+    storage_workers::StorageWorkers,
+    time_file::TimeFile,
+};
 
 /// Converts between Tokio's clock and the shard's.
 #[derive(Clone, Copy)]
@@ -74,7 +75,6 @@ impl EventLoop {
         witness: Witness,
         storage_workers: StorageWorkers,
     ) -> Self {
-        witness.get_store().set_node_count(context.metadata.get_current().unwrap_or_default().nodes.len());
         // The task ends when the sender is dropped.
         let (generation_requests, receiver) = watch::channel(Generations::new());
         tokio::spawn(record_generations(witness.clone(), context.metadata.clone(), receiver));
@@ -117,8 +117,7 @@ impl EventLoop {
         match event {
             Event::Poll => None,
             Event::Input(input) => {
-                if let Input::Metadata(metadata) = &input {
-                    self.witness.get_store().set_node_count(metadata.nodes.len());
+                if matches!(input, Input::Metadata(_)) {
                     self.update_peer_addresses();
                 }
                 Some(input)
@@ -137,7 +136,6 @@ impl EventLoop {
                 self.context.shard_queue.send_read_reply(client_id, call_id, reply)
             }
             Output::Replies { client_id, replies } => self.context.shard_queue.send_replies(client_id, replies),
-            Output::FeedBatch { feed_id, batch } => self.context.feed_queue.send_batch(feed_id, batch),
             Output::SendFrame { link_id, frame } => self.peers.send_frame(link_id, frame),
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
             Output::RegisterBatch { batch, call_id } => {

@@ -3,12 +3,15 @@
 //! Every node caches them, so a generation is not used again after its replicas and the store are lost. They also
 //! reach a leader that was attested to be stopped and still runs.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tokio::sync::watch;
 use twinlog_witness::Witness;
 
-use crate::metadata::{Generations, MetadataCache};
+use crate::metadata::MetadataCache;
+
+/// The generation of each group that this node leads in a later one than the metadata has.
+pub(crate) type Generations = BTreeMap<u32, u64>;
 
 /// Makes one attempt for each value of `requests`. The shard repeats its request until the metadata has changed.
 pub(crate) async fn record_generations(

@@ -1,10 +1,13 @@
 //! The node's durable copy of the cluster metadata, and the polling that keeps it current.
 
-use std::collections::{BTreeMap, HashSet};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use prost::Message;
 use tokio::{
@@ -16,10 +19,7 @@ use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::Witness;
 
-use crate::NodeError;
-
-/// The generation of each group that this node leads in a later one than the metadata has.
-pub(crate) type Generations = BTreeMap<u32, u64>;
+use crate::{NodeError, generations::Generations};
 
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,8 +42,6 @@ pub(crate) struct MetadataCache {
     /// Serializes updates.
     update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
-    /// The metadata that `current` has replaced.
-    previous: Mutex<Arc<ClusterMetadata>>,
     refresh_request: Notify,
     /// Whether the store's metadata may lack fields that this node has restored.
     needs_store_repair: AtomicBool,
@@ -76,7 +74,6 @@ impl MetadataCache {
             node_file,
             update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
-            previous: Mutex::default(),
             refresh_request: Notify::new(),
             needs_store_repair: AtomicBool::new(false),
             store_error: Mutex::new(None),
@@ -86,12 +83,6 @@ impl MetadataCache {
     /// Returns the metadata, or `None` before the node has joined a cluster.
     pub fn get_current(&self) -> Option<Arc<ClusterMetadata>> {
         self.current.borrow().clone()
-    }
-
-    /// Returns the metadata that `version` replaces on this node, also if a poll has just found that version.
-    pub fn get_predecessor(&self, version: u64) -> Arc<ClusterMetadata> {
-        let older_metadata = self.get_current().filter(|current| current.version < version);
-        older_metadata.unwrap_or_else(|| self.previous.lock().unwrap_or_else(PoisonError::into_inner).clone())
     }
 
     /// Fails if `metadata` lists this node at another address, as it does for a copy of a data directory (R17).
@@ -188,12 +179,11 @@ impl MetadataCache {
         let cluster_id = format_args!("{:016x}", metadata.cluster_id);
         tracing::info!(cluster_id, version = metadata.version, "adopted cluster metadata");
         log_retention_change(&predecessor, &metadata);
-        *self.previous.lock().unwrap_or_else(PoisonError::into_inner) = predecessor;
         self.current.send_replace(Some(Arc::new(metadata)));
         if has_restored_fields {
             tracing::warn!(
-                "the new metadata lacks the idempotency window, a generation or a log, as after a command of twinlog \
-                 0.1; this node keeps their values and writes them to the store"
+                "the new metadata lacks the idempotency window or a generation, as after a command of twinlog 0.1; \
+                 this node keeps their values and writes them to the store"
             );
             self.needs_store_repair.store(true, SeqCst);
             self.request_refresh();
@@ -373,8 +363,7 @@ fn validate_metadata(metadata: &ClusterMetadata) -> Result<FormatVersion, String
     if let Some(node) = metadata.nodes.iter().find(|node| !node_ids.insert(node.node_id)) {
         return Err(format!("node {} is listed twice", node.node_id));
     }
-    validate_logs(metadata)?;
-    for (group, placement) in metadata.list_placements() {
+    for (group, placement) in metadata.groups.iter().enumerate() {
         let (primary, secondary) = (placement.primary_node_id, placement.secondary_node_id);
         if primary == secondary || !node_ids.contains(&primary) || !node_ids.contains(&secondary) {
             return Err(format!(
@@ -392,22 +381,4 @@ fn validate_metadata(metadata: &ClusterMetadata) -> Result<FormatVersion, String
         return Err("hash_ranges must ascend from 0, and name one existing group for each range".into());
     }
     Ok(format_version)
-}
-
-fn validate_logs(metadata: &ClusterMetadata) -> Result<(), String> {
-    if let Some(log) = &metadata.selected_log {
-        return Err(format!("the metadata describes only log {:?}, expected that of the whole cluster", log.name));
-    }
-    let mut min_log_id = metadata.groups.len();
-    for log in &metadata.logs {
-        let end_id = log.log_id as usize + log.groups.len();
-        if (log.log_id as usize) < min_log_id || log.groups.is_empty() || end_id > metadata.next_group_id as usize {
-            return Err(format!(
-                "log {:?} has the group IDs {}..{end_id}, expected a nonempty range within {min_log_id}..{}",
-                log.name, log.log_id, metadata.next_group_id
-            ));
-        }
-        min_log_id = end_id;
-    }
-    Ok(())
 }

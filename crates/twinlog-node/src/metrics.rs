@@ -14,7 +14,6 @@ use prometheus_client::{
     registry::Registry,
 };
 use rustix::time::{ClockId, clock_gettime};
-use twinlog_proto::cursor_lag::CursorLags;
 use twinlog_proto::limits::LATENCY_BOUNDS_US;
 use twinlog_proto::v1::{
     Error, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
@@ -28,12 +27,6 @@ pub(crate) enum CallKind {
     Read,
     Trim,
     Scan,
-    History,
-    CommitCursor,
-    ListCursors,
-    DeleteCursor,
-    ReadEntries,
-    Restore,
 }
 
 impl CallKind {
@@ -44,33 +37,12 @@ impl CallKind {
             Request::Read(_) => Self::Read,
             Request::Trim(_) => Self::Trim,
             Request::Scan(_) => Self::Scan,
-            Request::History(_) => Self::History,
-            Request::CommitCursor(_) => Self::CommitCursor,
-            Request::ListCursors(_) => Self::ListCursors,
-            Request::DeleteCursor(_) => Self::DeleteCursor,
-            Request::ReadEntries(_) => Self::ReadEntries,
-            Request::Restore(_) => Self::Restore,
         }
     }
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 11] = [
-    "append",
-    "get",
-    "read",
-    "trim",
-    "scan",
-    "history",
-    "commit_cursor",
-    "list_cursors",
-    "delete_cursor",
-    "read_entries",
-    "restore",
-];
-
-/// Bounds the series that readers can create by naming cursors. Holding cursors come first.
-const MAX_CURSOR_SERIES: usize = 256;
+const CALL_KIND_NAMES: [&str; 5] = ["append", "get", "read", "trim", "scan"];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -182,23 +154,9 @@ impl NodeMetrics {
             led_groups.get_or_create(&[("state", name)]).set(group_count as i64);
         }
         registry.register("led_groups", "The groups that this node leads, by state", led_groups);
-        register_cursor_lags(&mut registry, status);
         let mut text = String::new();
         encode(&mut text, &registry).map(|()| text)
     }
-}
-
-fn register_cursor_lags(registry: &mut Registry, status: &NodeStatus) {
-    let mut lags = CursorLags::default();
-    iterate_leaders(status).for_each(|leader| lags.add_leader(leader));
-    let [records, seconds] = <[Family<[(&str, String); 3], Gauge>; 2]>::default();
-    for lag in lags.into_sorted_list().into_iter().take(MAX_CURSOR_SERIES) {
-        let labels = [("log", lag.log), ("cursor", lag.name), ("holding", lag.is_holding.to_string())];
-        records.get_or_create(&labels).set(lag.lag_records as i64);
-        seconds.get_or_create(&labels).set((lag.lag_ms / 1000) as i64);
-    }
-    registry.register("cursor_lag_records", "The records of this node's leaders that a cursor has not passed", records);
-    registry.register("cursor_lag_seconds", "The age of the oldest record that a cursor has not passed", seconds);
 }
 
 fn iterate_leaders(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {
@@ -215,7 +173,6 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
         ("replicas_unverified", count_replicas(|replica| replica.unverified)),
         ("replicas_stopped", count_replicas(|replica| replica.role() == ReplicaRole::Stopped)),
         ("replicas_blocked", count_replicas(|replica| !replica.blocked_reason.is_empty())),
-        ("groups_above_retention", count_replicas(|replica| replica.excess_live_key_bytes > 0)),
         ("single_copy_age_seconds", single_copy_ms.unwrap_or(0) / 1000),
         ("single_copy_bytes", iterate_leaders(status).map(|replica| replica.exposed_bytes).sum()),
         ("peers_unhealthy", status.peers.iter().filter(|peer| !peer.healthy).count() as u64),

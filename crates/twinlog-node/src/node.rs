@@ -16,27 +16,28 @@ use twinlog_shard::{Input, Shard, ShardSetup};
 use twinlog_storage::{DiskFaults, DiskStatus, OpenOptions, RecoveredReplica, Storage};
 use twinlog_witness::Witness;
 
-use crate::budget::ClientBudgets;
-use crate::client_threads::{ClientSpawner, ClientThreads};
-use crate::context::NodeContext;
-use crate::controller::start_controller;
-use crate::data_directory::watch_data_directory;
-use crate::disk::{follow_disk_faults, open_storage};
-use crate::disk_watch::report_disk_stalls;
-use crate::event::{Event, EventSender};
-use crate::event_loop::{Clock, EventLoop};
-use crate::forwarding::Forwarder;
-use crate::grpc::serve_clients;
-use crate::loop_driver::run_event_loop;
-use crate::metadata::MetadataCache;
-use crate::metrics::NodeMetrics;
-use crate::monitoring::serve_monitoring;
-use crate::mount_check::{MountCheck, find_path_in_file_system};
-use crate::peer::{PeerIdentity, PeerTransport};
-use crate::shard_queue::ShardQueue;
-use crate::time_file::TimeFile;
-use crate::watched_file_system::DiskActivity;
-use crate::{NodeConfig, NodeError};
+use crate::{
+    NodeConfig, NodeError,
+    budget::ClientBudgets,
+    client_threads::{ClientSpawner, ClientThreads},
+    context::NodeContext,
+    controller::start_controller,
+    data_directory::watch_data_directory,
+    disk::{follow_disk_faults, open_storage},
+    disk_watch::report_disk_stalls,
+    event::{Event, EventSender},
+    event_loop::{Clock, EventLoop},
+    grpc::{Forwarder, serve_clients},
+    loop_driver::run_event_loop,
+    metadata::MetadataCache,
+    metrics::NodeMetrics,
+    monitoring::serve_monitoring,
+    mount_check::{MountCheck, find_path_in_file_system},
+    peer::{PeerIdentity, PeerTransport},
+    shard_queue::ShardQueue,
+    time_file::TimeFile,
+    watched_file_system::DiskActivity,
+};
 
 /// How long a stopping node waits for the calls in progress, after it has handed over its groups.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -210,15 +211,12 @@ fn create_context(
 ) -> NodeContext {
     NodeContext {
         forwarder: Forwarder::new(info.node_id, network.clone(), config.shard.fence_timeout, spawner.clone()),
-        feed_queue: crate::feed_queue::FeedQueue::new(events.clone()),
-        network: network.clone(),
         shard_queue: ShardQueue::start(events.clone(), &spawner),
         spawner,
         info,
         events,
         metadata,
         witness,
-        witness_config: config.witness.clone(),
         budgets: ClientBudgets::new(&config.limits, config.storage.create_storage_config().memory_budget_bytes),
         metrics: NodeMetrics::default(),
         page_permits: Default::default(),

@@ -11,14 +11,18 @@ use std::{
 };
 
 use slab::Slab;
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout_at;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::timeout_at,
+};
 use twinlog_proto::v1::{Call, CallReply, Error, ErrorCode, call_reply};
 use twinlog_shard::{ClientId, UnbuiltReadReply};
 
-use crate::client_threads::ClientSpawner;
-use crate::error::create_stopped_error;
-use crate::event::{AdmissionPermit, Event, EventSender};
+use crate::{
+    client_threads::ClientSpawner,
+    context::create_stopped_error,
+    event::{Event, EventSender},
+};
 
 /// The work that may wait. A call counts 1, and 1 more for each [`BYTES_PER_UNIT`] of its encoding.
 const CAPACITY_UNITS: usize = 256;
@@ -27,10 +31,11 @@ const BYTES_PER_UNIT: usize = 2048;
 pub(crate) const CALL_BATCH_UNITS: usize = 64;
 /// Far above the time that a burst waits, and below the delay after which a client asks the other replica.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// With more streams than this, each has few calls per message, and `client_poll_interval` applies.
-const MAX_UNDELAYED_STREAM_COUNT: usize = 32;
 /// The receiver of the replies to all calls outside streams. The ID of a stream is its index in `Receivers::streams`.
 const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(u64::MAX);
+
+/// Held by calls until the event loop takes them.
+pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
 
 #[derive(Default)]
 struct Receivers {
@@ -159,9 +164,6 @@ async fn deliver_replies(
 
 impl Receivers {
     fn deliver_batch(&mut self, client_id: ClientId, replies: Vec<CallReply>) {
-        if self.streams.len() > MAX_UNDELAYED_STREAM_COUNT {
-            twinlog_net::delay_next_poll();
-        }
         if client_id == SINGLE_CALL_CLIENT_ID {
             for CallReply { id, result } in replies {
                 if let (Some(sender), Some(result)) = (self.single_calls.try_remove(id as usize), result) {

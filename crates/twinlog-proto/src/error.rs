@@ -5,11 +5,6 @@ use std::fmt;
 use crate::v1::{Error, ErrorCode, Outcome, ReplyHeader};
 
 impl Error {
-    /// Returns whether a call of the Rust client has failed only because of an outage or an overload.
-    pub fn is_transient(&self) -> bool {
-        matches!(self.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded)
-    }
-
     /// Creates an error for an attempt that changed nothing and never will.
     pub fn not_applied(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code: code.into(), outcome: Outcome::NotApplied.into(), message: message.into(), ..Self::default() }

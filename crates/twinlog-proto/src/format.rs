@@ -2,7 +2,7 @@
 
 pub use twinlog_format::{FormatVersion, UnsupportedFormatVersion};
 
-use crate::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo, call::Request};
+use crate::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 
 impl ClusterMetadata {
     /// Returns the format version of the cluster.
@@ -23,9 +23,8 @@ impl ClusterMetadata {
         if lacks_window {
             self.retention.get_or_insert_default().idempotency_window_ms = get_window_ms(predecessor);
         }
-        let lacks_logs = self.restore_dropped_logs(predecessor);
         let lacks_generations = self.raise_generations(&predecessor.generations);
-        lacks_window || lacks_logs || lacks_generations
+        lacks_window || lacks_generations
     }
 }
 
@@ -38,21 +37,6 @@ impl NodeInfo {
     /// Returns the number of the newest format version that the node supports. The first release does not report it.
     pub fn get_newest_format_version(&self) -> u32 {
         self.newest_format_version.max(FormatVersion::V1.get_number())
-    }
-}
-
-impl Request {
-    /// Fails if the request needs a newer format than `format_version`, the number of the cluster's version.
-    pub fn check_format_version(&self, format_version: u32) -> Result<(), Error> {
-        let feature = match self {
-            _ if format_version >= FormatVersion::V3.get_number() => return Ok(()),
-            Self::CommitCursor(_) | Self::ListCursors(_) | Self::DeleteCursor(_) => "a named cursor",
-            Self::History(_) => "History",
-            Self::Read(read) if read.from_time != 0 => "from_time",
-            Self::ReadEntries(_) | Self::Restore(_) => "the archive",
-            _ => return Ok(()),
-        };
-        Err(Error::upgrade_not_finalized(feature, FormatVersion::V3))
     }
 }
 

@@ -14,13 +14,12 @@ impl ErrorCode {
         match self {
             Self::Unspecified => Code::Unknown,
             Self::InvalidArgument => Code::InvalidArgument,
-            Self::UnknownGroup | Self::UnknownLog => Code::NotFound,
+            Self::UnknownGroup => Code::NotFound,
             Self::PermissionDenied => Code::PermissionDenied,
             Self::NotLeader | Self::Unavailable | Self::InsufficientCopies | Self::ForwardingRefused => {
                 Code::Unavailable
             }
             Self::Overloaded | Self::DiskFull | Self::TooManyUnconfirmed => Code::ResourceExhausted,
-            Self::RestoreInProgress => Code::Unavailable,
             Self::DeadlineExceeded => Code::DeadlineExceeded,
             Self::GenerationMismatch
             | Self::ConditionFailed
@@ -30,9 +29,6 @@ impl ErrorCode {
             | Self::ResultDiscarded
             | Self::IdempotencyMismatch
             | Self::UpgradeNotFinalized
-            | Self::RestoreRefused
-            | Self::HeldByCursor
-            | Self::TooManyCursors
             | Self::ProducerExpired => Code::FailedPrecondition,
             Self::SequenceGap => Code::Aborted,
             Self::OffsetOutOfRange => Code::OutOfRange,
@@ -91,7 +87,6 @@ mod tests {
                 subterm: 4,
                 leader_node_id: 5,
                 leader_time_us: 6,
-                log_id: 7,
             });
         let status = Status::from(error.clone());
         assert_eq!(status.code(), Code::FailedPrecondition);

@@ -1,19 +1,16 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
-pub mod cursor_lag;
 mod error;
 pub mod format;
 #[cfg(feature = "grpc")]
 mod grpc_status;
 pub mod limits;
-mod logs;
 mod requests;
 mod routing;
 mod validation;
 
 #[cfg(feature = "grpc")]
 pub use grpc_status::ERROR_TRAILER;
-pub use logs::{ANY_CERTIFICATE, DEFAULT_LOG_NAME, LogView, parse_log_selector, validate_log_name};
 pub use routing::hash_key;
 
 /// The generated messages and services of the package `twinlog.v1`.

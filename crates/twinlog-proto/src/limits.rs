@@ -27,10 +27,6 @@ pub const DEFAULT_READ_BYTES: usize = 1 << 20;
 pub const MAX_READ_RECORDS: usize = 16_384;
 /// The `max_records` of a read that sets none.
 pub const DEFAULT_READ_RECORDS: usize = 1000;
-/// The largest `max_records` of a page of a history.
-pub const MAX_HISTORY_RECORDS: usize = 1000;
-/// The `max_records` of a page of a history that sets none.
-pub const DEFAULT_HISTORY_RECORDS: usize = 100;
 /// The longest `producer_id`.
 pub const MAX_PRODUCER_ID_BYTES: usize = 128;
 /// The longest `idempotency_key`.
@@ -41,14 +37,6 @@ pub const DEFAULT_IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(7 * 24 * 60
 pub const MAX_WRITER_BYTES: usize = 255;
 /// The most results that a group stores for one producer.
 pub const MAX_UNCONFIRMED_RESULTS: usize = 16_384;
-/// The longest name of a cursor.
-pub const MAX_CURSOR_NAME_BYTES: usize = 64;
-/// The most cursors of one group that are not holding.
-pub const MAX_PLAIN_CURSORS: usize = 64;
-/// The most holding cursors of one group. They have their own limit, so that readers cannot exclude an archiver.
-pub const MAX_HOLDING_CURSORS: usize = 8;
-/// The most commands in one step of a restore.
-pub const MAX_RESTORE_COMMANDS: usize = 1024;
 /// The most calls in one `BatchRequest`.
 pub const MAX_BATCH_CALLS: usize = 4096;
 /// The largest encoded gRPC message.
@@ -61,5 +49,3 @@ pub const MAX_CALL_TIMEOUT_MS: u32 = 60_000;
 /// The upper bounds of the buckets of every latency histogram. One is the 10 ms of the service's target.
 pub const LATENCY_BOUNDS_US: [u64; 13] =
     [500, 1000, 2000, 4000, 7000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 5_000_000];
-/// The longest name of a log.
-pub const MAX_LOG_NAME_BYTES: usize = 64;

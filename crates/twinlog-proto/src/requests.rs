@@ -6,12 +6,9 @@ use bytes::Bytes;
 
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, CommitCursorReply, CommitCursorRequest, Condition, ConsumedPage,
-    DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetNodeStatusRequest, GetReply, GetRequest,
-    GroupPosition, Header, HistoryEnd, HistoryReply, HistoryRequest, KeyVersion, ListCursorsReply, ListCursorsRequest,
-    NewRecord, ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, Record, ReplyHeader, RestoreReply,
-    RestoreRequest, RetentionPolicy, ScanReply, ScanRequest, TrimReply, TrimRequest, call::Request, call_reply,
-    condition::Kind,
+    AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetNodeStatusRequest, GetReply,
+    GetRequest, Header, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, RetentionPolicy, ScanReply,
+    ScanRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -135,40 +132,6 @@ impl GetRequest {
     }
 }
 
-impl ReadRequest {
-    /// Makes the request continue after `reply`, which has answered it.
-    pub fn advance_past(&mut self, reply: &ReadReply) {
-        self.generation = reply.header.map_or(self.generation, |header| header.generation);
-        match reply.records.last() {
-            Some(record) => (self.from_offset, self.from_time) = (record.offset + 1, 0),
-            None if self.from_time != 0 => self.from_offset = reply.end_offset,
-            None => {}
-        }
-    }
-}
-
-impl ConsumedPage {
-    /// Returns the position from which a new consumer continues after this page.
-    pub fn get_next_position(&self) -> GroupPosition {
-        let header = self.header.unwrap_or_default();
-        GroupPosition { group: header.group, offset: self.next_offset, generation: header.generation }
-    }
-}
-
-impl HistoryRequest {
-    /// Creates a request for the newest changes of `key`, in the group that it selects.
-    pub fn new(key: impl Into<Bytes>) -> Self {
-        Self { key: key.into(), ..Self::default() }
-    }
-}
-
-impl HistoryEnd {
-    /// Returns the name without its prefix, such as `TRIMMED`.
-    pub fn get_short_name(self) -> &'static str {
-        self.as_str_name().trim_start_matches("HISTORY_END_")
-    }
-}
-
 impl Call {
     /// Returns `timeout_ms` with the default and the limit applied.
     pub fn get_effective_timeout_ms(&self) -> u32 {
@@ -180,12 +143,9 @@ impl Call {
 }
 
 impl Request {
-    /// Returns true for the requests that change a group, and so can have an unknown outcome.
+    /// Returns true for an append or a trim, the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
-        matches!(
-            self,
-            Self::Append(_) | Self::Trim(_) | Self::CommitCursor(_) | Self::DeleteCursor(_) | Self::Restore(_)
-        )
+        matches!(self, Self::Append(_) | Self::Trim(_))
     }
 
     /// Estimates the memory that a node needs for the call until it has its result.
@@ -205,48 +165,9 @@ impl Request {
             }
             Self::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
             Self::Scan(scan) => scan.prefix.len(),
-            Self::History(history) => history.key.len(),
-            Self::CommitCursor(commit) => commit.name.len(),
-            Self::ListCursors(list) => list.name.len(),
-            Self::DeleteCursor(deletion) => deletion.name.len(),
-            Self::Restore(restore) => restore.commands.iter().map(|command| size_of_val(command) + command.len()).sum(),
-            Self::Read(_) | Self::Trim(_) | Self::ReadEntries(_) => 0,
+            Self::Read(_) | Self::Trim(_) => 0,
         };
         CALL_OVERHEAD_BYTES + content_bytes
-    }
-
-    /// Returns the request's `log` field.
-    pub fn get_log(&self) -> &str {
-        match self {
-            Self::Append(request) => &request.log,
-            Self::Get(request) => &request.log,
-            Self::Read(request) => &request.log,
-            Self::Trim(request) => &request.log,
-            Self::Scan(request) => &request.log,
-            Self::CommitCursor(request) => &request.log,
-            Self::ListCursors(request) => &request.log,
-            Self::History(request) => &request.log,
-            Self::DeleteCursor(request) => &request.log,
-            Self::ReadEntries(request) => &request.log,
-            Self::Restore(request) => &request.log,
-        }
-    }
-
-    /// Like [`Self::get_log`], for a change.
-    pub fn get_log_mut(&mut self) -> &mut String {
-        match self {
-            Self::Append(request) => &mut request.log,
-            Self::Get(request) => &mut request.log,
-            Self::Read(request) => &mut request.log,
-            Self::Trim(request) => &mut request.log,
-            Self::Scan(request) => &mut request.log,
-            Self::CommitCursor(request) => &mut request.log,
-            Self::ListCursors(request) => &mut request.log,
-            Self::History(request) => &mut request.log,
-            Self::DeleteCursor(request) => &mut request.log,
-            Self::ReadEntries(request) => &mut request.log,
-            Self::Restore(request) => &mut request.log,
-        }
     }
 
     /// Returns the request's `no_forward` field.
@@ -257,12 +178,6 @@ impl Request {
             Self::Read(request) => request.no_forward,
             Self::Trim(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
-            Self::CommitCursor(request) => request.no_forward,
-            Self::ListCursors(request) => request.no_forward,
-            Self::History(request) => request.no_forward,
-            Self::DeleteCursor(request) => request.no_forward,
-            Self::ReadEntries(request) => request.no_forward,
-            Self::Restore(request) => request.no_forward,
         }
     }
 
@@ -274,12 +189,6 @@ impl Request {
             Self::Read(request) => request.no_forward = no_forward,
             Self::Trim(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
-            Self::CommitCursor(request) => request.no_forward = no_forward,
-            Self::ListCursors(request) => request.no_forward = no_forward,
-            Self::History(request) => request.no_forward = no_forward,
-            Self::DeleteCursor(request) => request.no_forward = no_forward,
-            Self::ReadEntries(request) => request.no_forward = no_forward,
-            Self::Restore(request) => request.no_forward = no_forward,
         }
     }
 }
@@ -294,12 +203,6 @@ impl call_reply::Result {
             Self::Read(reply) => reply.header,
             Self::Trim(reply) => reply.header,
             Self::Scan(reply) => reply.header,
-            Self::CommitCursor(reply) => reply.header,
-            Self::ListCursors(reply) => reply.header,
-            Self::History(reply) => reply.header,
-            Self::DeleteCursor(reply) => reply.header,
-            Self::ReadEntries(reply) => reply.header,
-            Self::Restore(reply) => reply.header,
         }
     }
 
@@ -312,12 +215,6 @@ impl call_reply::Result {
             Self::Read(reply) => reply.header.as_mut(),
             Self::Trim(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
-            Self::CommitCursor(reply) => reply.header.as_mut(),
-            Self::ListCursors(reply) => reply.header.as_mut(),
-            Self::History(reply) => reply.header.as_mut(),
-            Self::DeleteCursor(reply) => reply.header.as_mut(),
-            Self::ReadEntries(reply) => reply.header.as_mut(),
-            Self::Restore(reply) => reply.header.as_mut(),
         }
     }
 }
@@ -355,12 +252,6 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
-implement_conversions!(CommitCursor, CommitCursorRequest, CommitCursorReply);
-implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply);
-implement_conversions!(History, HistoryRequest, HistoryReply);
-implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);
-implement_conversions!(ReadEntries, ReadEntriesRequest, ReadEntriesReply, |reply: Box<ReadEntriesReply>| *reply);
-implement_conversions!(Restore, RestoreRequest, RestoreReply);
 implement_conversions!(Scan, ScanRequest, ScanReply, |reply: Box<ScanReply>| *reply);
 
 impl RetentionPolicy {

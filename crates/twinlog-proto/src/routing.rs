@@ -9,21 +9,6 @@ pub fn hash_key(key: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(key)
 }
 
-/// Returns the part of `key` between its first `{` and the next `}`. Returns all of `key` if that is absent or empty.
-pub(crate) fn get_routing_tag(key: &[u8]) -> &[u8] {
-    let Some(start) = key.iter().position(|byte| *byte == b'{') else { return key };
-    let rest = &key[start + 1..];
-    match rest.iter().position(|byte| *byte == b'}') {
-        Some(length @ 1..) => &rest[..length],
-        _ => key,
-    }
-}
-
-/// Returns which of `range_count` equal ranges contains `hash`.
-pub(crate) fn find_even_range(hash: u64, range_count: usize) -> usize {
-    ((u128::from(hash) * range_count as u128) >> 64) as usize
-}
-
 impl HashRangeMap {
     /// Creates version 1 of a map in which range `i` of `group_count` equal ranges belongs to group `i`.
     pub fn create_even(group_count: u32) -> Self {
@@ -44,7 +29,7 @@ impl HashRangeMap {
     pub fn find_group_by_hash(&self, hash: u64) -> Option<u32> {
         let starts = &self.range_starts;
         // The estimate is exact for an even map, which avoids the cache misses of a binary search.
-        let estimate = find_even_range(hash, starts.len());
+        let estimate = ((u128::from(hash) * starts.len() as u128) >> 64) as usize;
         let is_exact = *starts.get(estimate)? <= hash && starts.get(estimate + 1).is_none_or(|&next| hash < next);
         let index = if is_exact { estimate } else { starts.partition_point(|&start| start <= hash).checked_sub(1)? };
         self.range_groups.get(index).copied()
@@ -54,7 +39,7 @@ impl HashRangeMap {
 impl ClusterMetadata {
     /// Returns the group of `key`, or `None` if the metadata has no hash range for it.
     pub fn find_group(&self, key: &[u8]) -> Option<u32> {
-        self.get_default_log().find_group(key)
+        self.hash_ranges.as_ref()?.find_group(key)
     }
 
     /// Returns the descriptor of `node_id`.
@@ -72,7 +57,6 @@ impl ClusterMetadata {
     pub fn raise_generations(&mut self, generations: &BTreeMap<u32, u64>) -> bool {
         let mut newer_generations = generations.clone();
         newer_generations.retain(|group, generation| *generation > self.get_generation(*group));
-        newer_generations.retain(|group, _| !self.is_deleted_group(*group));
         self.generations.extend(&newer_generations);
         !newer_generations.is_empty()
     }

@@ -1,27 +1,24 @@
 //! Checks a request against [`crate::limits`] and resolves its group.
 
-use crate::LogView;
 use crate::limits::*;
 use crate::v1::{
-    AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, HistoryRequest, LogRouting, NewRecord, ReadRequest,
-    RestoreRequest, RestoreStep, ScanRequest, call::Request,
+    AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, ScanRequest, call::Request,
 };
 
 impl Request {
-    /// Checks the request against every limit, and returns the ID of its group, which exists in `metadata`.
+    /// Checks the request against every limit, and returns its group, which exists in `metadata`.
     /// Allocates only on failure. Errors are not applied, and contain no key or value bytes.
     pub fn validate_and_resolve_group(&self, metadata: &ClusterMetadata) -> Result<u32, Error> {
-        let log = metadata.find_log(self.get_log())?;
         let group = match self {
             Self::Append(append) => {
                 validate_append(append)?;
                 let record_keys = append.records.iter().map(|record| &record.key).filter(|key| !key.is_empty());
                 let condition_keys = append.conditions.iter().filter_map(|condition| condition.get_key());
-                resolve_group(append.group, record_keys.chain(condition_keys), &log)?
+                resolve_group(append.group, record_keys.chain(condition_keys), metadata)?
             }
             Self::Get(get) => {
-                validate_get(get, &log)?;
-                resolve_group(get.group, get.keys.iter(), &log)?
+                validate_get(get)?;
+                resolve_group(get.group, get.keys.iter(), metadata)?
             }
             Self::Read(read) => {
                 validate_read(read)?;
@@ -31,35 +28,15 @@ impl Request {
                 validate_scan(scan)?;
                 scan.group
             }
-            Self::History(history) => {
-                validate_history(history)?;
-                resolve_group(history.group, [&history.key].into_iter(), &log)?
-            }
             Self::Trim(trim) => trim.group,
-            Self::ReadEntries(read) => {
-                check_limit("max_bytes", read.max_bytes as usize, DEFAULT_READ_BYTES)?;
-                read.group
-            }
-            Self::Restore(restore) => {
-                validate_restore(restore)?;
-                restore.group
-            }
-            Self::CommitCursor(commit) => {
-                validate_cursor_name(&commit.name)?;
-                commit.group
-            }
-            Self::ListCursors(list) => {
-                if !list.name.is_empty() {
-                    validate_cursor_name(&list.name)?;
-                }
-                list.group
-            }
-            Self::DeleteCursor(deletion) => {
-                validate_cursor_name(&deletion.name)?;
-                deletion.group
-            }
         };
-        log.get_group_id(group)
+        let group_count = metadata.groups.len();
+        if group as usize >= group_count {
+            let message =
+                format!("group {group} does not exist: the cluster has {group_count} groups, numbered from 0");
+            return Err(Error::not_applied(ErrorCode::UnknownGroup, message));
+        }
+        Ok(group)
     }
 }
 
@@ -152,10 +129,8 @@ fn validate_producer(append: &AppendRequest) -> Result<(), Error> {
     Ok(())
 }
 
-fn validate_get(get: &GetRequest, log: &LogView) -> Result<(), Error> {
-    // With routing by key, a caller that only needs `end_offset` knows no key that the group accepts.
-    let may_omit_keys = log.log_id != 0 && get.group.is_some();
-    require!(may_omit_keys || !get.keys.is_empty(), "keys is empty: a get needs at least 1 key");
+fn validate_get(get: &GetRequest) -> Result<(), Error> {
+    require!(!get.keys.is_empty(), "keys is empty: a get needs at least 1 key");
     check_limit("the key count", get.keys.len(), MAX_GET_KEYS)?;
     get.keys.iter().enumerate().try_for_each(|(index, key)| validate_key("keys", index, key))
 }
@@ -174,27 +149,6 @@ fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
     check_limit("the prefix size in bytes", scan.prefix.len(), MAX_KEY_BYTES)
 }
 
-fn validate_history(history: &HistoryRequest) -> Result<(), Error> {
-    require!(!history.key.is_empty(), "key is empty");
-    check_limit("the key size in bytes", history.key.len(), MAX_KEY_BYTES)?;
-    check_limit("max_records", history.max_records as usize, MAX_HISTORY_RECORDS)
-}
-
-fn validate_cursor_name(name: &str) -> Result<(), Error> {
-    check_limit("the size of the cursor's name in bytes", name.len(), MAX_CURSOR_NAME_BYTES)?;
-    let is_valid = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    require!(is_valid, "the cursor's name is {name:?}, but must be 1 or more ASCII letters, digits, '.', '_' and '-'");
-    Ok(())
-}
-
-fn validate_restore(restore: &RestoreRequest) -> Result<(), Error> {
-    require!(RestoreStep::try_from(restore.step).is_ok(), "step is {}, which is unknown", restore.step);
-    require!(restore.restore_id != 0 || restore.step() == RestoreStep::Inspect, "restore_id is 0");
-    check_limit("the command count", restore.commands.len(), MAX_RESTORE_COMMANDS)?;
-    let byte_count = restore.commands.iter().map(|command| command.len()).sum();
-    check_limit("the total size of the commands in bytes", byte_count, MAX_REPLY_BYTES)
-}
-
 fn validate_page_limits(max_records: u32, max_bytes: u32) -> Result<(), Error> {
     check_limit("max_records", max_records as usize, MAX_READ_RECORDS)?;
     check_limit("max_bytes", max_bytes as usize, MAX_REPLY_BYTES)
@@ -203,41 +157,19 @@ fn validate_page_limits(max_records: u32, max_bytes: u32) -> Result<(), Error> {
 fn resolve_group<'a>(
     named_group: Option<u32>,
     keys: impl Iterator<Item = &'a bytes::Bytes>,
-    log: &LogView,
+    metadata: &ClusterMetadata,
 ) -> Result<u32, Error> {
-    let name = log.name;
-    match (log.routing, named_group) {
-        (LogRouting::KeyOrGroup | LogRouting::Group, Some(group)) => Ok(group),
-        (LogRouting::Group, None) => {
-            Err(Error::invalid_argument(format!("group is unset, but log {name} is routed by group")))
-        }
-        (LogRouting::Key, Some(group)) => {
-            log.get_group_id(group)?;
-            let key_group = find_common_group(keys, log)?.unwrap_or(group);
-            require!(
-                key_group == group,
-                "group is {group}, but log {name} is routed by key, and the keys map to group {key_group}"
-            );
-            Ok(group)
-        }
-        (LogRouting::KeyOrGroup | LogRouting::Key, None) => find_common_group(keys, log)?
-            .ok_or_else(|| Error::invalid_argument("group is unset, and the request has no key that selects one")),
+    if let Some(group) = named_group {
+        return Ok(group);
     }
-}
-
-/// Returns the group to which all of `keys` map, or `None` if there is no key.
-fn find_common_group<'a>(keys: impl Iterator<Item = &'a bytes::Bytes>, log: &LogView) -> Result<Option<u32>, Error> {
-    let advice = match log.routing {
-        LogRouting::Key => "give them one tag in braces, as in {alice}/card",
-        _ => "set group, or use keys of one group",
-    };
     let mut first_group = None;
     for key in keys {
-        let Some(group) = log.find_group(key) else {
-            return Err(Error::not_applied(ErrorCode::Unavailable, "the metadata has no hash range for a key"));
+        let Some(group) = metadata.find_group(key) else {
+            let message = format!("metadata version {} has no hash range for a key", metadata.version);
+            return Err(Error::not_applied(ErrorCode::Unavailable, message));
         };
         let first = *first_group.get_or_insert(group);
-        require!(first == group, "the keys map to groups {first} and {group}: {advice}");
+        require!(first == group, "the keys map to groups {first} and {group}: set group, or use keys of one group");
     }
-    Ok(first_group)
+    first_group.ok_or_else(|| Error::invalid_argument("group is unset, and the request has no key that selects one"))
 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use twinlog_consensus::{
@@ -14,19 +13,15 @@ use twinlog_storage::{GroupLog, Storage, StorageError, WriteSequence};
 use twinlog_witness_scheduler::{ProbeScheduler, RegisterScheduler};
 
 use crate::calls::NodeCalls;
-use crate::catch_up::CatchUpScheduler;
 use crate::counters::Counters;
 use crate::damage::DamageTracker;
 use crate::event_log::EventLog;
-use crate::lifecycle::Lifecycle;
 use crate::peers::PeerTable;
+use crate::replication::CatchUpScheduler;
+use crate::shutdown::Lifecycle;
 use crate::stages::{StageMonitor, WorkTotals};
 use crate::time::NodeClock;
 use crate::{Now, Output, ShardConfig};
-
-/// The interval between the stagger delays of consecutive nodes, and the number of distinct delays.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(3);
-const MAX_STAGGER_SLOTS: usize = 700;
 
 /// Identifies one replica object, so that a late completion never reaches its successor in the same group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +43,6 @@ pub(crate) struct ShardContext {
     pub process_id: ProcessId,
     pub metadata: Arc<api::ClusterMetadata>,
     pub now: Now,
-    /// When the last call of a client arrived.
-    pub last_call_at: MonotonicTime,
     pub clock: NodeClock,
     pub random: SmallRng,
     pub lifecycle: Lifecycle,
@@ -72,8 +65,6 @@ pub(crate) struct ShardContext {
 
     /// Groups that the current loop iteration must advance.
     pub ready_groups: VecDeque<GroupId>,
-    /// Groups that were advanced or removed since the feeds last looked.
-    pub changed_groups: Vec<GroupId>,
     /// Groups that are reconciled at every tick until they have settled.
     pub unconverged_groups: BTreeSet<GroupId>,
     /// Groups whose followers have not been sent the current commit index, and when they will be.
@@ -88,13 +79,6 @@ pub(crate) struct ShardContext {
 impl ShardContext {
     pub fn get_node_id(&self) -> NodeId {
         self.process_id.replica_id.node_id
-    }
-
-    /// Returns by how much this node postpones work that a rack's failure or return causes on all nodes at once, and for
-    /// which no commit waits. Otherwise the witness store would receive a request from every node in the same moment.
-    pub fn get_stagger_delay(&self) -> Duration {
-        let slot_count = self.metadata.nodes.len().clamp(1, MAX_STAGGER_SLOTS) as u32;
-        STAGGER_INTERVAL * (self.get_node_id().0 % slot_count)
     }
 
     /// Returns the newest format that this node may store and send.
@@ -120,7 +104,7 @@ impl ShardContext {
     }
 
     pub fn get_placement(&self, group_id: GroupId) -> Option<api::GroupPlacement> {
-        self.metadata.get_placement(group_id.0)
+        self.metadata.groups.get(group_id.0 as usize).copied()
     }
 
     /// Returns whether the metadata allows a replica of the group on this node.

@@ -1,18 +1,154 @@
-//! What a node knows about damaged replicas and orphaned files.
+//! What the shard does about damaged replicas: it finds nodes to repair them from, and tells their peers.
+//!
+//! A leader that knows of damage on either replica lowers `two_copy_offset`, lets the intact replica lead, and approves
+//! no removal of a third one.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
 
-pub(crate) struct PeerDamage {
-    pub first_offset: u64,
-    pub expires_at: MonotonicTime,
+use crate::Shard;
+use crate::context::ShardContext;
+use crate::group::Group;
+use crate::peers::frame::Item;
+
+/// The period of the reports about a damaged replica. A leader hands over only if its damage outlasts the first.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A report that a healthy peer has not repeated for this long has been revoked by a message that was lost.
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// Each group must have a leader for this long before orphaned files are deleted. A stale leader steps down sooner.
+const ORPHAN_DELETION_DELAY: Duration = Duration::from_secs(10);
+
+struct OwnDamage {
+    found_at: MonotonicTime,
+    next_report_at: MonotonicTime,
 }
 
-/// The damage that peers have reported. Storage tracks that of this node.
+struct PeerDamage {
+    first_offset: u64,
+    expires_at: MonotonicTime,
+}
+
+/// The damaged replicas of this node, and those that its peers have reported.
 #[derive(Default)]
 pub(crate) struct DamageTracker {
-    pub peers: BTreeMap<(GroupId, NodeId), PeerDamage>,
+    own: BTreeMap<GroupId, OwnDamage>,
+    peers: BTreeMap<(GroupId, NodeId), PeerDamage>,
     /// Since when every group of this node has had a leader, while the directory has orphaned files.
-    pub all_led_since: Option<MonotonicTime>,
+    all_led_since: Option<MonotonicTime>,
+}
+
+impl Shard {
+    /// Starts or continues the repair of a group from the connected nodes that may have a replica of it.
+    pub(crate) fn handle_repair_request(&mut self, group_id: GroupId) {
+        let context = &mut self.context;
+        let Some(group) = self.groups.get(group_id) else { return };
+        let placed_node_ids =
+            context.get_placement(group_id).into_iter().flat_map(|placement| placement.list_node_ids());
+        let mut sources = Vec::new();
+        for node_id in group.list_related_replicas().map(|replica| replica.node_id).chain(placed_node_ids.map(NodeId)) {
+            if context.peers.get_healthy_replica(node_id).is_some() && !sources.contains(&node_id) {
+                sources.push(node_id);
+            }
+        }
+        context.storage.start_repair(group_id, &sources);
+        if context.storage.is_damaged(group_id) {
+            let now = context.now.monotonic;
+            context.damage.own.entry(group_id).or_insert(OwnDamage { found_at: now, next_report_at: now });
+        }
+    }
+
+    pub(crate) fn handle_damage_report(&mut self, node_id: NodeId, group_id: GroupId, first_offset: Option<u64>) {
+        let context = &mut self.context;
+        let Some(group) = self.groups.get_mut(group_id) else { return };
+        match first_offset {
+            Some(first_offset) => {
+                let expires_at = context.now.monotonic + REPORT_LIFETIME;
+                context.damage.peers.insert((group_id, node_id), PeerDamage { first_offset, expires_at });
+            }
+            None => drop(context.damage.peers.remove(&(group_id, node_id))),
+        }
+        group.request_reconcile(context);
+    }
+
+    /// Sends the reports that are due, expires those of the peers, and deletes orphaned files that are obsolete.
+    pub(crate) fn advance_damage_tracking(&mut self) {
+        self.report_own_damage();
+        self.expire_peer_damage();
+        self.delete_obsolete_orphans();
+    }
+
+    fn report_own_damage(&mut self) {
+        let context = &mut self.context;
+        for (group_id, mut damage) in std::mem::take(&mut context.damage.own) {
+            let Some(group) = self.groups.get_mut(group_id) else { continue };
+            let first_offset = context.storage.get_first_damaged_offset(group_id);
+            if first_offset.is_none() || context.now.monotonic >= damage.next_report_at {
+                damage.next_report_at = context.now.monotonic + REPORT_INTERVAL;
+                for replica_id in group.list_related_replicas() {
+                    context.peers.send_to_replica(replica_id, &Item::DamageReport { group_id, first_offset });
+                }
+                group.request_reconcile(context);
+            }
+            if first_offset.is_some() {
+                context.damage.own.insert(group_id, damage);
+            }
+        }
+    }
+
+    fn expire_peer_damage(&mut self) {
+        let context = &mut self.context;
+        for ((group_id, node_id), mut damage) in std::mem::take(&mut context.damage.peers) {
+            let Some(group) = self.groups.get_mut(group_id) else { continue };
+            if context.peers.get_healthy_replica(node_id).is_none() {
+                // Damage does not end because its node is unreachable.
+                damage.expires_at = context.now.monotonic + REPORT_LIFETIME;
+            }
+            let is_related = group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id);
+            if is_related && context.now.monotonic < damage.expires_at {
+                context.damage.peers.insert((group_id, node_id), damage);
+            } else {
+                group.request_reconcile(context);
+            }
+        }
+    }
+
+    /// A leader has every committed record of its group, so the files cannot hold the only copy of one.
+    fn delete_obsolete_orphans(&mut self) {
+        let context = &mut self.context;
+        let has_leader = |group_id| self.groups.get(group_id).is_some_and(|group| group.replica.get_leader().is_some());
+        let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
+        if !context.storage.has_orphaned_files() || !group_ids.all(|id| !context.is_placed_here(id) || has_leader(id)) {
+            context.damage.all_led_since = None;
+            return;
+        }
+        let since = *context.damage.all_led_since.get_or_insert(context.now.monotonic);
+        if context.now.monotonic >= since + ORPHAN_DELETION_DELAY {
+            tracing::info!("deleting the orphaned files of the data directory, because every group has a leader");
+            context.damage.all_led_since = None;
+            context.storage.delete_orphaned_files();
+        }
+    }
+}
+
+impl Group {
+    /// Returns the lowest offset that this replica or its peer is known to be unable to read.
+    pub fn find_first_damaged_offset(&self, context: &ShardContext) -> Option<u64> {
+        let own_offset = context.storage.get_first_damaged_offset(self.id);
+        own_offset.into_iter().chain(self.get_peer_damage(context).map(|damage| damage.first_offset)).min()
+    }
+
+    /// Returns whether this replica should lead instead of its peer, or `None` if damage does not decide that.
+    pub fn compare_damage(&self, context: &ShardContext) -> Option<bool> {
+        match (context.damage.own.get(&self.id), self.get_peer_damage(context)) {
+            (None, Some(_)) => Some(true),
+            (Some(damage), None) if context.now.monotonic >= damage.found_at + REPORT_INTERVAL => Some(false),
+            _ => None,
+        }
+    }
+
+    fn get_peer_damage<'a>(&self, context: &'a ShardContext) -> Option<&'a PeerDamage> {
+        context.damage.peers.get(&(self.id, self.replica.get_peer()?.node_id))
+    }
 }

@@ -1,15 +1,5 @@
 //! One replica together with its calls, and the execution of the replica's outputs.
 
-pub(crate) mod calls;
-mod damage;
-pub(crate) mod prefetch;
-mod reconcile;
-mod replication;
-mod retention;
-mod table;
-mod time_marks;
-mod transitions;
-
 use std::mem;
 
 use rand::RngCore;
@@ -19,32 +9,29 @@ use twinlog_consensus::{
 use twinlog_proto::v1 as api;
 use twinlog_witness_scheduler::Priority;
 
-use self::calls::{GroupCalls, LogTail};
-use self::reconcile::{FullPeerFence, ReconcileState};
-use self::replication::{CommitMonitor, Streams};
-pub(crate) use self::table::GroupTable;
-use self::transitions::StatusObserver;
+use crate::calls::{GroupCalls, LogTail};
 use crate::context::{ReplicaHandle, ShardContext, UnflushedWrite};
+use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
 use crate::peers::frame::Item;
+use crate::reconcile::{FullPeerFence, ReconcileState};
+use crate::replication::{CommitMonitor, Streams};
 use crate::time::GroupClock;
 
 /// This node's replica of one group.
 pub(crate) struct Group {
     pub id: GroupId,
-    /// The ID of the group's log, which is also that of the log's group 0.
-    log_id: u32,
     incarnation: u32,
     pub replica: Replica,
     /// The state at the end of the log. Set exactly while the replica leads.
-    tail: Option<LogTail>,
+    pub tail: Option<LogTail>,
     pub calls: GroupCalls,
-    streams: Streams,
+    pub streams: Streams,
     pub reconcile: ReconcileState,
-    full_peer_fence: FullPeerFence,
-    commit_monitor: CommitMonitor,
-    status_observer: StatusObserver,
-    clock: GroupClock,
+    pub full_peer_fence: FullPeerFence,
+    pub commit_monitor: CommitMonitor,
+    pub status_observer: StatusObserver,
+    pub clock: GroupClock,
     is_ready: bool,
 }
 
@@ -59,7 +46,6 @@ impl Group {
         let replica = create_replica(&mut create_context(context, &mut outputs));
         let mut group = Self {
             id: handle.group_id,
-            log_id: context.metadata.find_log_of_group(handle.group_id.0).map_or(0, |log| log.log_id),
             incarnation: handle.incarnation,
             replica,
             tail: None,
@@ -107,9 +93,6 @@ impl Group {
 
     /// Acts on everything that has changed since the last call.
     pub fn process_changes(&mut self, context: &mut ShardContext) {
-        // A group can be queued without this flag. A step that changes nothing would then queue it again, for ever.
-        self.is_ready = true;
-        context.changed_groups.push(self.id);
         if !self.reconcile.is_converged {
             self.reconcile_replica(context);
         }
@@ -145,8 +128,7 @@ impl Group {
     pub fn create_header(&self, context: &ShardContext) -> api::ReplyHeader {
         let epoch = self.replica.get_epoch();
         api::ReplyHeader {
-            log_id: self.log_id,
-            group: self.id.0 - self.log_id,
+            group: self.id.0,
             generation: self.replica.get_generation().0,
             term: epoch.term.0,
             subterm: epoch.subterm.0,

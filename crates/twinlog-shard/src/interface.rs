@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::{
-    BootId, CounterCallId, GroupId, InactiveReason, MonotonicTime, NodeId, RecordReading, RecordRequest, StorageId,
-};
+use twinlog_consensus::{BootId, CounterCallId, MonotonicTime, NodeId, RecordReading, RecordRequest, StorageId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Job, JobResult};
 use twinlog_witness_scheduler::{BatchResult, ProbeId, RegisterBatch};
@@ -27,10 +25,6 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
-/// Identifies one consumer's feed. Chosen by the driver, and never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FeedId(pub u64);
-
 /// Identifies one established peer connection. Chosen by the driver, and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -48,11 +42,6 @@ pub enum Input {
     Calls {
         client_id: ClientId,
         calls: Vec<api::Call>,
-    },
-    /// The first input of a feed opens it.
-    Feed {
-        feed_id: FeedId,
-        input: FeedInput,
     },
     /// A connection completed its handshake. It replaces any earlier one of that node and kind.
     LinkEstablished {
@@ -120,10 +109,6 @@ pub enum Output {
         call_id: u64,
         reply: Box<crate::UnbuiltReadReply>,
     },
-    FeedBatch {
-        feed_id: FeedId,
-        batch: Box<FeedBatch>,
-    },
     /// The driver keeps connections of both kinds to these nodes, and accepts them from any node.
     SetPeers(Vec<NodeId>),
     /// The shard bounds the bytes in flight. The driver drops a frame whose link has ended.
@@ -170,7 +155,6 @@ pub enum AdminRequest {
     /// The reply's `info` is left to the driver.
     GetNodeStatus(api::GetNodeStatusRequest),
     ReadReplica(api::ReadRequest),
-    EraseTrimmed(api::EraseTrimmedRequest),
     RetireReplica(api::RetireReplicaRequest),
     RecoverReplica(api::RecoverReplicaRequest),
 }
@@ -180,37 +164,5 @@ pub enum AdminRequest {
 pub enum AdminReply {
     NodeStatus(Box<api::NodeStatus>),
     Read(api::ReadReply),
-    ReplicaStatus(Box<api::ReplicaStatus>),
-    Erasure(api::EraseTrimmedReply),
-}
-
-/// What the driver tells the shard about a feed.
-pub enum FeedInput {
-    Watch(Vec<(GroupId, api::GroupWatch)>),
-    /// Allows one [`Output::FeedBatch`], which follows once there is something to report.
-    RequestBatch,
-    Close,
-}
-
-/// One reply of a feed, which the driver builds on another thread than the shard's.
-#[derive(Default)]
-pub struct FeedBatch {
-    pub(crate) pages: Vec<crate::UnbuiltReadReply>,
-    /// The reply without its pages.
-    pub(crate) notices: api::FeedReply,
-}
-
-impl FeedBatch {
-    pub fn build_reply(self) -> api::FeedReply {
-        api::FeedReply { pages: self.pages.into_iter().map(|page| page.build_reply()).collect(), ..self.notices }
-    }
-}
-
-/// Why no replica of a node can serve a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum UnreadyReason {
-    #[error("{0}")]
-    Inactive(InactiveReason),
-    #[error("the node reaches neither a peer nor the witness store")]
-    CutOff,
+    ReplicaStatus(api::ReplicaStatus),
 }

@@ -2,31 +2,38 @@
 //!
 //! A [`Shard`] owns every replica of its node, the storage front, the failure detector and the witness schedulers.
 //! `twinlog-node` drives it with sockets and threads, and `twinlog-sim` with simulated ones.
-//!
-//! The modules form four layers, of which each uses only those after it: `shard` handles the inputs, `group` has the
-//! logic of the replicas, `context` is what the groups share, and the others are the parts of that context.
 
+mod admin;
 mod calls;
-mod catch_up;
 mod config;
 mod context;
 mod counters;
 mod damage;
 mod event_log;
+mod generations;
 mod group;
+mod group_table;
 mod hard_state;
 mod interface;
-mod lifecycle;
+mod maintenance;
+mod membership;
+mod node_record;
 mod peers;
-mod read_reply;
+mod prefetch;
+mod reconcile;
+mod replication;
+mod retention;
 mod shard;
+mod shutdown;
 mod stages;
+mod startup;
+mod status;
+mod status_requests;
 mod time;
 
+pub use calls::{UnbuiltReadReply, UnreadyReason};
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;
-pub use peers::frame::verify_frame;
-pub use peers::frame_error::FrameError;
-pub use read_reply::UnbuiltReadReply;
+pub use peers::frame::{FrameError, verify_frame};
 pub use shard::Shard;
-pub use shard::startup::ShardSetup;
+pub use startup::ShardSetup;

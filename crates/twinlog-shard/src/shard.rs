@@ -1,41 +1,21 @@
 //! The event loop of a node: dispatches inputs, fires timers and collects outputs.
 
-mod admin;
-mod feeds;
-mod frames;
-mod generations;
-mod log_changes;
-mod maintenance;
-mod membership;
-mod node_record;
-mod peer_monitor;
-mod shutdown;
-pub(crate) mod startup;
-mod status;
-mod status_requests;
-
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use twinlog_consensus::{
-    CounterWriter, GroupId, MonotonicTime, NodeId, ProcessId, RegisterReply, Replica, ReplicaId, StoreId,
-};
+use twinlog_consensus::{CounterWriter, GroupId, MonotonicTime, ProcessId, RegisterReply, Replica, ReplicaId, StoreId};
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Event, Storage, WriteSequence};
 
-use self::feeds::FeedTable;
-use self::generations::GenerationCheck;
-use self::log_changes::LogChanges;
-use self::maintenance::MaintenanceState;
-use self::node_record::NodeRecordDriver;
-use self::status_requests::StatusRequest;
 use crate::context::ShardContext;
-use crate::group::GroupTable;
-use crate::group::calls::HistoryProgress;
-use crate::group::prefetch::{PREFETCH_BATCH_SIZE, PrefetchBatch};
-use crate::lifecycle::Lifecycle;
-use crate::{ClientId, ConnectionKind, Input, MAX_FRAME_BYTES, Now, Output};
+use crate::generations::GenerationCheck;
+use crate::group_table::GroupTable;
+use crate::maintenance::MaintenanceState;
+use crate::node_record::NodeRecordDriver;
+use crate::shutdown::Lifecycle;
+use crate::status_requests::StatusRequest;
+use crate::{Input, MAX_FRAME_BYTES, Now, Output};
 
 /// All replicas of one node.
 ///
@@ -43,25 +23,17 @@ use crate::{ClientId, ConnectionKind, Input, MAX_FRAME_BYTES, Now, Output};
 /// [`Self::poll_outputs`] once, performs the outputs, and sleeps until the next input or [`Self::get_next_deadline`].
 /// Whatever arrives within one iteration shares a WAL flush and a frame per peer.
 pub struct Shard {
-    context: ShardContext,
-    groups: GroupTable,
-    /// The calls that the next iteration admits.
-    arrived_calls: Vec<(ClientId, api::Call)>,
-    feeds: FeedTable,
-    next_tick_at: MonotonicTime,
+    pub(crate) context: ShardContext,
+    pub(crate) groups: GroupTable,
+    pub(crate) next_tick_at: MonotonicTime,
     /// No later than the next tick and the next deadline of a failure detector.
-    detection_deadline: MonotonicTime,
-    /// The nodes of the last `Output::SetPeers`.
-    dialed_node_ids: Vec<NodeId>,
-    /// Since when this node has withheld the replication window of its peers.
-    window_withheld_since: Option<MonotonicTime>,
-    log_changes: LogChanges,
-    maintenance: MaintenanceState,
-    node_record: NodeRecordDriver,
-    generation_check: GenerationCheck,
-    status_requests: Vec<StatusRequest>,
+    pub(crate) detection_deadline: MonotonicTime,
+    pub(crate) maintenance: MaintenanceState,
+    pub(crate) node_record: NodeRecordDriver,
+    pub(crate) generation_check: GenerationCheck,
+    pub(crate) status_requests: Vec<StatusRequest>,
     /// Operator requests that are answered with a replica's status once a write is durable.
-    durable_admin_replies: VecDeque<(WriteSequence, u64, GroupId)>,
+    pub(crate) durable_admin_replies: VecDeque<(WriteSequence, u64, GroupId)>,
 }
 
 impl Shard {
@@ -71,16 +43,10 @@ impl Shard {
             return;
         }
         self.advance_clock(now);
-        self.context.peers.is_full_check_due |= !matches!(
-            input,
-            Input::Calls { .. } | Input::Feed { .. } | Input::Frame { .. } | Input::StorageJobCompleted(_)
-        );
+        self.context.peers.is_full_check_due |=
+            !matches!(input, Input::Calls { .. } | Input::Frame { .. } | Input::StorageJobCompleted(_));
         match input {
-            Input::Calls { client_id, calls } => {
-                self.context.last_call_at = now.monotonic;
-                self.arrived_calls.extend(calls.into_iter().map(|call| (client_id, call)))
-            }
-            Input::Feed { feed_id, input } => self.feeds.handle_input(feed_id, input),
+            Input::Calls { client_id, calls } => self.handle_calls(client_id, calls),
             Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id } => {
                 let remote = ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id };
                 self.handle_link_established(link_id, kind, remote);
@@ -131,7 +97,7 @@ impl Shard {
             if self.get_counter_writer().may_call_registers() { context.registers.get_next_deadline() } else { None },
             context.probes.get_next_deadline(),
             Some(self.detection_deadline),
-            self.context.get_next_catch_up_deadline(),
+            self.get_next_catch_up_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
     }
@@ -161,7 +127,7 @@ impl Shard {
         self.context.now = now;
         let delay = now.monotonic.duration_since(self.detection_deadline).min(elapsed);
         if !delay.is_zero() {
-            self.context.peers.record_late_iteration(now.monotonic, &self.context.config, delay);
+            self.handle_late_iteration(delay);
         }
         // A running process polls at least once per heartbeat interval.
         if elapsed > self.context.config.heartbeat_interval * 3 / 2 {
@@ -172,7 +138,6 @@ impl Shard {
 
     fn run_iteration(&mut self) {
         let now = self.context.now.monotonic;
-        self.groups.admit_calls(&mut self.context, &mut self.arrived_calls);
         self.handle_storage_events();
         self.update_suspicions();
         self.handle_register_replies();
@@ -182,11 +147,11 @@ impl Shard {
             self.next_tick_at = now + self.context.config.heartbeat_interval;
             self.handle_tick();
         }
-        self.groups.resume_blocked_streams(&mut self.context);
+        self.resume_blocked_streams();
         self.advance_ready_groups();
-        self.groups.send_due_commit_notices(&mut self.context);
-        self.groups.run_catch_up(&mut self.context);
-        self.groups.release_replies_after_probes(&mut self.context);
+        self.send_due_commit_notices();
+        self.run_catch_up();
+        self.release_replies_after_probes();
         self.advance_status_requests();
         self.advance_shutdown();
         self.advance_node_record();
@@ -201,17 +166,14 @@ impl Shard {
         self.output_frames(is_tick);
         self.output_witness_calls();
         self.context.calls.output_replies(&mut self.context.outputs);
-        self.feeds.output_batches(&mut self.context, &self.groups);
-        self.detection_deadline = self.context.peers.schedule_detection(now, &self.context.config, self.next_tick_at);
+        self.schedule_detection();
     }
 
     fn handle_tick(&mut self) {
         self.check_links();
-        self.context.update_unready_reason(self.get_counter_writer().get_inactive_reason());
-        self.groups.expire_calls(&mut self.context);
-        self.groups.advance_damage_tracking(&mut self.context);
-        self.advance_log_changes();
-        self.groups.reconcile_unconverged_groups(&mut self.context);
+        self.expire_calls();
+        self.advance_damage_tracking();
+        self.reconcile_unconverged_groups();
         self.check_generations();
         self.run_maintenance();
         self.context.stages.handle_tick(self.context.now.monotonic, self.context.get_work_totals());
@@ -223,13 +185,9 @@ impl Shard {
     }
 
     fn advance_ready_groups(&mut self) {
-        let mut processed_count = 0_u32;
         while let Some(group_id) = self.context.ready_groups.pop_front() {
-            processed_count += 1;
-            debug_assert!(processed_count < 1 << 22, "group {group_id} is queued again without end");
-            match self.groups.get_mut(group_id) {
-                Some(group) => group.process_changes(&mut self.context),
-                None => self.context.changed_groups.push(group_id),
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.process_changes(&mut self.context);
             }
         }
     }
@@ -242,7 +200,6 @@ impl Shard {
             context.replica_deadlines.pop_first();
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.step_replica(context, |replica, step_context| replica.handle_deadline(step_context));
-                group.mark_ready(context);
             }
         }
     }
@@ -293,58 +250,37 @@ impl Shard {
                         .record_flush(self.context.now.monotonic, self.context.storage.get_last_flush_duration());
                     self.handle_writes_durable(sequence);
                 }
-                Event::KeysRead { read_id, result } => self.groups.handle_keys_read(&mut self.context, read_id, result),
-                Event::IndexRead { read_id, result } => {
-                    self.groups.handle_index_read(&mut self.context, read_id, result)
-                }
-                Event::RecordsRead { read_id, result } => {
-                    self.groups.handle_records_read(&mut self.context, read_id, result)
-                }
-                Event::HistoryRead { read_id, result } => {
-                    self.groups.resume_history(&mut self.context, read_id, result.map(HistoryProgress::Complete))
-                }
-                Event::KeysScanned { read_id, result } => {
-                    self.groups.handle_keys_scanned(&mut self.context, read_id, result)
-                }
-                Event::EntriesRead { read_id, result } => {
-                    self.groups.dispatch_entries_read(&mut self.context, read_id, result)
-                }
+                Event::KeysRead { read_id, result } => self.handle_keys_read(read_id, result),
+                Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
+                Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
+                Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),
+                Event::EntriesRead { read_id, result } => self.handle_entries_read(read_id, result),
                 Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {
                     // The peer would close the connection, and with it the transfers of other groups.
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
                 }
                 Event::SendTransferMessage { peer, message } => {
-                    if let Some(link_id) = self.context.peers.find_link_id(peer, ConnectionKind::Bulk) {
+                    if let Some(link_id) = self.context.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
                         self.context.outputs.push(Output::SendFrame { link_id, frame: message });
                     }
                 }
                 Event::SnapshotStaged { group_id, peer, summary, context: snapshot_context } => {
-                    self.groups.handle_snapshot_staged(&mut self.context, group_id, peer, summary, &snapshot_context);
+                    self.handle_snapshot_staged(group_id, peer, summary, &snapshot_context);
                 }
-                Event::TransferEnded { group_id, peer, outcome } => {
-                    self.groups.handle_transfer_ended(&mut self.context, group_id, peer, outcome)
-                }
-                Event::RepairNeeded { group_id } => self.groups.handle_repair_request(&mut self.context, group_id),
+                Event::TransferEnded { group_id, peer, outcome } => self.handle_transfer_ended(group_id, peer, outcome),
+                Event::RepairNeeded { group_id } => self.handle_repair_request(group_id),
                 Event::Failed { cause } => return self.context.fail_node(cause),
             }
         }
     }
 
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
-        let mut remaining_count = self.context.unflushed_writes.partition_point(|write| write.sequence <= sequence);
-        while remaining_count > 0 {
-            let batch_size = remaining_count.min(PREFETCH_BATCH_SIZE);
-            remaining_count -= batch_size;
-            let writes: PrefetchBatch<_> = self.context.unflushed_writes.drain(..batch_size).collect();
-            self.groups.prefetch_for_flush(&self.context, writes.iter().map(|write| write.handle.group_id));
-            for write in &writes {
-                if let Some(group) = self.groups.get_by_handle(write.handle) {
-                    group.step_replica(&mut self.context, |replica, step_context| {
-                        replica.handle_writes_durable(step_context, write.write_id)
-                    });
-                }
+        while let Some(write) = self.context.unflushed_writes.pop_front_if(|write| write.sequence <= sequence) {
+            if let Some(group) = self.groups.get_by_handle(write.handle) {
+                group.step_replica(&mut self.context, |replica, step_context| {
+                    replica.handle_writes_durable(step_context, write.write_id)
+                });
             }
-            self.groups.advance_cached_groups(&mut self.context);
         }
         self.answer_durable_admin_requests(sequence);
     }
@@ -368,7 +304,6 @@ impl Shard {
             }
             group.request_reconcile(context);
         });
-        self.plan_log_changes();
         self.report_to_peers();
     }
 }

@@ -88,7 +88,7 @@ pub fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<Item = 
 }
 
 /// Returns what is left of a trimmed entry: its records whose offsets satisfy `is_retained`, its idempotency key unless
-/// `trim_point` has passed it, or its expiry of producers unless that is forgotten.
+/// `trim_point` has passed it, or its expiry of producers.
 ///
 /// A retained record that expires becomes a tombstone, which hides the older records of its key until they are gone.
 pub fn compact_entry(
@@ -121,14 +121,7 @@ pub fn compact_entry(
             Some(Entry { index: entry.index, epoch: entry.epoch, payload: EntryPayload::Command(command) })
         }
         Command::Refusal { .. } => keeps_result.then(|| entry.clone()),
-        Command::ExpireProducers { timestamp_ms, .. } => {
-            (timestamp_ms.is_none() || entry.index >= trim_point.expiry_start_index).then(|| entry.clone())
-        }
-        Command::ForgetProducers
-        | Command::Trim { .. }
-        | Command::ExpireIdempotencyKeys { .. }
-        | Command::TimeMark(_)
-        | Command::Restore(_)
-        | Command::SetCursor { .. } => None,
+        Command::ExpireProducers(_) => Some(entry.clone()),
+        Command::Trim { .. } | Command::ExpireIdempotencyKeys { .. } | Command::TimeMark(_) => None,
     }
 }

@@ -40,10 +40,6 @@ pub enum RowTarget {
     Result {
         index: LogIndex,
     },
-    /// The entry that has expired a producer, from version 3 on.
-    ProducerExpiry {
-        index: LogIndex,
-    },
 }
 
 /// One key of a lookup.
@@ -71,7 +67,7 @@ impl<'a> IndexQuery<'a> {
 }
 
 impl RowTarget {
-    /// The target in the row of a producer that expired before version 3, which does not say where its entry is.
+    /// The target in the row of an expired producer, which does not say where its entry is.
     pub const PRODUCER_EXPIRY: Self = Self::Record { offset: 0 };
 
     pub(crate) fn from_record(offset: u64, record: &RecordRef<'_>) -> Self {
@@ -89,7 +85,6 @@ impl RowTarget {
             Self::ExpiringRecord { offset } => offset >= trim_point.start_offset,
             Self::Tombstone { .. } => false,
             Self::Result { index } => index >= trim_point.idempotency_start_index,
-            Self::ProducerExpiry { index } => index >= trim_point.expiry_start_index,
         }
     }
 
@@ -97,7 +92,7 @@ impl RowTarget {
     pub fn get_offset(self) -> Option<u64> {
         match self {
             Self::Record { offset } | Self::ExpiringRecord { offset } | Self::Tombstone { offset } => Some(offset),
-            Self::Result { .. } | Self::ProducerExpiry { .. } => None,
+            Self::Result { .. } => None,
         }
     }
 
@@ -129,9 +124,6 @@ impl RowTarget {
     pub fn read_value(self, command: Option<&Bytes>) -> Option<IndexValue> {
         if let Self::Result { index } = self {
             return RequestResult::from_command(index, &Command::parse(command?).ok()?).map(IndexValue::Result);
-        }
-        if let Self::ProducerExpiry { .. } = self {
-            return Self::PRODUCER_EXPIRY.read_value(None);
         }
         let offset = self.get_offset()?;
         let record = match command {
@@ -215,13 +207,9 @@ pub fn visit_inline_rows<'a>(
                 visit(IndexKey::Record(record.key), target, inline_record);
             }
         }
-        Command::ExpireProducers { producer_ids, timestamp_ms } => {
-            let target = match timestamp_ms {
-                Some(_) => RowTarget::ProducerExpiry { index: entry.index },
-                None => RowTarget::PRODUCER_EXPIRY,
-            };
+        Command::ExpireProducers(producer_ids) => {
             for producer_id in producer_ids {
-                visit(IndexKey::ExpiredProducer(producer_id), target, None);
+                visit(IndexKey::ExpiredProducer(producer_id), RowTarget::PRODUCER_EXPIRY, None);
             }
         }
         _ => {}

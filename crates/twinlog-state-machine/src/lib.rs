@@ -7,12 +7,9 @@ mod append;
 mod applied_state;
 mod command;
 mod conditions;
-mod cursors;
 mod entry;
-mod expiry_batches;
 mod fingerprint;
 mod index;
-mod key_history;
 mod log_tail;
 mod producer;
 mod producer_limits;
@@ -20,20 +17,17 @@ mod record;
 mod record_page;
 mod refusal;
 mod request_result;
-mod restore;
 mod time_marks;
 
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
 pub use applied_state::{AppliedState, TrimPoint};
 pub use command::{
     Command, CommandEncoder, CommandHeader, LoggedChange, ProducerId, ProducerIds, ProducerTag, RecordRef, Records,
-    RequestId, ResultRef, iterate_headers, put_headers,
+    RequestId, ResultRef,
 };
-pub use cursors::{Cursor, Cursors};
 pub use entry::*;
 pub use fingerprint::Fingerprint;
 pub use index::*;
-pub use key_history::KeyHistory;
 pub use log_tail::{LogTail, LogView};
 pub use producer::Producer;
 pub use producer_limits::ProducerLimits;
@@ -41,5 +35,4 @@ pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};
 pub use record_page::RecordPage;
 pub use refusal::Refusal;
 pub use request_result::RequestResult;
-pub use restore::{RestoreState, decide_restore_step};
 pub use time_marks::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};

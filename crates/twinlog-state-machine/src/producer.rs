@@ -108,9 +108,7 @@ impl Producer {
         self.results.iter()
     }
 
-    /// Starts to load the oldest result into the CPU's cache.
-    #[inline]
-    pub fn prefetch_results(&self) {
+    pub(crate) fn prefetch_results(&self) {
         prefetch_front(&self.results);
     }
 

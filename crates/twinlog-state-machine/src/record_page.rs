@@ -30,11 +30,6 @@ impl RecordPage {
         self.record_count == 0
     }
 
-    /// Returns an upper bound on the size of the records in a reply.
-    pub fn get_max_encoded_bytes(&self) -> usize {
-        self.size.max_encoded_bytes
-    }
-
     pub fn get_next_offset(&self) -> u64 {
         self.next_offset
     }

@@ -42,7 +42,7 @@ pub(crate) struct RecordCollector {
 
 impl RecordCollector {
     pub fn new(from_offset: u64, limits: impl Into<RecordLimits>) -> Self {
-        let RecordLimits { limits, may_cut_append, .. } = limits.into();
+        let RecordLimits { limits, may_cut_append } = limits.into();
         Self { records: RecordPage::new(from_offset), next_offset: from_offset, limits, may_cut_append }
     }
 

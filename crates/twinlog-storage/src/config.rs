@@ -50,8 +50,6 @@ pub struct StorageConfig {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub.
     pub scrub_interval: Duration,
-    /// The time between two cycles that erase trimmed records from every file. With 0, only a request starts one.
-    pub erasure_interval: Duration,
 }
 
 impl Default for StorageConfig {
@@ -80,7 +78,6 @@ impl Default for StorageConfig {
             scan_lookup_duration: Duration::from_millis(50),
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
-            erasure_interval: Duration::from_secs(30 * 60),
         }
     }
 }

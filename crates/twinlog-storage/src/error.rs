@@ -54,8 +54,6 @@ pub enum StorageError {
          but the log is trimmed before offset {start_offset}; start the scan again"
     )]
     ScanTrimmed { group_id: GroupId, required_offset: u64, start_offset: u64 },
-    #[error("group {group_id}: the cursor names offset {offset}, which is not a record of the key")]
-    InvalidHistoryCursor { group_id: GroupId, offset: u64 },
     #[error("the limit of {0} waiting pages of scans is reached")]
     TooManyScans(usize),
     #[error("group {group_id}: entry {index} is invalid: {error}")]
@@ -71,8 +69,6 @@ pub enum StorageError {
     /// Only another replica that still has these records can end this, or for a key, its next record.
     #[error("group {group_id}: the answer depends on the entries at offsets {offsets:?}, which damage has destroyed")]
     Lost { group_id: GroupId, offsets: Range<u64> },
-    #[error("group {0}: the segments were replaced during the read")]
-    SegmentsReplaced(GroupId),
     #[error("group {0} has no staged snapshot")]
     NoStagedSnapshot(GroupId),
 }

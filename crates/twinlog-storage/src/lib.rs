@@ -8,11 +8,10 @@ mod collector;
 mod config;
 mod disk;
 mod error;
-mod file_names;
 mod file_system;
-mod fuzzing;
 #[cfg(test)]
 mod golden;
+mod job;
 mod memory;
 mod offline;
 mod recovery;
@@ -26,14 +25,14 @@ pub use config::StorageConfig;
 pub use disk::node_file::NodeFile;
 pub use error::{OpenError, StorageError};
 pub use file_system::{
-    DiskFaults, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
+    DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
+    SimulatedFileSystem,
 };
-pub use fuzzing::{decode_metadata_bytes, replay_wal_bytes};
-pub use memory::GroupLog;
+pub use job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
+pub use memory::{CommitPrefetchStep, GroupLog};
 pub use offline::OfflineReader;
-pub use recovery::{RecoveredReplica, Recovery};
-pub use storage::job::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
-pub use storage::{ErasureStatus, LayoutTotals, Storage};
+pub use storage::{LayoutTotals, ScanPage, ScanPosition, ScanQuery, Storage};
 pub use twinlog_format::FormatVersion;
 pub use twinlog_state_machine::{LatestRecord, Record, RecordPage};
 pub use types::*;
+pub use wal::fuzzing::replay_wal_bytes;

@@ -3,15 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, GroupId, LogIndex, LogSummary, StorageId};
+use twinlog_consensus::{Entry, GroupId};
 
-use crate::disk::Disk;
-use crate::disk::key_cache::KeyCache;
 use crate::disk::key_run::KeyHasher;
 use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
 use crate::disk::node_file::NodeFile;
-use crate::file_names::{DATA_EXTENSION, WAL_EXTENSION, parse_file_number};
+use crate::disk::{Disk, data_file, parse_file_number};
 use crate::memory::ReplicaTable;
+use crate::memory::key_cache::KeyCache;
 use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
@@ -45,9 +44,9 @@ pub(crate) fn recover_directory(
     let list_numbered =
         |extension| files.iter().filter_map(move |(name, size)| Some((parse_file_number(name, extension)?, *size)));
     let mut wal_files: Vec<_> =
-        list_numbered(WAL_EXTENSION).map(|(number, size)| WalFileInfo { number, size }).collect();
+        list_numbered(wal::FILE_EXTENSION).map(|(number, size)| WalFileInfo { number, size }).collect();
     wal_files.sort_unstable_by_key(|file| file.number);
-    let last_file_id = list_numbered(DATA_EXTENSION).map(|(file_id, _)| file_id).max();
+    let last_file_id = list_numbered(data_file::FILE_EXTENSION).map(|(file_id, _)| file_id).max();
 
     let describe_damage = |error| OpenError::Damaged { file_name: manifest::FILE_NAME.to_owned(), error };
     let (manifest, manifest_base) = Manifest::read(&*file_system)?;
@@ -223,27 +222,4 @@ impl Replay {
         self.replicas.garbage.clear();
         Ok(())
     }
-}
-
-/// What [`crate::Storage::open`] found.
-pub struct Recovery {
-    pub storage_id: StorageId,
-    /// The status of the node as a whole. Unless it is `Intact`, the creation of a replica may have been lost.
-    pub disk_status: DiskStatus,
-    pub node_file: NodeFile,
-    /// In ascending order of group ID.
-    pub replicas: Vec<RecoveredReplica>,
-}
-
-/// The durable state of one replica.
-#[derive(Clone, Debug)]
-pub struct RecoveredReplica {
-    pub group_id: GroupId,
-    /// Empty if corruption destroyed every hard state of the replica, which is then `RolledBack`.
-    pub hard_state: Bytes,
-    pub summary: LogSummary,
-    /// A lower bound of the commit index before the restart.
-    pub applied_index: LogIndex,
-    /// Every restart reports this status again until the replica's next hard state is durable.
-    pub disk_status: DiskStatus,
 }

@@ -2,39 +2,11 @@
 
 use std::time::Duration;
 
-use enum_map::{Enum, EnumMap};
 use twinlog_consensus::MonotonicTime;
 
 /// Returns the time that `byte_count` bytes take at `bytes_per_second`.
 pub(crate) fn compute_duration(byte_count: u64, bytes_per_second: u64) -> Duration {
     Duration::from_nanos(byte_count.saturating_mul(1_000_000_000) / bytes_per_second.max(1))
-}
-
-/// The timers of storage. Its next deadline is the earliest of them, so a new one needs only a variant here.
-pub(crate) type Timers = EnumMap<TimerId, Timer>;
-
-#[derive(Clone, Copy, Debug, Enum)]
-pub(crate) enum TimerId {
-    CheckpointDelay,
-    CheckpointRetry,
-    CompactionRetry,
-    ErasureCheck,
-    ErasureInterval,
-    /// Stopped while a check runs.
-    FileCheck,
-    ManifestInterval,
-    /// A longer interval, for a manifest that frees no WAL file and holds no repair, while the disk has free space.
-    ManifestRewrite,
-    QuarantineRetry,
-    ReadRetry,
-    ScrubInterval,
-    SpaceCheck,
-    SparseFileMove,
-    TransferStaging,
-    TransferTick,
-    WalIdleFrame,
-    WalPreparationRetry,
-    WalRetry,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId};
-use twinlog_state_machine::{IndexValue, KeyHistory};
+use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId, StorageId};
+use twinlog_state_machine::IndexValue;
 
-use crate::{LatestRecord, Record, RecordPage, StorageError};
+use crate::{LatestRecord, NodeFile, RecordPage, ScanPage, StorageError};
 
 /// Numbers the writes of a node, over all groups. Writes become durable in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,13 +47,11 @@ pub struct RecordLimits {
     pub limits: ReadLimits,
     /// Allows the read to end one record after `max_records`, even inside the first append.
     pub may_cut_append: bool,
-    /// The read starts at the first record that is not older.
-    pub min_timestamp_ms: u64,
 }
 
 impl From<ReadLimits> for RecordLimits {
     fn from(limits: ReadLimits) -> Self {
-        Self { limits, may_cut_append: false, min_timestamp_ms: 0 }
+        Self { limits, may_cut_append: false }
     }
 }
 
@@ -89,10 +87,6 @@ pub enum Event {
         read_id: ReadId,
         result: Result<ScanPage, StorageError>,
     },
-    HistoryRead {
-        read_id: ReadId,
-        result: Result<KeyHistory, StorageError>,
-    },
     EntriesRead {
         read_id: ReadId,
         result: Result<Vec<Entry>, StorageError>,
@@ -115,8 +109,7 @@ pub enum Event {
         peer: NodeId,
         outcome: TransferOutcome,
     },
-    /// The replica is damaged or has lost entries. Call [`crate::Storage::start_repair`]. Repeats every 0.5 s while
-    /// that lasts, and once at its end.
+    /// The replica is damaged or has lost entries. Call [`crate::Storage::start_repair`]. Repeats while that lasts.
     RepairNeeded {
         group_id: GroupId,
     },
@@ -156,6 +149,29 @@ pub enum DiskStatus {
     RolledBack,
 }
 
+/// What [`crate::Storage::open`] found.
+pub struct Recovery {
+    pub storage_id: StorageId,
+    /// The status of the node as a whole. Unless it is `Intact`, the creation of a replica may have been lost.
+    pub disk_status: DiskStatus,
+    pub node_file: NodeFile,
+    /// In ascending order of group ID.
+    pub replicas: Vec<RecoveredReplica>,
+}
+
+/// The durable state of one replica.
+#[derive(Clone, Debug)]
+pub struct RecoveredReplica {
+    pub group_id: GroupId,
+    /// Empty if corruption destroyed every hard state of the replica, which is then `RolledBack`.
+    pub hard_state: Bytes,
+    pub summary: LogSummary,
+    /// A lower bound of the commit index before the restart.
+    pub applied_index: LogIndex,
+    /// Every restart reports this status again until the replica's next hard state is durable.
+    pub disk_status: DiskStatus,
+}
+
 /// The state that admission control needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pressure {
@@ -189,53 +205,4 @@ pub struct Metric {
     pub name: &'static str,
     pub kind: MetricKind,
     pub value: u64,
-}
-
-/// Where a scan continues. It is valid on both replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ScanPosition {
-    pub next_offset: u64,
-    /// The end of the current phase.
-    pub end_offset: u64,
-    pub is_catching_up: bool,
-}
-
-/// Selects one page of a scan.
-#[derive(Clone, Debug)]
-pub struct ScanQuery {
-    pub key_prefix: Bytes,
-    /// Leaves out the keys whose latest record is lost, instead of failing.
-    pub allows_lost_keys: bool,
-    /// `None` for the first page.
-    pub position: Option<ScanPosition>,
-    pub limits: ReadLimits,
-}
-
-/// One page of a scan. It can be empty although more follow.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ScanPage {
-    /// In ascending order of offset, with at most one record of each key.
-    pub records: Vec<Record>,
-    /// `None` on the last page.
-    pub next_position: Option<ScanPosition>,
-    pub start_offset: u64,
-    /// On the last page, the offset at which the records of all pages, applied in order, are the state of the keys.
-    pub end_offset: u64,
-}
-
-impl ScanPosition {
-    /// Returns the offset from which the scan needs every record.
-    pub(crate) fn get_required_offset(self) -> u64 {
-        if self.is_catching_up { self.next_offset } else { self.end_offset }
-    }
-}
-
-impl ScanQuery {
-    pub(crate) fn get_from_offset(&self) -> u64 {
-        self.position.map_or(0, |position| position.next_offset)
-    }
-
-    pub(crate) fn is_catching_up(&self) -> bool {
-        self.position.is_some_and(|position| position.is_catching_up)
-    }
 }

@@ -12,8 +12,8 @@ const MIN_MEAN_SPACING: Duration = Duration::from_micros(500);
 const BURST_PROBE_COUNT: u32 = 4;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// Beyond this many unanswered probes, the oldest is forgotten.
-const MAX_PROBES_IN_FLIGHT: usize = 512;
+/// Beyond this many unanswered probes, probes are sent only at the retry interval.
+const MAX_PIPELINED_PROBES: usize = 256;
 
 /// The probes to the store, or those to the relays.
 #[derive(Default)]
@@ -29,8 +29,6 @@ pub(super) struct ProbeChannel {
     paced_until: MonotonicTime,
     /// Probes that failed or were repeated since the last reply.
     failure_count: u32,
-    /// The send time of the oldest probe that no reply has covered, even if it has failed.
-    unanswered_since: Option<MonotonicTime>,
     round_trip: RoundTripEstimate,
 }
 
@@ -43,10 +41,6 @@ impl ProbeChannel {
         self.requested_spacing = spacing;
     }
 
-    pub fn get_spacing(&self) -> Duration {
-        self.requested_spacing.unwrap_or(self.default_spacing)
-    }
-
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip.get_value()
     }
@@ -54,36 +48,33 @@ impl ProbeChannel {
     /// Returns when a probe is due if writes up to `requested_sequence` wait.
     pub fn get_send_time(&self, requested_sequence: ProbeSequence) -> MonotonicTime {
         let Some((_, last_send_time)) = self.last_probe else { return MonotonicTime::default() };
-        let spacing = self.get_spacing();
+        let spacing = self.requested_spacing.unwrap_or(self.default_spacing);
         if self.can_pipeline_probe(requested_sequence) {
             let burst_nanoseconds = (MIN_MEAN_SPACING * BURST_PROBE_COUNT).as_nanos() as u64;
             let paced_time = MonotonicTime(self.paced_until.0.saturating_sub(burst_nanoseconds));
             return paced_time.max(last_send_time + spacing);
         }
-        let retry_interval = self.get_reply_timeout().max(spacing) * (1 << self.failure_count.saturating_sub(1).min(8));
-        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL.max(spacing * 4))
-    }
-
-    /// Returns the age of an unanswered probe from which further ones would only add to the destination's queue.
-    fn get_reply_timeout(&self) -> Duration {
-        (self.get_round_trip() * 2).max(MIN_RETRY_INTERVAL)
+        let base_interval = (self.get_round_trip() * 2).max(MIN_RETRY_INTERVAL);
+        let retry_interval = base_interval * (1 << self.failure_count.saturating_sub(1).min(8));
+        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL).max(spacing)
     }
 
     /// Returns from when the destination counts as failed, if its probes stay unanswered for `timeout`.
     pub fn get_failure_time(&self, timeout: Duration) -> Option<MonotonicTime> {
-        let delay = if self.failure_count == 0 { timeout } else { Duration::ZERO };
-        Some(self.unanswered_since? + delay)
+        match self.failure_count {
+            0 => self.probes_in_flight.front().map(|(_, send_time)| *send_time + timeout),
+            _ => Some(MonotonicTime::default()),
+        }
     }
 
     pub fn record_probe(&mut self, now: MonotonicTime, sequence: ProbeSequence, requested_sequence: ProbeSequence) {
         if !self.can_pipeline_probe(requested_sequence) && !self.probes_in_flight.is_empty() {
             self.failure_count = self.failure_count.saturating_add(1);
         }
-        if self.probes_in_flight.len() >= MAX_PROBES_IN_FLIGHT {
+        if self.probes_in_flight.len() >= 2 * MAX_PIPELINED_PROBES {
             self.probes_in_flight.pop_front();
         }
         self.probes_in_flight.push_back((sequence, now));
-        self.unanswered_since.get_or_insert(now);
         self.last_probe = Some((sequence, now));
         // With a distant store, this adds at most a sixteenth to the wait.
         self.paced_until = self.paced_until.max(now) + MIN_MEAN_SPACING.max(self.get_round_trip() / 16);
@@ -95,7 +86,6 @@ impl ProbeChannel {
         if is_answered {
             self.round_trip.record_reply(now, self.probes_in_flight[index].1);
             self.probes_in_flight.drain(..=index);
-            self.unanswered_since = self.probes_in_flight.front().map(|(_, send_time)| *send_time);
             self.failure_count = 0;
         } else {
             self.probes_in_flight.remove(index);
@@ -106,10 +96,7 @@ impl ProbeChannel {
 
     /// Returns whether the next probe is a new one to a responsive destination, and not a retry.
     fn can_pipeline_probe(&self, requested_sequence: ProbeSequence) -> bool {
-        let oldest_and_newest = self.probes_in_flight.front().zip(self.probes_in_flight.back());
-        let is_overdue =
-            oldest_and_newest.is_some_and(|(oldest, newest)| newest.1 >= oldest.1 + self.get_reply_timeout());
-        let is_responsive = self.failure_count == 0 && !is_overdue;
+        let is_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
         let has_uncovered_write = self.last_probe.is_none_or(|(sequence, _)| sequence < requested_sequence);
         is_responsive && (self.probes_in_flight.is_empty() || has_uncovered_write)
     }

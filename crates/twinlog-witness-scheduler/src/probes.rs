@@ -8,9 +8,6 @@ use super::probe_channel::ProbeChannel;
 
 /// The store is probed too once a relay has been silent for this long plus two of the store's round trips.
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(10);
-/// It waits this many of the store's spacings longer. Relays are also silent while a storm saturates the store, and the
-/// spacing says for how long one probe from every node would occupy it.
-const FALLBACK_SPACING_COUNT: u32 = 4;
 
 /// The settings of a [`ProbeScheduler`], from `WitnessConfig::get_probe_config`. The
 /// default is that of the CAS service.
@@ -166,12 +163,10 @@ impl ProbeScheduler {
             return Some((store_time, ProbeRoute::Store));
         }
         let relay_probe = (self.relay.get_send_time(self.get_waiting_sequence()), ProbeRoute::Relay);
-        let Some(failure_time) = self.relay.get_failure_time(MIN_RELAY_TIMEOUT + self.store.get_round_trip() * 2)
-        else {
-            return Some(relay_probe);
-        };
-        let fallback_time = failure_time + self.store.get_spacing() * FALLBACK_SPACING_COUNT;
-        Some(relay_probe.min((store_time.max(fallback_time), ProbeRoute::Store)))
+        match self.relay.get_failure_time(MIN_RELAY_TIMEOUT + self.store.get_round_trip() * 2) {
+            Some(failure_time) => Some(relay_probe.min((store_time.max(failure_time), ProbeRoute::Store))),
+            None => Some(relay_probe),
+        }
     }
 
     fn get_channel(&mut self, route: ProbeRoute) -> &mut ProbeChannel {

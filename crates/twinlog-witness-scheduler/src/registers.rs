@@ -115,7 +115,6 @@ pub struct RegisterScheduler {
     window: Window,
     round_trip: RoundTripEstimate,
     /// The latency of the last reply since `busy_since`. In a storm it shows the store's queue before `round_trip` does.
-    busy_latency: Duration,
     last_latency: Duration,
     /// When the first batch was sent after a moment without any queued or unanswered call.
     busy_since: Option<MonotonicTime>,
@@ -150,7 +149,6 @@ impl RegisterScheduler {
             replies: VecDeque::new(),
             next_batch_id: BatchId(0),
             round_trip: RoundTripEstimate::default(),
-            busy_latency: Duration::ZERO,
             last_latency: Duration::ZERO,
             busy_since: None,
             last_send_time: MonotonicTime::default(),
@@ -246,22 +244,16 @@ impl RegisterScheduler {
         self.busy_since.map_or(Duration::ZERO, |busy_since| now.duration_since(busy_since))
     }
 
-    /// Returns the age of the oldest unanswered batch, or the latency of the last reply if that is longer and its
-    /// call was sent after `start_time`.
-    pub fn get_latency_since(&self, now: MonotonicTime, start_time: MonotonicTime) -> Duration {
+    /// Returns the latency of the last reply or the age of the oldest unanswered batch, whichever is longer. It is zero
+    /// while no call is outstanding.
+    pub fn get_current_latency(&self, now: MonotonicTime) -> Duration {
         let oldest_batch = self.batches_in_flight.values().next();
-        let batch_age = oldest_batch.map_or(Duration::ZERO, |batch| now.duration_since(batch.sent_at));
-        let is_reply_recent = self.last_reply_time >= start_time + self.last_latency;
-        if is_reply_recent { batch_age.max(self.last_latency) } else { batch_age }
+        oldest_batch.map_or(Duration::ZERO, |batch| now.duration_since(batch.sent_at)).max(self.last_latency)
     }
 
     /// Returns false if the last batch has failed, or if outstanding calls have had no reply for `timeout`.
     pub fn is_store_answering(&self, now: MonotonicTime, timeout: Duration) -> bool {
         self.backoff.is_none() && self.get_busy_duration(now).min(now.duration_since(self.last_reply_time)) < timeout
-    }
-
-    pub fn get_max_batch_calls(&self) -> usize {
-        self.config.max_batch_calls
     }
 
     /// Returns the current counters and gauges.
@@ -300,9 +292,7 @@ impl RegisterScheduler {
         if self.batches_in_flight.is_empty() && now.duration_since(last_activity) >= IDLE_RESET_INTERVAL {
             self.window.reset();
         }
-        if self.busy_since.is_none() {
-            (self.busy_since, self.busy_latency) = (Some(now), Duration::ZERO);
-        }
+        self.busy_since.get_or_insert(now);
         let mut calls = Vec::new();
         while calls.len() < self.config.max_batch_calls.max(1) && self.can_send_next_call() {
             calls.extend(self.queue.pop());
@@ -334,7 +324,7 @@ impl RegisterScheduler {
     fn record_answer(&mut self, now: MonotonicTime, sent_at: MonotonicTime) {
         let latency = now.duration_since(sent_at);
         self.round_trip.record_reply(now, sent_at);
-        (self.busy_latency, self.last_latency) = (latency, latency);
+        self.last_latency = latency;
         self.last_reply_time = now;
         self.loss_check_count = 0;
         self.silence_factor = 1;
@@ -369,11 +359,12 @@ impl RegisterScheduler {
         }
         if self.batches_in_flight.is_empty() && self.queue.count_queued_groups() == 0 {
             self.busy_since = None;
+            self.last_latency = Duration::ZERO;
         }
     }
 
     fn get_expected_latency(&self) -> Duration {
-        self.round_trip.get_value().max(self.busy_latency)
+        self.round_trip.get_value().max(self.last_latency)
     }
 
     fn get_first_timeout(&self) -> Option<(BatchId, MonotonicTime)> {

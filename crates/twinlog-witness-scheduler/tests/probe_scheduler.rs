@@ -56,20 +56,6 @@ fn unanswered_probes_are_repeated_slowly_until_no_write_waits() {
     }
 }
 
-#[test]
-fn silent_store_gets_a_fraction_of_the_budget() {
-    for (node_count, max_probe_count) in [(3, 80), (600, 14)] {
-        let mut scheduler =
-            ProbeScheduler::new(ProbeConfig { probe_budget: 5000, ..ProbeConfig::default() }, node_count);
-        let mut probe_count = 0;
-        for now in (0..5000).map(convert_milliseconds) {
-            start_write(&mut scheduler);
-            probe_count += u32::from(scheduler.poll_probe(now).is_some());
-        }
-        assert!((10..=max_probe_count).contains(&probe_count), "{node_count} nodes: {probe_count} probes each");
-    }
-}
-
 struct RunResult {
     probe_count: u32,
     max_wait: Duration,
@@ -163,7 +149,7 @@ fn spacing_of_a_reply_replaces_the_budget() {
 fn fallback_from_silent_relays_stays_within_the_budget_of_the_store() {
     let config = ProbeConfig { probe_budget: 5000, has_relays: true, ..ProbeConfig::default() };
     let (mut scheduler, mut store_probe_times_ms) = (ProbeScheduler::new(config, 600), Vec::new());
-    for time_ms in 0..900 {
+    for time_ms in 0..400 {
         let now = convert_milliseconds(time_ms);
         start_write(&mut scheduler);
         while let Some(id) = scheduler.poll_probe(now) {
@@ -173,7 +159,7 @@ fn fallback_from_silent_relays_stays_within_the_budget_of_the_store() {
             }
         }
     }
-    assert_eq!(store_probe_times_ms, [480, 600, 720, 840]);
+    assert_eq!(store_probe_times_ms, [30, 150, 270, 390]);
 }
 
 #[test]

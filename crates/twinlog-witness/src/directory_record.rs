@@ -65,10 +65,6 @@ impl Store for DelayedStore {
         self.store.get_probe_spacing()
     }
 
-    fn set_node_count(&self, node_count: usize) {
-        self.store.set_node_count(node_count);
-    }
-
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.store.refuses_cas_on_absent_key().await
     }

@@ -9,7 +9,6 @@ mod backend;
 mod codec;
 mod config;
 mod directory_record;
-mod endpoint_check;
 mod metadata;
 mod node_record;
 mod race_check;
@@ -21,11 +20,9 @@ mod write_check;
 pub use backend::{
     MemoryStore,
     cas::{self, get_cas_process_status},
-    s3::{has_s3_credentials, install_tls_provider},
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use directory_record::DirectoryRecord;
-pub use endpoint_check::check_endpoints;
 pub use metadata::{MetadataSummary, StoredMetadata};
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;

@@ -12,8 +12,10 @@ use crate::{
     witness::limit_probe_duration,
 };
 
-/// The mean time until a node draws its relay anew. After a start or an outage, the first relay that answers has all nodes.
-const SELECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// The mean time between two probes that only test the connection.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A node draws its relay anew at every such check, so that one that was restarted gets its share again.
+const CHECKS_PER_SELECTION: u32 = 12;
 
 /// Sends probes to a random relay, and moves to another when that one stops answering.
 pub struct RelayClient {
@@ -40,9 +42,13 @@ impl RelayClient {
 
     /// Keeps a working connection open, so that the first probe of a failover need not wait for one.
     pub async fn maintain_connection(&self) -> Infallible {
-        let mut has_failed = false;
+        let (mut check_count, mut has_failed) = (0, false);
         loop {
-            let session = create_session(&self.network, &self.addresses);
+            check_count = (check_count + 1) % CHECKS_PER_SELECTION;
+            let session = match check_count {
+                0 => create_session(&self.network, &self.addresses),
+                _ => self.session.borrow().clone(),
+            };
             let result = limit_probe_duration(session.send_probe()).await;
             match &result {
                 Ok(_) => drop(self.session.send_replace(session)),
@@ -50,7 +56,7 @@ impl RelayClient {
                 Err(error) => tracing::warn!(%error, "no witness relay answers, so probes go to the store"),
             }
             has_failed = result.is_err();
-            sleep(SELECTION_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 }

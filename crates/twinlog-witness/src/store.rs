@@ -134,9 +134,6 @@ pub trait Store: Send + Sync {
         None
     }
 
-    /// Tells the client how many nodes share the store.
-    fn set_node_count(&self, _node_count: usize) {}
-
     /// Frees the space of values that were overwritten at least `min_age` ago, if the store needs that. Call it regularly.
     async fn compact_history(&self, _min_age: Duration) -> Result<(), StoreError> {
         Ok(())

@@ -149,18 +149,6 @@ impl Witness {
     /// Creates each register whose key is absent. Returns for each whether this call created it.
     pub async fn create_registers(&self, registers: &[(GroupId, Register)]) -> Result<Vec<bool>, WitnessError> {
         self.create_identities(registers.iter().map(|(_, register)| register.store_id)).await?;
-        self.add_registers(registers).await
-    }
-
-    /// Deletes the registers of groups that never run again.
-    pub async fn delete_registers(&self, group_ids: impl Iterator<Item = GroupId>) -> Result<(), WitnessError> {
-        let operations = group_ids.map(|group_id| (Key::Register(group_id), Operation::Delete));
-        self.execute_with_retries(operations.collect()).await?;
-        Ok(())
-    }
-
-    /// Like [`Self::create_registers`], for a running cluster: it does not restore an identity that a node has revoked.
-    pub async fn add_registers(&self, registers: &[(GroupId, Register)]) -> Result<Vec<bool>, WitnessError> {
         let operations = registers.iter().map(|(group_id, register)| {
             (Key::Register(*group_id), Operation::Create { value: encode_value(register) })
         });

@@ -69,10 +69,6 @@ impl Store for ObservedStore {
         self.store.get_probe_spacing()
     }
 
-    fn set_node_count(&self, node_count: usize) {
-        self.store.set_node_count(node_count);
-    }
-
     async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {
         self.store.compact_history(min_age).await
     }

@@ -4,9 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use twinlog_client::{Client, ClientConfig, ClusterMetadata};
+use twinlog_client::{Client, ClientConfig};
 use twinlog_net::{Network, TlsOptions};
-use twinlog_proto::DEFAULT_LOG_NAME;
 
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 
@@ -37,9 +36,6 @@ pub struct ClusterArguments {
     /// The directory of a cluster from `twinlog local up`. Takes precedence over the endpoints
     #[arg(long, value_name = "DIR", global = true)]
     pub dir: Option<PathBuf>,
-    /// The log, whose groups are numbered from 0 [default: default]
-    #[arg(long, value_name = "NAME", global = true, value_parser = clap::builder::NonEmptyStringValueParser::new())]
-    pub log: Option<String>,
     #[command(flatten)]
     pub tls: TlsOptions,
 }
@@ -65,32 +61,9 @@ impl ClusterArguments {
         Ok(Network::new(&self.tls.clone().merge_with(local_tls.unwrap_or_default()))?)
     }
 
-    /// Returns the value of `--log`, or the name of the default log.
-    pub fn get_log(&self) -> &str {
-        self.log.as_deref().unwrap_or(DEFAULT_LOG_NAME)
-    }
-
-    /// Fails if `--log` is set, for a command that would ignore it.
-    pub fn require_no_log(&self) -> anyhow::Result<()> {
-        ensure!(self.log.is_none(), "--log does not apply to this command");
-        Ok(())
-    }
-
-    /// Returns the cluster-wide ID of `group`. Without `--log`, that is `group` itself, as the status prints it.
-    pub fn resolve_group_id(&self, metadata: &ClusterMetadata, group: u32) -> anyhow::Result<u32> {
-        let Some(log) = &self.log else { return Ok(group) };
-        Ok(metadata.find_log(log)?.get_group_id(group)?)
-    }
-
-    /// Returns the settings of a client of the selected log whose calls time out after `timeout`.
-    pub fn create_client_config(&self, timeout: Duration) -> anyhow::Result<ClientConfig> {
-        let log = self.get_log().to_owned();
-        Ok(ClientConfig { log, network: self.create_network()?, timeout, ..ClientConfig::default() })
-    }
-
-    /// Connects to the selected log with a client whose calls time out after `timeout`.
+    /// Connects to the selected cluster with a client whose calls time out after `timeout`.
     pub async fn connect_client(&self, timeout: Duration) -> anyhow::Result<Client> {
-        let config = self.create_client_config(timeout)?;
+        let config = ClientConfig { network: self.create_network()?, timeout, ..ClientConfig::default() };
         Ok(Client::connect(&self.resolve_endpoints()?, config).await?)
     }
 }
@@ -101,11 +74,4 @@ pub struct OutputArguments {
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub json: bool,
-}
-
-/// Parses an RFC 3339 time into Unix milliseconds, rounded down.
-pub fn parse_time_ms(text: &str) -> Result<u64, String> {
-    let time = chrono::DateTime::parse_from_rfc3339(text.trim())
-        .map_err(|error| format!("{error}; expected a time with its zone, such as 2027-01-31T12:00:00Z"))?;
-    time.timestamp_millis().try_into().map_err(|_| "the time is before 1970".to_owned())
 }

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::Value;
-use support::{CONDITION_TIMEOUT, TestCluster, create_options};
+use support::{TestCluster, create_options};
 use twinlog_client::Client;
 use twinlog_cluster::ClusterStatus;
 use twinlog_harness::local::ClusterSetup;
-use twinlog_harness::wait::wait_until;
 use twinlog_proto::v1::{AppendReply, AppendRequest, ErrorCode, NewRecord, ReadRequest, SubscribeRequest, TrimRequest};
 
 /// Runs `twinlog cluster` with the space-separated `arguments`. Returns its JSON output, or its error message.
@@ -251,34 +250,4 @@ async fn one_rack_is_safe_to_stop_and_both_are_not() {
         run_cluster_command(&cluster, &format!("status --wait-paired 2m --safe-to-stop {selectors}")).unwrap();
     }
     assert_refused(&cluster, "status --safe-to-stop rack-a,1", "not safe to stop: 4 groups");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn status_names_each_witness_process_and_relay_that_is_not_ready() {
-    let setup = ClusterSetup { tls: true, witness_relays: 2, ..ClusterSetup::default() };
-    let cluster = TestCluster::start_with_options(&create_options(2, 2, setup)).await;
-    let wait_for_lines = async |expected_lines: &[String]| {
-        let mut text = String::new();
-        let has_lines = async || {
-            let output = tokio::task::block_in_place(|| cluster.run_command(&["cluster", "status"]));
-            text = String::from_utf8(output.stdout).unwrap();
-            expected_lines.iter().all(|line| text.contains(line))
-        };
-        let result = wait_until("the witness's lines", CONDITION_TIMEOUT, has_lines).await;
-        assert!(result.is_ok(), "expected {expected_lines:?} in {text}");
-    };
-    let format_line = |endpoint_count, relay_count| {
-        format!(
-            "witness: 2 of 2 nodes have contact; {endpoint_count} of 3 cas endpoints ready; {relay_count} of 2 relays"
-        )
-    };
-    wait_for_lines(&[format_line(3, 2)]).await;
-
-    cluster.inject("pause --target witness:1").await;
-    cluster.inject("kill --target relay:0").await;
-    let config = &cluster.get_layout().witness;
-    let format_problem = |address| format!("cannot use the witness at {address}: ");
-    wait_for_lines(&[format_line(2, 1), format_problem(&config.endpoints[1]), format_problem(&config.relays[0])]).await;
-    let endpoint = &run_cluster_command(&cluster, "status").unwrap()["witness"]["endpoints"][1];
-    assert_eq!((&endpoint["address"], &endpoint["is_ready"]), (&config.endpoints[1].as_str().into(), &false.into()));
 }

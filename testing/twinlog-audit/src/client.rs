@@ -86,7 +86,7 @@ impl Client {
         let mut last_error = None;
         for address in endpoints {
             let mut log = LogClient::new(create_channel(address, self.tls_config.as_ref())?);
-            match limit_duration(CONNECTION_TIMEOUT, log.get_metadata(api::GetMetadataRequest::default())).await {
+            match limit_duration(CONNECTION_TIMEOUT, log.get_metadata(api::GetMetadataRequest {})).await {
                 Ok(reply) => self.adopt_metadata(reply.into_inner())?,
                 Err(status) => last_error = Some(status),
             }
@@ -160,8 +160,7 @@ impl Client {
 
     pub async fn send_get(&self, route: Route, group: u32, keys: Vec<String>, timeout: Duration) -> Attempt {
         let key_bytes = keys.iter().map(|key| key.clone().into_bytes()).collect();
-        let message =
-            api::GetRequest { group: Some(group), keys: key_bytes, no_forward: route.no_forward, ..Default::default() };
+        let message = api::GetRequest { group: Some(group), keys: key_bytes, no_forward: route.no_forward };
         self.send_call(route, Request::Get { keys }, WireRequest::Get(message), timeout).await
     }
 
@@ -229,7 +228,6 @@ impl Connection {
             WireRequest::Read(read) => WireReply::Read(log.read(attach_timeout(read, timeout)).await?.into_inner()),
             WireRequest::Scan(scan) => WireReply::Scan(log.scan(attach_timeout(scan, timeout)).await?.into_inner()),
             WireRequest::Trim(trim) => WireReply::Trim(log.trim(attach_timeout(trim, timeout)).await?.into_inner()),
-            request => unreachable!("the audit does not send {request:?}"),
         })
     }
 

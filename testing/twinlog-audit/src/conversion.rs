@@ -62,7 +62,6 @@ pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
         WireRequest::Read(read) => (read.group, read.generation),
         WireRequest::Scan(scan) => (scan.group, scan.cursor.map_or(0, |cursor| cursor.generation)),
         WireRequest::Trim(trim) => (trim.group, trim.generation),
-        _ => unreachable!("the audit does not send {request:?}"),
     }
 }
 
@@ -102,7 +101,6 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
             (header, Body::Scan(Page { records, start_offset, end_offset, two_copy_offset, ..Default::default() }))
         }
         WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
-        reply => panic!("{reply:?} answers no request that the audit sends"),
     };
     // The checker rejects the generation 0 of a missing header.
     let api::ReplyHeader { group, generation, term, leader_node_id, .. } = header.unwrap_or_default();

@@ -119,8 +119,7 @@ impl Simulation {
         for group in 0..self.config.group_count {
             let (generation, history) = self.checker.get_history(group as usize);
             let (before_offset, generation) = (history.get_end_offset(), generation.0);
-            let request =
-                TrimRequest { group, before_offset, generation, no_forward: true, force: true, ..Default::default() };
+            let request = TrimRequest { group, before_offset, generation, no_forward: true };
             self.execute_request(group, Request::Trim(request))?;
         }
         Ok(())

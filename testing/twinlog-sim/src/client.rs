@@ -131,7 +131,7 @@ impl Simulation {
             self.schedule(HEDGE_DELAY, Event::CreateOperation);
             return Ok(());
         }
-        let group = self.draw_active_group();
+        let group = self.random.random_range(0..self.config.group_count);
         let key = (self.random.random_range(0..self.config.client_count), group);
         let burst_size = choose(&mut self.random, &[1, 1, 1, 2, 5]);
         let uses_library = self.config.library_share > 0.0 && self.random.random_bool(self.config.library_share);
@@ -181,7 +181,7 @@ impl Simulation {
         if !append.producer_id.is_empty() && self.random.random() {
             operation_id = self.checker.add_operation(group, Request::Append(append));
         }
-        for node_id in self.get_placement(group as u32).list_node_ids() {
+        for node_id in self.get_metadata().groups[group].list_node_ids().collect::<Vec<_>>() {
             self.send_message(Target::Clients, Target::Node(node_id), Event::DeliverCall { operation_id, node_id });
         }
     }
@@ -201,8 +201,7 @@ impl Simulation {
     }
 
     pub(crate) fn retry_operation(&mut self, operation_id: OperationId, attempt_count: u32) {
-        let Some(pending) = self.clients.pending_operations.get(&operation_id) else { return };
-        let node_ids = self.get_placement(pending.session_key.1).list_node_ids();
+        let metadata = self.get_metadata().clone();
         let pending = self.clients.pending_operations.get_mut(&operation_id);
         let Some(operation) = pending.filter(|operation| operation.attempt_count == attempt_count) else { return };
         if !operation.can_resend || self.now - operation.start_time > OPERATION_TIMEOUT {
@@ -211,6 +210,7 @@ impl Simulation {
         }
         // A retry goes to another node, and so do some first attempts, which thereby reach a forgotten leader.
         let leader_node_id = self.clients.sessions.entry(operation.session_key).or_default().leader_node_id;
+        let node_ids = metadata.groups[operation.session_key.1 as usize].list_node_ids();
         let other_node_ids: Vec<u32> = node_ids.filter(|node_id| Some(*node_id) != operation.last_node_id).collect();
         let node_id = leader_node_id
             .filter(|node_id| Some(*node_id) != operation.last_node_id && self.random.random_ratio(4, 5))
@@ -241,8 +241,7 @@ impl Simulation {
     pub(crate) fn deliver_call_with_timeout(&mut self, operation_id: OperationId, node_id: u32, timeout_ms: u32) {
         self.clients.call_count += 1;
         let id = self.clients.call_count;
-        let mut request = self.checker.get_request(operation_id).clone();
-        self.address_request(&mut request);
+        let request = self.checker.get_request(operation_id).clone();
         let Some(process) = self.nodes[node_id as usize].process.as_deref_mut() else { return };
         tracing::trace!(time = ?self.now, node_id, operation = operation_id, ?request, "a call arrives");
         process.queued_calls.insert(id, operation_id);
@@ -333,11 +332,6 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Get(_) => "gets",
         CallResult::Read(_) => "reads",
         CallResult::Scan(_) => "scans",
-        CallResult::History(_) => "histories",
         CallResult::Trim(_) => "trims",
-        CallResult::CommitCursor(_) => "cursor_commits",
-        CallResult::ListCursors(_) => "cursor_lists",
-        CallResult::DeleteCursor(_) => "cursor_deletions",
-        CallResult::ReadEntries(_) | CallResult::Restore(_) => "archive_calls",
     }
 }

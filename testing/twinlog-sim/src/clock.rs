@@ -51,18 +51,15 @@ impl Simulation {
         }
     }
 
-    /// Requires that the idle cluster trims all records in segments that no cursor holds and expires all producers, if
-    /// their ages are short, and that nothing was ever deleted early.
+    /// Requires that the idle cluster trims all records in segments and expires all producers, if their ages are
+    /// short, and that nothing was ever deleted early.
     pub(crate) fn check_deletions(&mut self) -> Result<(), Violation> {
         let max_age = Duration::from_millis(self.config.retention.max_age_ms);
         if !max_age.is_zero() && max_age <= MAX_AWAITED_AGE {
             let end_offsets: Vec<u64> =
                 (0..self.config.group_count).map(|group| self.find_segment_end(group)).collect();
             self.run_until(&format!("retention trims to {end_offsets:?}"), max_age + DELETION_DELAY, |simulation| {
-                Ok((0..).zip(&end_offsets).all(|(group, end_offset)| {
-                    let held_offset = simulation.checker.get_history(group as usize).1.cursors.get_held_offset();
-                    simulation.get_start_offset(group) >= held_offset.min(*end_offset)
-                }))
+                Ok((0..).zip(&end_offsets).all(|(group, end_offset)| simulation.get_start_offset(group) >= *end_offset))
             })?;
         }
         let idle_timeout = self.config.shard.producer_idle_timeout;

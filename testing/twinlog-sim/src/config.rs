@@ -38,8 +38,6 @@ pub struct SimulationConfig {
     pub library_share: f64,
     /// The share of the requests that are pages of scans.
     pub scan_share: f64,
-    /// The share of the requests that need format version 3.
-    pub version_3_share: f64,
     /// The share of the appends with an idempotency key. As many have expiring records, and some repeat older requests.
     pub idempotency_share: f64,
     /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
@@ -77,7 +75,6 @@ impl SimulationConfig {
             request_rate: 100.0,
             library_share: 0.0,
             scan_share: 0.0,
-            version_3_share: 0.0,
             idempotency_share: 0.0,
             max_value_bytes: 200,
             cold_key_count: 60,
@@ -120,10 +117,6 @@ impl SimulationConfig {
         config.returns_conflicting_value = random.random();
         config.library_share = choose(random, &[0.2, 0.5, 0.9]);
         config.scan_share = 0.05;
-        config.version_3_share = if seed.is_multiple_of(8) { 0.2 } else { 0.0 };
-        if seed.is_multiple_of(16) {
-            config.storage.erasure_interval = Duration::from_secs(3);
-        }
         config.relay_count = (seed % 3) as u32;
         config.idempotency_share = choose(random, &[0.1, 0.4]);
         config.retention.idempotency_window_ms = choose(random, &[0, 200, 2000]);

@@ -1,6 +1,6 @@
 //! The end of a simulation: every group must commit again, on two identical copies.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use twinlog_cluster::MoveGoal;
 use twinlog_consensus::{GroupId, GroupState, Replica, ReplicaId, Role, StoreId};
@@ -48,7 +48,7 @@ impl Simulation {
         }
         self.wait_until_converged()?;
         self.set_request_rate(0.0);
-        self.list_active_groups().into_iter().try_for_each(|group| self.verify_group(group))?;
+        (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
         if self.has_limited_disk() {
             // Those requests may have filled a disk again.
             self.wait_until_converged()?;
@@ -57,13 +57,7 @@ impl Simulation {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))
         })?;
-        self.check_deletions()?;
-        // A disk that stays nearly full has no space for the rewrites.
-        if self.config.version_3_share > 0.0 && !self.has_limited_disk() {
-            self.check_erasure()?;
-            (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
-        }
-        Ok(())
+        self.check_deletions()
     }
 
     pub(crate) fn is_catch_up_throttled(&self) -> bool {
@@ -76,7 +70,7 @@ impl Simulation {
     fn wait_until_converged(&mut self) -> Result<(), Violation> {
         let timeout = if self.is_catch_up_throttled() { 2 * CONVERGENCE_TIMEOUT } else { CONVERGENCE_TIMEOUT };
         let mut deadline = self.now + timeout;
-        let mut kept_process_keys = BTreeMap::new();
+        let mut attempts = BTreeSet::new();
         let is_converged = |simulation: &mut Self| {
             let is_paired =
                 simulation.find_unconverged_group().is_none() && simulation.get_cluster_status()?.is_fully_paired();
@@ -88,16 +82,18 @@ impl Simulation {
             if self.free_full_disks()? && !std::mem::replace(&mut has_freed_disks, true) {
                 deadline = self.now + timeout;
             }
-            for group in self.list_active_groups() {
-                let Some(cause) = self.find_recovery_cause(group) else { continue };
-                let attempt = self.describe_recovery_attempt(group);
-                // The command repeats its request if the kept node has restarted, and not for any other restart.
-                let has_exited = |key: &Option<_>| key.is_some_and(|key| self.find_process(key).is_none());
-                if kept_process_keys.get(&attempt).is_none_or(has_exited) {
+            for group in 0..self.config.group_count {
+                if let Some(cause) = self.find_recovery_cause(group)
+                    && attempts.insert(self.describe_recovery_attempt(group))
+                {
                     self.statistics.add_count(cause.get_name(), 1);
-                    let kept_node_id = self.choose_kept_node(group);
-                    kept_process_keys.insert(attempt, self.get_process(kept_node_id).map(|process| process.key));
+                    let (attempt, kept_node_id) = (self.describe_recovery_attempt(group), self.choose_kept_node(group));
+                    let process_key = self.get_process(kept_node_id).map(|process| process.key);
                     self.recover_group(group, kept_node_id, None)?;
+                    // A graceful stop can end between the plan and its execution.
+                    if process_key.is_some_and(|key| self.find_process(key).is_none()) {
+                        attempts.remove(&attempt);
+                    }
                     deadline = self.now + timeout;
                 }
             }
@@ -145,8 +141,8 @@ impl Simulation {
     }
 
     fn find_unconverged_group(&self) -> Option<u32> {
-        self.list_active_groups().into_iter().find(|&group| {
-            let placement = self.get_placement(group);
+        (0..self.config.group_count).find(|&group| {
+            let placement = self.get_metadata().groups[group as usize];
             let is_converged = |pair: [u32; 2]| {
                 placement.list_node_ids().all(|node_id| pair.contains(&node_id))
                     && self
@@ -163,7 +159,7 @@ impl Simulation {
             format!("\n  node {node_id}: last {last_index}, commit {commit_index}, {:?}", replica.get_status())
         };
         let replicas: String = self.list_replicas(group).map(describe_replica).collect();
-        format!("{:?}\n  {:?}{replicas}", self.get_placement(group), self.get_register(group))
+        format!("{:?}\n  {:?}{replicas}", self.get_metadata().groups[group as usize], self.get_register(group))
     }
 
     /// Requires that `group` commits, returns every key, and has every retained record on both replicas.
@@ -180,9 +176,8 @@ impl Simulation {
             requests.extend(self.create_overwrites(group));
         }
         let keys: Vec<_> = history.list_keys().cloned().collect();
-        let create_get = |keys: &[_]| {
-            Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true, ..Default::default() })
-        };
+        let create_get =
+            |keys: &[_]| Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true });
         requests.extend(keys.chunks(MAX_GET_KEYS).map(create_get));
         for request in requests {
             self.run_until(&format!("group {group} serves {request:?}"), CONVERGENCE_TIMEOUT, |simulation| {
@@ -202,7 +197,7 @@ impl Simulation {
                 &format!("group {group} returns its log in rack {rack}"),
                 CONVERGENCE_TIMEOUT,
                 |simulation| {
-                    let mut node_ids = simulation.get_placement(group).list_node_ids();
+                    let mut node_ids = simulation.get_metadata().groups[group as usize].list_node_ids();
                     if let Some(node_id) = node_ids.find(|node_id| Target::Rack(rack).contains(Target::Node(*node_id)))
                     {
                         next_offset = simulation.verify_records(node_id, group, next_offset)?;
@@ -224,9 +219,7 @@ impl Simulation {
         if let Some(lost_offsets) = self.find_lost_range(node_id, group, from_offset) {
             return Ok(lost_offsets.end);
         }
-        let (log, number) = self.find_log_and_number(group);
-        let request =
-            AdminRequest::ReadReplica(ReadRequest { log, group: number, from_offset, ..ReadRequest::default() });
+        let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
         let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };
         let expected =
             self.checker.get_history(group as usize).1.records.get(from_offset as usize..).unwrap_or_default();

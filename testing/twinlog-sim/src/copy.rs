@@ -7,8 +7,7 @@ use std::{sync::Arc, time::Duration};
 use rand::Rng;
 use twinlog_consensus::{BootId, InactiveReason, MonotonicTime, NodeId, ProcessId, RegisterRequest, ReplicaId};
 use twinlog_shard::{Input, Now, Output, Shard, ShardSetup};
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{OpenOptions, Storage};
+use twinlog_storage::{OpenOptions, SimulatedFileSystem, Storage};
 
 use crate::{
     FaultId, Simulation, Violation,

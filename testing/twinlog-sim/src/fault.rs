@@ -5,8 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use twinlog_consensus::{GroupId, NodeId, Verification};
 use twinlog_shard::Input;
-use twinlog_simulated_disk::DiskImage;
-use twinlog_storage::FileSystem;
+use twinlog_storage::{DiskImage, FileSystem};
 
 use crate::{Simulation, Target, event::Event, store::StoreContents};
 
@@ -328,10 +327,6 @@ impl Simulation {
         node.file_system.restore_image(image);
         node.hard_states.clear();
         node.damaged_groups.extend(node.hosted_groups.iter());
-        // A disk cannot hold more than its capacity. Deleting a file of such a disk would free no space.
-        let used_bytes = node.file_system.get_used_bytes();
-        let capacity_bytes = node.disk_capacity_bytes.map(|capacity_bytes| capacity_bytes.max(used_bytes));
-        self.set_disk_capacity(node_id, capacity_bytes);
     }
 
     fn flip_bit(&mut self, node_id: u32, file_name_part: &str) {

@@ -138,7 +138,7 @@ impl Simulation {
                 replica.get_log().get_last_position(),
             )
         };
-        let primary_node_id = self.get_placement(group).primary_node_id;
+        let primary_node_id = self.get_metadata().groups[group as usize].primary_node_id;
         let generation = self.find_newest_generation(group);
         let is_usable = |&(node_id, replica): &(u32, &Replica)| {
             // An inactive node has not read the register that shows its recovery.

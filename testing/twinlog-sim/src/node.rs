@@ -10,8 +10,9 @@ use rand::Rng;
 use twinlog_consensus::{BootId, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
 use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
-use twinlog_simulated_disk::{DiskImage, SimulatedFileSystem};
-use twinlog_storage::{DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, Storage};
+use twinlog_storage::{
+    DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
+};
 use twinlog_witness::{ProbeConfig, RecordSchedule, SchedulerConfig};
 
 use crate::{
@@ -381,7 +382,6 @@ impl Simulation {
         let node_id = key.node_id;
         let Some(process) = self.find_process(key) else { return Ok(()) };
         match output {
-            Output::FeedBatch { .. } => unreachable!("the simulation opens no feed"),
             Output::ReadReply { call_id, reply, .. } => self.send_reply(key, reply.build_call_reply(call_id))?,
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
             Output::SetPeers(peer_ids) => {
@@ -433,9 +433,6 @@ impl Simulation {
             return Err(violation!(Stability, "node {node_id} answers call {id} twice or without a result"));
         };
         tracing::trace!(operation = attempt.operation_id, ?result, "a shard replies");
-        if self.is_from_discarded_replica(node_id, &result) {
-            return Ok(());
-        }
         self.checker.check_reply(&attempt, &result, contact)?;
         self.send_result(attempt.operation_id, node_id, result);
         Ok(())

@@ -167,11 +167,9 @@ impl Simulation {
         let metadata = self.get_metadata();
         let plan =
             plan_moves(metadata, &reports, &goal, MOVE_LIMITS).map_err(|error| violation!(Stability, "{error}"))?;
-        let mut successor = ClusterMetadata::clone(metadata);
-        plan.apply_to(&mut successor);
-        if successor != **metadata {
+        if plan.groups != metadata.groups {
             tracing::info!(time = ?self.now, groups = ?plan.groups, "the controller changes the placement");
-            self.commit_edit(successor);
+            self.commit_edit(ClusterMetadata { groups: plan.groups, ..ClusterMetadata::clone(metadata) });
             self.statistics.add_count("moves", plan.started_moves.len() as u64);
         }
         self.schedule(CONTROLLER_INTERVAL, Event::RunController);

@@ -6,7 +6,7 @@ use twinlog_consensus::{
     CounterWriter, InactiveReason, NodeId, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId,
     StoreId, VersionedRecord,
 };
-use twinlog_simulated_disk::DiskImage;
+use twinlog_storage::DiskImage;
 
 use crate::{Simulation, Violation, violation::require};
 

@@ -96,9 +96,8 @@ impl StoreCall {
 
 impl Store {
     pub fn create_registers(&mut self, registers: impl Iterator<Item = Register>) {
-        let registers: Vec<_> = registers.map(|register| Some(self.assign_version(register))).collect();
-        self.contents.registers.extend(registers);
-        self.sent_fences.resize(self.contents.registers.len(), Vec::new());
+        self.contents.registers = registers.map(|register| Some(self.assign_version(register))).collect();
+        self.sent_fences = vec![Vec::new(); self.contents.registers.len()];
     }
 
     fn assign_version(&mut self, register: Register) -> VersionedRegister {

@@ -4,8 +4,7 @@ use bytes::Bytes;
 use rand::Rng;
 use twinlog_consensus::Generation;
 use twinlog_proto::v1::{
-    AppendRequest, CommitCursorRequest, Condition, DeleteCursorRequest, GetRequest, HistoryCursor, HistoryRequest,
-    ListCursorsRequest, NewRecord, ReadRequest, ScanCursor, ScanRequest, TrimRequest, call::Request,
+    AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, ScanCursor, ScanRequest, TrimRequest, call::Request,
 };
 
 use crate::{SimulationConfig, checker::History, config::choose};
@@ -20,9 +19,6 @@ pub(crate) fn draw_request(
     let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
     if config.scan_share > 0.0 && random.random_bool(config.scan_share) {
         return Request::Scan(ScanRequest { group, ..draw_scan(random, generation, history) });
-    }
-    if config.version_3_share > 0.0 && random.random_bool(config.version_3_share) {
-        return draw_version_3_request(random, group, generation, history);
     }
     match random.random_range(0..100) {
         0..65 => {
@@ -46,7 +42,6 @@ pub(crate) fn draw_request(
                 wait_ms: choose(random, &[0, 0, 100]),
                 generation: choose(random, &[0, generation]),
                 no_forward: true,
-                ..Default::default()
             })
         }
         _ if !config.has_client_trims => {
@@ -54,45 +49,8 @@ pub(crate) fn draw_request(
         }
         _ => {
             let before_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
-            Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true, ..Default::default() })
+            Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true })
         }
-    }
-}
-
-fn draw_version_3_request(random: &mut impl Rng, group: u32, generation: u64, history: &History) -> Request {
-    let offset = random.random_range(history.start_offset.saturating_sub(2)..history.get_end_offset() + 2);
-    let name = format!("cursor-{}", random.random_range(0..3));
-    let (holding, rewind, no_forward) = (random.random(), random.random_ratio(1, 4), true);
-    let record = history.records.get(offset as usize);
-    match random.random_range(0..40) {
-        20..30 => {
-            let record = record.filter(|record| record.delta.is_some());
-            let key = record.map_or_else(|| draw_balance_key(random), |record| record.key.clone());
-            let cursor = record.map(|_| HistoryCursor { generation, offset });
-            let max_records = choose(random, &[1, 3, 1000]);
-            HistoryRequest { group: Some(group), cursor, max_records, no_forward, ..HistoryRequest::new(key) }.into()
-        }
-        30..40 => {
-            let from_time = record.map_or(u64::MAX, |record| record.timestamp + random.random_range(0..2));
-            let wait_ms = choose(random, &[0, 100]);
-            ReadRequest { group, from_time, max_records: 20, wait_ms, no_forward, ..Default::default() }.into()
-        }
-        0..10 => {
-            CommitCursorRequest { group, name, offset, generation, holding, rewind, no_forward, ..Default::default() }
-                .into()
-        }
-        10..13 => DeleteCursorRequest { group, name, holding, no_forward, ..Default::default() }.into(),
-        13..15 => ListCursorsRequest { group, name, no_forward, ..Default::default() }.into(),
-        15..=18 => ListCursorsRequest { group, no_forward, ..Default::default() }.into(),
-        _ => TrimRequest {
-            group,
-            before_offset: offset,
-            generation,
-            no_forward,
-            force: random.random(),
-            ..Default::default()
-        }
-        .into(),
     }
 }
 
@@ -110,7 +68,6 @@ fn draw_scan(random: &mut impl Rng, generation: u64, history: &History) -> ScanR
         max_records: choose(random, &[0, 1, 20]),
         max_bytes: choose(random, &[0, 1, 1000]),
         no_forward: true,
-        ..Default::default()
     }
 }
 

@@ -1,33 +1,8 @@
 from collections.abc import Iterator, Sequence
 from typing import Self, Unpack
 
-from ._consumer import Consumer
-from ._native import (
-    AppendReply,
-    Connection,
-    ConsumerState,
-    Cursor,
-    GetReply,
-    HistoryReply,
-    NewRecord,
-    ReadReply,
-    Request,
-    ScanReply,
-    TrimReply,
-)
-from ._options import (
-    AppendOptions,
-    CommitCursorOptions,
-    ConnectOptions,
-    ConsumeOptions,
-    DeleteCursorOptions,
-    GetOptions,
-    HistoryOptions,
-    ListCursorsOptions,
-    ReadOptions,
-    ScanOptions,
-    TrimOptions,
-)
+from ._native import AppendReply, Connection, GetReply, NewRecord, ReadReply, Request, ScanReply, TrimReply
+from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
 
 
 class BaseClient:
@@ -37,7 +12,7 @@ class BaseClient:
         self._connection: Connection | None = connection
 
     def get_group_count(self) -> int:
-        """Returns the number of groups of the client's log. They are numbered from 0."""
+        """Returns the number of groups. Their IDs start at 0."""
         return self._get_connection().get_group_count()
 
     def find_group(self, key: str | bytes) -> int:
@@ -70,29 +45,13 @@ class Client(BaseClient):
         """Returns the latest record of each of `keys`, which are in one group, at one point in time."""
         return self._get_connection().execute_request(Request.create_get(keys, **options))
 
-    def read(self, group: int, from_offset: int = 0, **options: Unpack[ReadOptions]) -> ReadReply:
+    def read(self, group: int, from_offset: int, **options: Unpack[ReadOptions]) -> ReadReply:
         """Returns records of `group` from `from_offset`."""
         return self._get_connection().execute_request(Request.create_read(group, from_offset, **options))
-
-    def history(self, key: str | bytes, **options: Unpack[HistoryOptions]) -> HistoryReply:
-        """Returns a page of the changes of the balance `key`, newest first. Its `next_cursor` is the next `cursor`."""
-        return self._get_connection().execute_request(Request.create_history(key, **options))
 
     def trim(self, group: int, before_offset: int, **options: Unpack[TrimOptions]) -> TrimReply:
         """Drops the history of `group` before `before_offset`. With TLS, this needs the role `operator`."""
         return self._get_connection().execute_request(Request.create_trim(group, before_offset, **options))
-
-    def commit_cursor(self, group: int, name: str, offset: int, **options: Unpack[CommitCursorOptions]) -> int:
-        """Stores `offset` as the next one that the consumer `name` reads in `group`. Returns the stored offset."""
-        return self._get_connection().execute_request(Request.create_cursor_commit(group, name, offset, **options))
-
-    def list_cursors(self, group: int, **options: Unpack[ListCursorsOptions]) -> list[Cursor]:
-        """Returns the named cursors of `group`."""
-        return self._get_connection().execute_request(Request.create_cursor_list(group, **options))
-
-    def delete_cursor(self, group: int, name: str, **options: Unpack[DeleteCursorOptions]) -> bool:
-        """Deletes the cursor `name` of `group`, and returns whether it existed."""
-        return self._get_connection().execute_request(Request.create_cursor_deletion(group, name, **options))
 
     def scan(self, group: int, **options: Unpack[ScanOptions]) -> Iterator[ScanReply]:
         """Yields pages whose records, applied in order, give the latest record of every key of `group`."""
@@ -104,16 +63,10 @@ class Client(BaseClient):
             if cursor is None:
                 return
 
-    def subscribe(
-        self, group: int, from_offset: int = 0, *, from_time: int = 0, generation: int = 0
-    ) -> Iterator[ReadReply]:
+    def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
         """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
-        subscription = self._get_connection().create_subscription(group, from_offset, from_time, generation)
+        subscription = self._get_connection().create_subscription(group, from_offset, generation)
         return iter(subscription.receive_reply, None)
-
-    def consume(self, **options: Unpack[ConsumeOptions]) -> Consumer:
-        """Follows the committed records of the whole log, or of `groups` and `positions`, in one stream."""
-        return Consumer(ConsumerState(self._get_connection(), **options))
 
     def __enter__(self) -> Self:
         return self

@@ -1,21 +1,8 @@
 from asyncio import Future
-from collections.abc import Callable, Sequence
-from typing import Final, Generic, Literal, TypeVar, Unpack, final
+from collections.abc import Sequence
+from typing import Final, Generic, TypeVar, Unpack, final
 
-from ._error import TwinlogError
-from ._options import (
-    AppendOptions,
-    CommitCursorOptions,
-    ConnectOptions,
-    ConsumeOptions,
-    DeleteCursorOptions,
-    GetOptions,
-    HistoryOptions,
-    ListCursorsOptions,
-    ReadOptions,
-    ScanOptions,
-    TrimOptions,
-)
+from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
 
 _Reply = TypeVar("_Reply")
 _Headers = Sequence[tuple[str, str | bytes]]
@@ -116,37 +103,12 @@ class ScanReply:
     two_copy_offset: Final[int]
 
 @final
-class HistoryCursor: ...
-
-@final
-class HistoryReply:
-    """One page of the changes of a balance, newest first."""
-
-    group: Final[int]
-    generation: Final[int]
-    records: Final[list[Record]]
-    next_cursor: Final[HistoryCursor | None]
-    end: Final[Literal["MORE", "ABSENT", "TRIMMED", "UNLINKED"]]
-    """What precedes the oldest record."""
-
-@final
 class TrimReply:
     """The lowest offset that a trim has left."""
 
     group: Final[int]
     generation: Final[int]
     start_offset: Final[int]
-
-@final
-class Cursor:
-    """The position of a named consumer in one group."""
-
-    name: Final[str]
-    offset: Final[int]
-    generation: Final[int]
-    """The generation of the last commit."""
-    holding: Final[bool]
-    lag_ms: Final[int]
 
 @final
 class Request(Generic[_Reply]):
@@ -160,22 +122,11 @@ class Request(Generic[_Reply]):
     def create_scan(group: int, cursor: ScanCursor | None, **options: Unpack[ScanOptions]) -> Request[ScanReply]: ...
     @staticmethod
     def create_trim(group: int, before_offset: int, **options: Unpack[TrimOptions]) -> Request[TrimReply]: ...
-    @staticmethod
-    def create_history(key: str | bytes, **options: Unpack[HistoryOptions]) -> Request[HistoryReply]: ...
-    @staticmethod
-    def create_cursor_commit(
-        group: int, name: str, offset: int, **options: Unpack[CommitCursorOptions]
-    ) -> Request[int]: ...
-    @staticmethod
-    def create_cursor_list(group: int, **options: Unpack[ListCursorsOptions]) -> Request[list[Cursor]]: ...
-    @staticmethod
-    def create_cursor_deletion(group: int, name: str, **options: Unpack[DeleteCursorOptions]) -> Request[bool]: ...
 
 @final
 class CompletionQueue:
     def fileno(self) -> int: ...
-    def send_requests(self) -> None: ...
-    def deliver_results(self) -> None: ...
+    def complete_futures(self) -> None: ...
 
 @final
 class Subscription:
@@ -188,30 +139,5 @@ class Connection:
     def get_group_count(self) -> int: ...
     def find_group(self, key: str | bytes) -> int: ...
     def execute_request(self, request: Request[_Reply]) -> _Reply: ...
-    def submit_request(
-        self,
-        request: Request[_Reply],
-        queue: CompletionQueue,
-        recipient: Future[_Reply] | Callable[[_Reply | TwinlogError], object],
-    ) -> bool: ...
-    def create_subscription(self, group: int, from_offset: int, from_time: int, generation: int) -> Subscription: ...
-
-@final
-class ConsumedPage:
-    group: Final[int]
-    generation: Final[int]
-    records: Final[list[Record]]
-    next_offset: Final[int]
-
-@final
-class Operation:
-    def cancel(self) -> None: ...
-
-@final
-class ConsumerState:
-    def __init__(self, connection: Connection, **options: Unpack[ConsumeOptions]) -> None: ...
-    def receive_records(self) -> list[ConsumedPage]: ...
-    def commit_cursor(self) -> None: ...
-    def take_records(self) -> list[ConsumedPage]: ...
-    def start_wait(self, queue: CompletionQueue, future: Future[None]) -> Operation: ...
-    def start_commit(self, queue: CompletionQueue, future: Future[None]) -> Operation: ...
+    def submit_request(self, request: Request[_Reply], queue: CompletionQueue, future: Future[_Reply]) -> None: ...
+    def create_subscription(self, group: int, from_offset: int, generation: int) -> Subscription: ...

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from os import PathLike
 from typing import TypedDict
 
-from ._native import Condition, HistoryCursor
+from ._native import Condition
 
 
 class CallOptions(TypedDict, total=False):
@@ -12,7 +12,6 @@ class CallOptions(TypedDict, total=False):
 
 
 class ConnectOptions(CallOptions, total=False):
-    log: str | None
     tls_ca: str | PathLike[str] | None
     tls_cert: str | PathLike[str] | None
     tls_key: str | PathLike[str] | None
@@ -37,7 +36,6 @@ class PageOptions(CallOptions, total=False):
 class ReadOptions(PageOptions, total=False):
     generation: int
     wait: float
-    from_time: int
 
 
 class ScanOptions(PageOptions, total=False):
@@ -45,34 +43,5 @@ class ScanOptions(PageOptions, total=False):
     allow_lost_keys: bool
 
 
-class HistoryOptions(GetOptions, total=False):
-    cursor: HistoryCursor | None
-    max_records: int
-
-
 class TrimOptions(CallOptions, total=False):
     generation: int
-    force: bool
-
-
-class ListCursorsOptions(CallOptions, total=False):
-    name: str
-
-
-class DeleteCursorOptions(CallOptions, total=False):
-    holding: bool
-
-
-class CommitCursorOptions(DeleteCursorOptions, total=False):
-    generation: int
-    rewind: bool
-
-
-class ConsumeOptions(TypedDict, total=False):
-    groups: Sequence[int]
-    # Each is a group, an offset and its generation.
-    positions: Sequence[tuple[int, int, int]]
-    cursor: str
-    from_time: int
-    last_records: int | None
-    two_copies: bool

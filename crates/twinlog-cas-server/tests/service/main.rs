@@ -1,7 +1,6 @@
 //! The CAS service under faults, through its client.
 
 mod admission;
-mod relays;
 
 use std::{sync::Arc, time::Duration};
 

@@ -139,7 +139,7 @@ impl Dispatcher {
                 }
             }
             Request::Get(get) => get.group = Some(group),
-            _ => {}
+            Request::Read(_) | Request::Scan(_) | Request::Trim(_) => {}
         }
         state.waiting_calls.insert(call_id);
         self.insert_call(call_id, call);

@@ -168,8 +168,7 @@ impl Dispatcher {
         }
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
-        let log = self.log.get_selector().to_owned();
-        let read = ReadRequest { log, group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
+        let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
         let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, PROBE_TIMEOUT_MS);
         self.submit_single_attempt(node_id, call);
     }

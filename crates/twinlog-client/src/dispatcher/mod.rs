@@ -12,7 +12,6 @@ mod health;
 mod hedge_limits;
 mod hedging;
 mod link;
-mod log_selection;
 mod producer;
 mod replies;
 mod sorted_deque;
@@ -27,14 +26,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_proto::format::FormatVersion;
-use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 
 use call::{CallId, CallKind, PendingCall};
 use group::Group;
 use hedge_limits::HedgeLimits;
 pub use link::ConnectionRequest;
 use link::Link;
-use log_selection::LogSelection;
 use timers::Timer;
 
 use crate::{CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, Request};
@@ -69,7 +66,6 @@ pub struct Effects {
 
 /// The calls, groups and links of a client.
 pub struct Dispatcher {
-    log: LogSelection,
     metadata: Arc<ClusterMetadata>,
     /// A node that has reported newer metadata.
     metadata_source: Option<u32>,
@@ -99,9 +95,7 @@ impl Dispatcher {
     /// `seed` must be unique among all clients, because it determines the producer IDs.
     pub fn new(metadata: Arc<ClusterMetadata>, config: &ClientConfig, seed: <SmallRng as SeedableRng>::Seed) -> Self {
         let mut random = SmallRng::from_seed(seed);
-        let (log, metadata) = LogSelection::new(&config.log, metadata);
         let mut dispatcher = Self {
-            log,
             metadata,
             metadata_source: None,
             assign_producer: config.assign_producer,
@@ -146,11 +140,7 @@ impl Dispatcher {
     pub fn update_metadata(&mut self, metadata: Arc<ClusterMetadata>) {
         let current = &self.metadata;
         let is_same_cluster = current.cluster_id == metadata.cluster_id || current.groups.is_empty();
-        if is_same_cluster
-            && metadata.version > current.version
-            && let Some(metadata) = self.log.reduce_metadata(metadata)
-            && metadata.groups.len() >= current.groups.len()
-        {
+        if is_same_cluster && metadata.version > current.version && metadata.groups.len() >= current.groups.len() {
             self.metadata = metadata;
             self.add_new_groups();
         }
@@ -165,10 +155,10 @@ impl Dispatcher {
     /// Accepts a call. Its callback appears in exactly one later (or this) set of effects.
     pub fn submit(&mut self, submission: Submission) {
         let Submission { node_id, mut request, timeout, reserved_bytes, callback } = submission;
-        let kind = self.log.set_request_log(&mut request).and_then(|()| match node_id {
+        let kind = match node_id {
             Some(node_id) => self.check_direct_call(node_id, &request).map(|()| CallKind::Direct),
             None => self.check_routed_call(&request).map(CallKind::Routed),
-        });
+        };
         let kind = match kind {
             Ok(kind) => kind,
             Err(error) => {
@@ -177,10 +167,6 @@ impl Dispatcher {
             }
         };
         request.set_no_forward(true);
-        // A later repeat of an append could apply it again.
-        let window = self.metadata.retention.unwrap_or_default().get_idempotency_window();
-        let max_timeout = window.max(Duration::from_millis(MAX_CALL_TIMEOUT_MS.into()));
-        let timeout = if matches!(request, Request::Append(_)) { timeout.min(max_timeout) } else { timeout };
         let mut call = PendingCall::new(kind, request, self.now_ms, convert_to_ms(timeout));
         (call.reserved_bytes, call.callback) = (reserved_bytes, Some(callback));
         match (kind, node_id) {
@@ -199,9 +185,6 @@ impl Dispatcher {
             self.effects.needs_metadata = true;
             return Err(Error::upgrade_not_finalized(field, FormatVersion::V2));
         }
-        request
-            .check_format_version(self.metadata.format_version)
-            .inspect_err(|_| self.effects.needs_metadata = true)?;
         request.validate_and_resolve_group(&self.metadata)
     }
 

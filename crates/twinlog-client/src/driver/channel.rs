@@ -60,7 +60,6 @@ impl Channel {
     pub async fn connect(
         network: &Network,
         address: &str,
-        window_bytes: Option<u32>,
         on_accept: impl FnOnce(),
     ) -> Result<(Self, Connection<twinlog_net::Connection>), Error> {
         parse_address(address).map_err(create_transport_error)?;
@@ -70,11 +69,7 @@ impl Channel {
         let handshake = async {
             let stream =
                 network.start_tls(socket, address, ServerIdentity::Node).await.map_err(create_transport_error)?;
-            let mut builder = create_http2_client();
-            if let Some(window_bytes) = window_bytes {
-                builder.initial_window_size(window_bytes);
-            }
-            builder.handshake(stream).await.map_err(create_transport_error)
+            create_http2_client().handshake(stream).await.map_err(create_transport_error)
         };
         let (sender, connection) = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
         Ok((Self { sender, address: address.to_owned() }, connection))
@@ -95,8 +90,7 @@ impl Channel {
         let mut sender = self.sender.clone().ready().await.map_err(create_transport_error)?;
         let (response, mut stream) = sender.send_request(request, false).map_err(create_transport_error)?;
         if let Some(message) = only_message {
-            // Only the response tells why the stream is closed, such as a TLS alert.
-            let _closed = stream.send_data(frame_message(message), true);
+            stream.send_data(frame_message(message), true).map_err(create_transport_error)?;
         }
         let response = response.await.map_err(create_transport_error)?;
         check_status(response.headers())?;

@@ -47,7 +47,7 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     let &ConnectionRequest { node_id, connection_id, .. } = request;
     let report_acceptance = || driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_accepted(node_id));
     let (channel, mut transport) =
-        Channel::connect(&driver.config.network, &request.address, None, report_acceptance).await?;
+        Channel::connect(&driver.config.network, &request.address, report_acceptance).await?;
     let ping_pong = transport.ping_pong().expect("a new connection has its ping handle");
     // An error of the transport also ends the stream, after the replies that have arrived.
     let mut transport_task = JoinSet::new();

@@ -66,7 +66,7 @@ async fn race_requests(
 
 async fn connect_and_request(network: &Network, address: &str) -> Result<ClusterMetadata, Error> {
     let add_address = |error: Error| Error { message: format!("{address}: {}", error.message), ..error };
-    let (channel, transport) = Channel::connect(network, address, None, || ()).await.map_err(add_address)?;
+    let (channel, transport) = Channel::connect(network, address, || ()).await.map_err(add_address)?;
     let mut transport_task = JoinSet::new();
     transport_task.spawn(transport);
     request_metadata(channel).await.map_err(add_address)

@@ -1,6 +1,6 @@
 //! Runs the [`Dispatcher`] on Tokio: one task for timers, one for metadata, and a few per connection.
 
-pub mod channel;
+mod channel;
 mod connection;
 mod metadata;
 
@@ -29,9 +29,9 @@ pub struct Driver {
     connections: Mutex<HashMap<u32, Arc<Connection>>>,
     /// The origin of the dispatcher's clock.
     start_time: Instant,
-    pub runtime: Handle,
+    runtime: Handle,
     timer_changed: Notify,
-    pub metadata_requested: Notify,
+    metadata_requested: Notify,
     shutdown: CancellationToken,
 }
 

@@ -10,10 +10,7 @@ use tonic::transport::{Server, server::TcpIncoming};
 use tonic::{Response, Status, Streaming};
 use twinlog_client::*;
 use twinlog_proto::v1::log_server::{Log, LogServer};
-use twinlog_proto::v1::{
-    BatchReply, BatchRequest, CallReply, ConsumeReply, FeedReply, FeedRequest, GetMetadataRequest, GroupPlacement,
-    NodeDescriptor,
-};
+use twinlog_proto::v1::{BatchReply, BatchRequest, CallReply, GetMetadataRequest, GroupPlacement, NodeDescriptor};
 
 #[derive(Default)]
 pub struct MockState {
@@ -75,8 +72,6 @@ type CallOutcome<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Log for MockNode {
     type SubscribeStream = BoxStream<'static, Result<ReadReply, Status>>;
-    type ConsumeStream = BoxStream<'static, Result<ConsumeReply, Status>>;
-    type FeedStream = BoxStream<'static, Result<FeedReply, Status>>;
     type BatchStream = BoxStream<'static, Result<BatchReply, Status>>;
 
     async fn batch(&self, request: tonic::Request<Streaming<BatchRequest>>) -> CallOutcome<Self::BatchStream> {
@@ -120,31 +115,7 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
-    async fn consume(&self, _: tonic::Request<ConsumeRequest>) -> CallOutcome<Self::ConsumeStream> {
-        Err(Status::unimplemented("the client must use Feed"))
-    }
-
-    async fn feed(&self, _: tonic::Request<Streaming<FeedRequest>>) -> CallOutcome<Self::FeedStream> {
-        Err(Status::unimplemented("as in release 0.2"))
-    }
-
     async fn scan(&self, _: tonic::Request<ScanRequest>) -> CallOutcome<ScanReply> {
-        Err(Status::unimplemented("the client must use Batch"))
-    }
-
-    async fn commit_cursor(&self, _: tonic::Request<CommitCursorRequest>) -> CallOutcome<CommitCursorReply> {
-        Err(Status::unimplemented("the client must use Batch"))
-    }
-
-    async fn list_cursors(&self, _: tonic::Request<ListCursorsRequest>) -> CallOutcome<ListCursorsReply> {
-        Err(Status::unimplemented("the client must use Batch"))
-    }
-
-    async fn delete_cursor(&self, _: tonic::Request<DeleteCursorRequest>) -> CallOutcome<DeleteCursorReply> {
-        Err(Status::unimplemented("the client must use Batch"))
-    }
-
-    async fn history(&self, _: tonic::Request<HistoryRequest>) -> CallOutcome<HistoryReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }
 

@@ -12,8 +12,8 @@ impl Planner<'_> {
     /// A group returns to the node that it was leaving if that is among `destinations`, for example after its restart.
     pub(super) fn redirect_moves(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
         for group in self.list_largest_groups_first(node_id) {
-            let placement = self.plan.groups[&group];
-            let (Some(leaving_node_id), Some((_, leader))) = (placement.leaving_node_id, self.leaders[&group]) else {
+            let placement = self.plan.groups[group];
+            let (Some(leaving_node_id), Some((_, leader))) = (placement.leaving_node_id, self.leaders[group]) else {
                 continue;
             };
             let is_copying = placement.secondary_node_id == node_id && !leader.pair_node_ids.contains(&node_id);
@@ -35,16 +35,17 @@ impl Planner<'_> {
     pub(super) fn plan_moves_from_node(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
         let mut groups = self.list_largest_groups_first(node_id);
         // The groups that have lost their second copy regain it soonest by moving.
-        groups.sort_by_key(|group| self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired));
+        groups
+            .sort_by_key(|group| self.leaders[*group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired));
         for group in groups {
             if self.space.is_sufficient(node_id) {
                 return;
             }
-            if !self.has_copy_in_other_rack(group, rack) || self.plan.groups[&group].leaving_node_id.is_some() {
+            if !self.has_copy_in_other_rack(group, rack) || self.plan.groups[group].leaving_node_id.is_some() {
                 continue;
             }
             if !destinations.iter().any(|destination_id| self.space.can_add_group(*destination_id, group)) {
-                self.plan.groups_without_space.insert(group);
+                self.plan.groups_without_space.insert(group as u32);
             } else if self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
                 return;
@@ -52,8 +53,8 @@ impl Planner<'_> {
         }
     }
 
-    fn list_largest_groups_first(&self, node_id: u32) -> Vec<u32> {
-        let mut groups: Vec<u32> = self.groups_by_node[&node_id].iter().copied().collect();
+    fn list_largest_groups_first(&self, node_id: u32) -> Vec<usize> {
+        let mut groups: Vec<usize> = self.groups_by_node[&node_id].iter().copied().collect();
         groups.sort_by_cached_key(|group| Reverse(self.space.get_final_bytes(node_id, *group)));
         groups
     }
@@ -140,12 +141,12 @@ mod tests {
         let goal = kill_node_3(&mut reports);
         start_refused_move(&mut metadata, &mut reports);
         let plan = create_plan(&metadata, &reports, &goal);
-        assert_eq!((plan.groups, plan.running_count, plan.blocked_count), (metadata.list_placements().collect(), 1, 1));
+        assert_eq!((&plan.groups, plan.running_count, plan.blocked_count), (&metadata.groups, 1, 1));
 
         reports.insert(3, returned_report);
         let plan = create_plan(&metadata, &reports, &MoveGoal::default());
         assert_eq!(plan.started_moves, [Move { group: 0, from_node_id: 4, to_node_id: 3 }]);
-        assert_eq!((plan.groups[&0].leaving_node_id, plan.running_count), (None, 0));
+        assert_eq!((plan.groups[0].leaving_node_id, plan.running_count), (None, 0));
     }
 
     #[test]
@@ -154,7 +155,7 @@ mod tests {
         let goal = kill_node_3(&mut reports);
         start_refused_move(&mut metadata, &mut reports);
         set_spare_bytes(&mut reports, 5, GROUP_BYTES * 2);
-        let placement = create_plan(&metadata, &reports, &goal).groups[&0];
+        let placement = create_plan(&metadata, &reports, &goal).groups[0];
         assert_eq!((placement.secondary_node_id, placement.leaving_node_id), (5, Some(3)));
     }
 

@@ -10,8 +10,8 @@ impl Planner<'_> {
     pub(super) fn evacuate_slow_node(&mut self, node_id: u32, goal: &SlowNodeGoal, rack: &[u32], destinations: &[u32]) {
         let mut destinations = destinations.to_vec();
         destinations.retain(|destination_id| !goal.avoided_node_ids.contains(destination_id));
-        let mut groups: Vec<u32> = self.groups_by_node[&node_id].iter().copied().collect();
-        groups.sort_by_key(|group| Reverse(goal.entry_counts.get(group)));
+        let mut groups: Vec<usize> = self.groups_by_node[&node_id].iter().copied().collect();
+        groups.sort_by_key(|group| Reverse(goal.entry_counts.get(&(*group as u32))));
         for group in groups {
             let has_other_copy = self.has_copy_in_other_rack(group, rack);
             if !has_other_copy || self.start_move(group, node_id, rack, &destinations) != MoveStart::Started {
@@ -22,8 +22,9 @@ impl Planner<'_> {
 
     /// Places the groups on `node_id` again that are leaving it, and still have it in their pair.
     pub(super) fn cancel_moves_from_node(&mut self, node_id: u32, rack: &[u32]) {
-        for (group, mut placement) in self.plan.groups.clone() {
-            let is_in_pair = self.leaders[&group].is_some_and(|(_, leader)| leader.pair_node_ids.contains(&node_id));
+        for group in 0..self.plan.groups.len() {
+            let mut placement = self.plan.groups[group];
+            let is_in_pair = self.leaders[group].is_some_and(|(_, leader)| leader.pair_node_ids.contains(&node_id));
             if placement.leaving_node_id == Some(node_id) && is_in_pair && rack.contains(&placement.secondary_node_id) {
                 placement.secondary_node_id = node_id;
                 placement.leaving_node_id = None;
@@ -53,7 +54,7 @@ mod tests {
         let limits = MoveLimits { max_moves: 1, ..MoveLimits::default() };
         let plan = plan_moves(&metadata, &create_healthy_reports(&metadata), &goal, limits).unwrap();
         assert_eq!((plan.started_moves.len(), plan.waiting_count), (1, 3));
-        let placement = plan.groups[&(busiest_group as u32)];
+        let placement = plan.groups[busiest_group];
         assert_eq!(placement.primary_node_id, metadata.groups[busiest_group].secondary_node_id);
         assert_eq!((placement.secondary_node_id, placement.leaving_node_id), (2, Some(0)));
     }
@@ -64,10 +65,10 @@ mod tests {
         let (reports, limits) = (create_healthy_reports(&metadata), MoveLimits::default());
         let plan = plan_moves(&metadata, &reports, &create_evacuation_goal(), limits).unwrap();
         assert_eq!(plan.running_count, 4);
-        plan.apply_to(&mut metadata);
+        metadata.groups = plan.groups;
         let slow_nodes = SlowNodeGoal { recovered_node_ids: [0].into(), ..SlowNodeGoal::default() };
         let plan = plan_moves(&metadata, &reports, &MoveGoal { slow_nodes, ..MoveGoal::default() }, limits).unwrap();
         assert_eq!(plan.running_count, 0);
-        assert_balanced(&metadata.nodes, &Vec::from_iter(plan.groups.into_values()));
+        assert_balanced(&metadata.nodes, &plan.groups);
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::Replica;
-use crate::{CommitMode, Context, DiskWrite, Entries, LogIndex, Message, MessageBody, Output, ReplicaId, WriteId};
+use crate::{Context, DiskWrite, Entries, LogIndex, Message, MessageBody, Output, ReplicaId, WriteId};
 
 /// Tracks which of the replica's writes are durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,13 +99,6 @@ impl Replica {
         self.log.get_runs().last().inspect(|run| crate::prefetch_value(*run));
         self.leadership.as_deref().inspect(|leadership| crate::prefetch_value(*leadership));
         crate::prefetch_front(&self.disk.pending_indexes);
-    }
-
-    /// Returns the index up to which a leader probably commits once its log is durable, if that is a new one.
-    pub fn predict_commit_after_flush(&self) -> Option<LogIndex> {
-        let is_solo = self.get_commit_mode()? == CommitMode::Solo;
-        let index = if is_solo { self.log.get_last_index() } else { self.peer_index };
-        (index > self.commit_index).then_some(index)
     }
 
     /// Reports that every write up to and including `write_id` is durable, and covered by the restart marker.

@@ -32,8 +32,6 @@ pub(super) struct Campaign {
     pub witness_use: WitnessUse,
     peer_health: PeerHealth,
     contest_count: u32,
-    /// Set once this replica's vote for itself is durable. Later writes of the hard state do not delay the election.
-    is_own_vote_durable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,13 +57,7 @@ pub(super) enum WitnessUse {
 
 impl Campaign {
     pub fn new(phase: Phase) -> Self {
-        Self {
-            phase,
-            witness_use: WitnessUse::Unneeded,
-            peer_health: PeerHealth::Healthy,
-            contest_count: 0,
-            is_own_vote_durable: false,
-        }
+        Self { phase, witness_use: WitnessUse::Unneeded, peer_health: PeerHealth::Healthy, contest_count: 0 }
     }
 
     pub fn return_to_pre_vote(&mut self) {
@@ -233,28 +225,21 @@ impl Replica {
         if !self.may_campaign() {
             self.campaign = None;
         }
-        // The vote stays valid if the campaign has left `Phase::Vote` before the flush.
-        let has_voted = self.is_candidate_of_current_term();
-        let Some(campaign) = &mut self.campaign else { return };
-        campaign.is_own_vote_durable |= has_voted && self.disk.is_hard_state_durable();
-        let Campaign { phase, witness_use, is_own_vote_durable, .. } = *campaign;
+        let Some(&Campaign { phase, witness_use, .. }) = self.campaign.as_ref() else { return };
         let own_vote = Some(self.get_own_vote());
         if let Some(register) = self.witness.get_current_register()
             && (register.term, register.voted_for) == (self.hard_state.term, own_vote)
             && self.is_candidate_of_current_term()
         {
-            if is_own_vote_durable {
-                self.become_leader(context);
-                self.start_fence(context);
-            }
-            return;
+            self.become_leader(context);
+            return self.start_fence(context);
         }
         let is_vote_in_flight = self
             .witness
             .get_pending_write()
             .is_some_and(|written| written.voted_for == own_vote && written.last_epoch.term < written.term);
         if phase == Phase::PreVoteGranted && !is_vote_in_flight {
-            self.start_election(context, self.get_next_term());
+            self.start_election(context);
         } else if witness_use == WitnessUse::Enabled && phase != Phase::Contested {
             self.advance_witness_vote(context, phase);
         }
@@ -274,12 +259,8 @@ impl Replica {
             }
         } else if self.witness.is_call_in_flight() || self.deadline.is_some() {
             // The reply or the deadline continues the campaign.
-        } else if self.log.get_last_position().epoch.term == self.hard_state.term {
-            // The leader of this term may fence first. A term that was raised in vain would depose it when the link returns.
-            let voted = Register { term: self.get_next_term(), voted_for: Some(self.get_own_vote()), ..*register };
-            self.write_register(context, voted, false);
         } else if phase != Phase::Vote {
-            self.start_election(context, self.get_next_term());
+            self.start_election(context);
         } else if register.term == self.hard_state.term && register.voted_for.is_some() {
             self.yield_to_competitor(context, get_competitor_delay(context));
         } else if self.disk.is_hard_state_durable() {
@@ -303,28 +284,13 @@ impl Replica {
         is_trusted && register.admits_candidate(replica_id, self.log.get_last_position().epoch)
     }
 
-    /// Starts the election of the current term if `register` has voted for this process before it has voted itself (R5).
-    pub(super) fn claim_witness_vote(&mut self, context: &mut Context, register: &Register) {
-        let is_own_vote = (register.term, register.voted_for) == (self.hard_state.term, Some(self.get_own_vote()));
-        let is_term_open =
-            self.hard_state.ballot == Ballot::Unused && self.log.get_last_position().epoch.term < register.term;
-        if is_own_vote && is_term_open && self.may_campaign() && self.may_take_witness_vote(register) {
-            self.campaign.get_or_insert(Campaign::new(Phase::Vote)).witness_use = WitnessUse::Enabled;
-            self.start_election(context, register.term);
-        }
-    }
-
-    fn get_next_term(&self) -> Term {
-        Term(self.hard_state.term.0.saturating_add(1))
-    }
-
-    /// Votes for itself in `term`. That write follows every log write, so once it is durable and the
+    /// Votes for itself in the next term. That write follows every log write, so once it is durable and the
     /// requests leave, the whole log is durable too (R10).
-    fn start_election(&mut self, context: &mut Context, term: Term) {
+    fn start_election(&mut self, context: &mut Context) {
+        let term = Term(self.hard_state.term.0.saturating_add(1));
         self.enter_term(context, term, Ballot::Cast(self.get_own_vote()));
         if let Some(campaign) = &mut self.campaign {
             campaign.phase = Phase::Vote;
-            campaign.is_own_vote_durable = false;
         }
         self.request_peer_vote(context);
     }

@@ -73,11 +73,6 @@ impl Replica {
         &self.log
     }
 
-    /// Returns the index up to which the log is durable locally.
-    pub fn get_durable_index(&self) -> LogIndex {
-        self.disk.durable_index
-    }
-
     /// Returns the highest index that is known to be committed and is durable locally.
     pub fn get_commit_index(&self) -> LogIndex {
         self.commit_index

@@ -138,11 +138,7 @@ impl Replica {
             (RegisterReply::Written(version), Some(register)) => {
                 self.observe_register(context, Some(VersionedRegister { register, version }));
             }
-            (RegisterReply::Missing, written) => {
-                self.observe_register(context, None);
-                // Each attempt of a rebuild logs an entry, so the next one waits for the read after the back-off.
-                self.witness.is_observation_current = written.is_none();
-            }
+            (RegisterReply::Missing, _) => self.observe_register(context, None),
             (RegisterReply::Conflict, Some(_)) if self.witness.observed.is_some() => {
                 self.witness.is_observation_current = false;
             }
@@ -182,7 +178,6 @@ impl Replica {
                 self.record_newest_register(context, &register);
                 self.apply_restart_rules(context, &register, had_valid_register);
                 self.back_off_for_competitor(context, &register);
-                self.claim_witness_vote(context, &register);
             }
         }
     }

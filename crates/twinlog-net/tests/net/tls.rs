@@ -9,7 +9,7 @@ use std::{
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use twinlog_net::{CertificateAuthority, Connection, Network, Role, ServerIdentity, TlsOptions};
+use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
 
 use crate::{connect_to_listener, create_listener};
 
@@ -244,87 +244,4 @@ fn private_key_can_come_from_a_pipe() {
     drop(writer);
     let key = Some(format!("/dev/fd/{}", reader.as_raw_fd()).into());
     assert_eq!(Network::new(&TlsOptions { key, ..options }).err().map(|error| error.to_string()), None);
-}
-
-/// Returns the error that ends an idle `connection`.
-async fn wait_for_read_error(connection: &mut Connection) -> String {
-    tokio::time::timeout(Duration::from_secs(60), connection.read_u8()).await.unwrap().unwrap_err().to_string()
-}
-
-#[tokio::test]
-async fn revocation_ends_the_connections_of_those_certificates_only() {
-    let authority = TestAuthority::new();
-    let node_options = authority.issue_options(Role::Node);
-    let (mut listener, address) = create_listener(&Network::new(&node_options).unwrap()).await;
-    let (mut other_dialer, mut other_acceptor) =
-        connect_to_listener(&authority.create_network(Role::Client), &mut listener).await;
-    // The revoked clients keep the old CA file, and so their session tickets.
-    let old_ca_path = authority.directory.path().join("old-ca.pem");
-    fs::copy(node_options.ca.unwrap(), &old_ca_path).unwrap();
-    fs::write(node_options.cert.unwrap(), "an unusable certificate file must not delay a revocation").unwrap();
-
-    let mut revoked_clients = Vec::new();
-    for expected_count in [1, 2] {
-        let options = TlsOptions { ca: Some(old_ca_path.clone()), ..authority.issue_options(Role::Client) };
-        let client = Network::new(&options).unwrap();
-        let (mut dialer, mut acceptor) = connect_to_listener(&client, &mut listener).await;
-        send_byte(&mut acceptor, &mut dialer).await;
-        for _ in 0..2 {
-            assert_eq!(authority.authority.revoke_certificate(options.cert.as_ref().unwrap()).unwrap(), expected_count);
-        }
-        assert_eq!(wait_for_read_error(&mut acceptor).await, "invalid peer certificate: Revoked");
-        assert!(acceptor.write_u8(1).await.is_err());
-        revoked_clients.push(client);
-    }
-    for client in revoked_clients {
-        let mut dialer = client.connect(&address, ServerIdentity::Node).await.unwrap();
-        assert_eq!(wait_for_read_error(&mut dialer).await, "received fatal alert: CertificateRevoked");
-    }
-    send_byte(&mut other_dialer, &mut other_acceptor).await;
-    connect_to_listener(&authority.create_network(Role::Client), &mut listener).await;
-}
-
-async fn send_byte(sender: &mut Connection, receiver: &mut Connection) {
-    sender.write_u8(7).await.unwrap();
-    sender.flush().await.unwrap();
-    assert_eq!(receiver.read_u8().await.unwrap(), 7);
-}
-
-#[tokio::test]
-async fn client_disconnects_from_a_revoked_server() {
-    let authority = TestAuthority::new();
-    let (client, options) = (authority.create_network(Role::Client), authority.issue_options(Role::Node));
-    let (mut listener, address) = create_listener(&Network::new(&options).unwrap()).await;
-    let (mut dialer, _acceptor) = connect_to_listener(&client, &mut listener).await;
-    authority.authority.revoke_certificate(options.cert.as_ref().unwrap()).unwrap();
-    assert_eq!(wait_for_read_error(&mut dialer).await, "invalid peer certificate: Revoked");
-    let message = client.connect(&address, ServerIdentity::Node).await.err().unwrap().to_string();
-    assert!(message.contains("the server's certificate is revoked"), "{message}");
-    let message = Network::new(&options).unwrap().check_own_role(Role::Node).unwrap_err().to_string();
-    assert!(message.contains("--tls-ca revokes --tls-cert"), "{message}");
-}
-
-#[test]
-fn revocation_that_would_have_no_effect_is_refused() {
-    let (authority, other_authority) = (TestAuthority::new(), TestAuthority::new());
-    let options = authority.issue_options(Role::Client);
-    let ca_path = options.ca.clone().unwrap();
-    let foreign_path = other_authority.issue_options(Role::Client).cert.unwrap();
-    for (path, expected) in [(&foreign_path, "its issuer is CN=twinlog CA"), (&ca_path, "the CA's own certificate")] {
-        let message = authority.authority.revoke_certificate(path).unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
-    }
-
-    authority.authority.revoke_certificate(options.cert.as_ref().unwrap()).unwrap();
-    let text = fs::read_to_string(&ca_path).unwrap();
-    let cases = [
-        (text.repeat(2), "two revocation lists of CN=twinlog CA"),
-        (text[..text.len() - 40].to_owned(), "invalid file"),
-        (format!("\u{feff}A title\r\n{}", text.replace('\n', "\r\n")), "--tls-ca revokes --tls-cert"),
-    ];
-    for (text, expected) in cases {
-        fs::write(&ca_path, text).unwrap();
-        let message = Network::new(&options).and_then(|network| network.check_own_role(Role::Client)).unwrap_err();
-        assert!(message.to_string().contains(expected), "{message}");
-    }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use prost::Message;
 use slab::Slab;
+use twinlog_consensus::prefetch_value;
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
     v1::{
@@ -13,20 +14,18 @@ use twinlog_proto::{
     },
 };
 
-use super::Caller;
-use super::call::{ClientCall, Route, execute_call, finish_call, submit_call};
-use super::call_batches::{CallBatch, read_call_batches};
-use super::reply_stream::CallStream;
-use super::routing::is_routing_error;
-use super::shard_call::CallTimes;
-use crate::budget::Charge;
-use crate::error::create_stopping_error;
-use crate::metrics::CallKind;
-use crate::shard_queue::ShardStream;
-use crate::wire::decoding::{decode_call_id, decode_request};
-use crate::wire::framing::{MessageReader, encode_message};
-use crate::wire::origin::Origin;
-use crate::wire::writer::{MessageWriter, StreamClosed, refuse_request};
+use super::{
+    Caller,
+    call::{CallTimes, ClientCall, Route, execute_call, finish_call, submit_call},
+    call_batches::{CallBatch, read_call_batches},
+    decoding::{decode_call_id, decode_request},
+    forwarding::is_routing_error,
+    framing::{MessageReader, encode_message},
+    log_service::CallStream,
+    origin::Origin,
+    writer::{MessageWriter, StreamClosed, refuse_request},
+};
+use crate::{budget::Charge, context::create_stopping_error, metrics::CallKind, shard_queue::ShardStream};
 
 /// The most that the tag and length of one `CallReply` add to a `BatchReply`.
 const REPLY_FRAMING_BYTES: usize = 5;
@@ -188,6 +187,7 @@ impl BatchSession<'_> {
 
     fn handle_shard_replies(&mut self, replies: Vec<CallReply>) {
         let now = Instant::now();
+        replies.iter().filter_map(|reply| self.pending_calls.get(reply.id as usize)).for_each(prefetch_value);
         replies.into_iter().for_each(|reply| self.handle_shard_reply(reply, now));
     }
 

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
 use twinlog_proto::v1::Error;
 
-use crate::budget::Charge;
-use crate::event::AdmissionPermit;
-use crate::shard_queue::{CALL_BATCH_UNITS, ShardQueue, estimate_work_units};
-use crate::wire::decoding::split_batch;
-use crate::wire::framing::MessageReader;
+use super::{decoding::split_batch, framing::MessageReader};
+use crate::{
+    budget::Charge,
+    shard_queue::{AdmissionPermit, CALL_BATCH_UNITS, ShardQueue, estimate_work_units},
+};
 
 /// Consecutive calls of one message.
 pub(super) struct CallBatch {

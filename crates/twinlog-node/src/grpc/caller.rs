@@ -1,13 +1,12 @@
-//! What a client may do and occupy, by its role, the access lists and its budget.
+//! What a client may do and occupy, by its role and its budget.
 
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
-use twinlog_net::{ConnectionInfo, MAX_STREAMS_PER_CONNECTION, Permission, Role};
-use twinlog_proto::LogView;
-use twinlog_proto::v1::{Access, ClusterMetadata, Error, ErrorCode};
+use twinlog_net::{ConnectionInfo, MAX_STREAMS_PER_CONNECTION, Permission};
+use twinlog_proto::v1::{Error, ErrorCode};
 
-use crate::wire::writer::{MessageWriter, StreamClosed};
+use super::writer::{MessageWriter, StreamClosed};
 use crate::{
     budget::{Budget, Charge, Priority},
     context::NodeContext,
@@ -86,30 +85,8 @@ impl Caller {
         })
     }
 
-    /// Returns the log `selector` if both the caller's role and the log's access list give it `permission`.
-    ///
-    /// A node needs no grant, because it has checked the client of each call that it forwards. Neither does an operator,
-    /// who could grant itself one.
-    #[inline]
-    pub fn authorize<'a>(
-        &self,
-        metadata: &'a ClusterMetadata,
-        selector: &str,
-        permission: Permission,
-    ) -> Result<LogView<'a>, Error> {
-        self.check_permission(permission)?;
-        let log = metadata.find_log(selector)?;
-        let ConnectionInfo { role, certificate_name, .. } = &self.connection.info;
-        let access = if permission == Permission::Append { Access::Write } else { Access::Read };
-        let needs_grant = !matches!(role, None | Some(Role::Operator | Role::Node));
-        if needs_grant && !log.grants_access(certificate_name.as_deref(), access) {
-            return Err(create_access_error(certificate_name.as_deref().unwrap_or_default(), log.name, access));
-        }
-        Ok(log)
-    }
-
     /// Checks that the caller's role has `permission`.
-    fn check_permission(&self, permission: Permission) -> Result<(), Error> {
+    pub fn check_permission(&self, permission: Permission) -> Result<(), Error> {
         let result = self.connection.info.check_permission(permission);
         result.map_err(|error| Error::not_applied(ErrorCode::PermissionDenied, error.to_string()))
     }
@@ -117,13 +94,6 @@ impl Caller {
     /// Checks that the budget admits `byte_count` more bytes of `priority`.
     pub fn check_budget(&self, priority: Priority, byte_count: usize) -> Result<(), Error> {
         Ok(self.budget.check_capacity_for(priority, byte_count)?)
-    }
-
-    /// Charges `byte_count` to the caller's address alone, for state that can exceed the budget of a stream.
-    pub fn reserve_for_address(&self, byte_count: usize) -> Result<Charge, Error> {
-        let budget = &self.connection.address_budget;
-        budget.check_capacity_for(Priority::SubscriptionReply, byte_count)?;
-        Ok(budget.force_charge(byte_count))
     }
 
     /// Sends one chunk of `writer`, unless the client reads nothing for `stalled_reader_timeout` while the budget is
@@ -149,13 +119,4 @@ impl Caller {
             SendOutcome::Stalled => Err(writer.reset_stream()),
         }
     }
-}
-
-fn create_access_error(certificate_name: &str, log_name: &str, access: Access) -> Error {
-    let access = access.get_short_name();
-    let message = format!(
-        "the certificate {certificate_name:?} has no {access} access to log {log_name}; an operator can give it with \
-         `twinlog log grant`"
-    );
-    Error::not_applied(ErrorCode::PermissionDenied, message)
 }

@@ -10,11 +10,12 @@ use tokio::time::{sleep, timeout};
 use tonic::service::Routes;
 use twinlog_net::{Connection, HANDSHAKE_TIMEOUT, SERVER_KEEPALIVE_INTERVAL, create_http2_server};
 
-use super::caller::ClientConnection;
-use super::log_service::serve_log_request;
-use super::other_services::serve_other_request;
+use super::{
+    caller::ClientConnection,
+    log_service::{LOG_PATH_PREFIX, serve_log_request},
+    other_services::serve_other_request,
+};
 use crate::context::NodeContext;
-use crate::wire::LOG_PATH_PREFIX;
 
 /// Serves `socket` until its client closes it or is silent, or until the node drains and the calls are complete.
 pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: Routes, socket: Connection) {

@@ -12,24 +12,30 @@ use h2::{RecvStream, server::SendResponse};
 use http::Request;
 use prost::Message;
 use tonic::Status;
-use twinlog_net::Permission;
 use twinlog_proto::v1::{self as api, Call, Error, ErrorCode, call, call_reply};
 
-use super::Caller;
-use super::batch::serve_batch;
-use super::call::{execute_call, finish_call, submit_call};
-use super::caller::ClientConnection;
-use super::consumer::serve_consumer;
-use super::feed::serve_feed;
-use super::reply_stream::CallStream;
-use super::subscription::serve_subscription;
-use crate::wire::LOG_PATH_PREFIX;
-use crate::wire::decoding::decode_request;
-use crate::wire::framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms};
-use crate::wire::origin::Origin;
-use crate::wire::schema::HasSchema;
-use crate::wire::writer::{StreamClosed, refuse_request};
+use super::{
+    Caller,
+    batch::serve_batch,
+    call::{execute_call, finish_call, submit_call},
+    caller::ClientConnection,
+    decoding::decode_request,
+    framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
+    origin::Origin,
+    schema::HasSchema,
+    subscription::serve_subscription,
+    writer::{MessageWriter, StreamClosed, refuse_request},
+};
 use crate::{budget::Priority, client_threads::ClientSpawner, metrics::CallKind};
+
+pub(super) const LOG_PATH_PREFIX: &str = "/twinlog.v1.Log/";
+
+/// One gRPC call.
+pub(super) struct CallStream {
+    pub caller: Caller,
+    pub reader: MessageReader,
+    pub response: SendResponse<Bytes>,
+}
 
 /// Refuses `request`, or starts the task that serves it.
 pub(super) fn serve_log_request(
@@ -55,20 +61,8 @@ pub(super) fn serve_log_request(
         "Get" => drop(tokio::spawn(serve_unary::<api::GetRequest, api::GetReply>(stream, timeout_ms, now))),
         "Read" => drop(tokio::spawn(serve_unary::<api::ReadRequest, api::ReadReply>(stream, timeout_ms, now))),
         "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms, now))),
-        "History" => drop(tokio::spawn(serve_unary::<api::HistoryRequest, api::HistoryReply>(stream, timeout_ms, now))),
         "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms, now))),
-        "CommitCursor" => {
-            drop(tokio::spawn(serve_unary::<api::CommitCursorRequest, api::CommitCursorReply>(stream, timeout_ms, now)))
-        }
-        "ListCursors" => {
-            drop(tokio::spawn(serve_unary::<api::ListCursorsRequest, api::ListCursorsReply>(stream, timeout_ms, now)))
-        }
-        "DeleteCursor" => {
-            drop(tokio::spawn(serve_unary::<api::DeleteCursorRequest, api::DeleteCursorReply>(stream, timeout_ms, now)))
-        }
         "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
-        "Consume" => spawner.spawn_task(serve_consumer(stream)),
-        "Feed" => spawner.spawn_task(serve_feed(stream)),
         "Batch" => spawner.spawn_task(serve_batch(stream, Origin::from_request(&head.headers, role))),
         "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
         method => {
@@ -83,8 +77,6 @@ where
     T: HasSchema + Into<call::Request>,
     R: Message + TryFrom<call_reply::Result, Error = Error>,
 {
-    // Unary calls do not arrive in batches.
-    twinlog_net::delay_next_poll();
     let CallStream { caller, reader, response } = &mut stream;
     let create_cancellation_error = || Error::not_applied(ErrorCode::DeadlineExceeded, "the client cancelled the call");
     let reply = async {
@@ -110,15 +102,23 @@ where
 
 async fn serve_metadata(mut stream: CallStream) -> Result<(), StreamClosed> {
     let reply = stream.reader.read_only_message().await.and_then(|message| {
-        let request = decode_request::<api::GetMetadataRequest>(message)?;
-        let mut metadata = stream.caller.get_context().get_metadata()?;
-        if !request.log.is_empty() {
-            stream.caller.authorize(&metadata, &request.log, Permission::Read)?;
-            metadata = Arc::new(metadata.select_log(&request.log)?);
-        }
+        decode_request::<api::GetMetadataRequest>(message)?;
+        let metadata = stream.caller.get_context().get_metadata()?;
         // A client needs the metadata in order to write.
         stream.caller.check_budget(Priority::Call, metadata.encoded_len())?;
         Ok(encode_message(&*metadata, stream.caller.get_budget()))
     });
     stream.send_only_reply(reply).await
+}
+
+impl CallStream {
+    async fn send_only_reply(&mut self, reply: Result<Bytes, Error>) -> Result<(), StreamClosed> {
+        let Ok(message) = reply.map_err(|error| refuse_request(&mut self.response, error)) else { return Ok(()) };
+        let mut writer = MessageWriter::start_response(&mut self.response, self.caller.get_budget().clone())?;
+        writer.queue_bytes(message);
+        while writer.has_unsent_bytes() {
+            self.caller.send_chunk_or_reset(&mut writer).await?;
+        }
+        writer.send_status(Ok(()))
+    }
 }

@@ -1,21 +1,21 @@
 //! The gRPC server: `Log`, `Admin`, health and reflection.
 
 mod admin_service;
-mod audit_log;
 mod batch;
 mod call;
 mod call_batches;
 mod caller;
 mod connection;
-mod consumer;
-mod feed;
+mod decoding;
+mod forwarding;
+mod framing;
 mod log_service;
+mod origin;
 mod other_services;
 mod reads;
-mod reply_stream;
-mod routing;
-mod shard_call;
+mod schema;
 mod subscription;
+mod writer;
 
 use std::sync::Arc;
 
@@ -34,6 +34,7 @@ use twinlog_proto::{
 };
 
 use self::{admin_service::AdminService, caller::Caller, connection::serve_connection};
+pub(crate) use self::{forwarding::Forwarder, reads::PagePermits};
 use crate::{NodeError, context::NodeContext};
 
 /// The largest request of the health and reflection services, which no budget covers.
@@ -54,9 +55,10 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
     let health_reporter = HealthReporter::new();
     set_health_status(&health_reporter, &context).await;
     let health = HealthServer::new(HealthService::from_health_reporter(health_reporter.clone()));
-    let admin = AdminServer::new(AdminService { context: context.clone(), network: listener.get_network().clone() });
+    let admin = AdminServer::new(AdminService { context: context.clone() });
+    // The check precedes decoding, so a client cannot make the node buffer an operator's large message.
     let admin = InterceptedService::new(admin.max_decoding_message_size(MAX_ADMIN_MESSAGE_BYTES), |request| {
-        require_permission(&request, Permission::Read).map(|()| request)
+        require_permission(&request, Permission::Inspect).map(|()| request)
     });
     let other_services = Routes::new(admin)
         .add_service(health.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))

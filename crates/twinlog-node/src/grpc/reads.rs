@@ -3,7 +3,6 @@
 //! A read costs what its reply holds, which is unknown at its arrival. Few large pages are built at once, each with a
 //! permit and a reservation in its caller's budget. Any other read first asks for a small page. That answers a reader
 //! at the end of the log, and makes sure that no permit is held while a read waits for records or for a leader.
-//! Small pages without `wait_ms` take turns too, so a burst of new readers does not queue ahead of other calls.
 
 use std::{
     pin::pin,
@@ -20,19 +19,30 @@ use twinlog_proto::{
     v1::{Error, ErrorCode, ReadReply, ReadRequest, call::Request},
 };
 
-use super::Caller;
-use super::shard_call::{CallTimes, execute_on_shard};
-use crate::budget::{PagePermits, Priority};
+use super::{
+    Caller,
+    call::{CallTimes, execute_on_shard},
+};
+use crate::budget::Priority;
 
+/// One page can be read from the disk while another is encoded.
+const MAX_CONCURRENT_PAGES: usize = 2;
 /// A page that takes longer waits for a disk or a peer, and gives up its permit.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(20);
-/// Short, so that about 10,000 reads per second start even while all of them wait for a leader.
-const MAX_SMALL_PERMIT_DURATION: Duration = Duration::from_millis(2);
 const SMALL_PAGE: PageLimits = PageLimits { max_records: 32, max_bytes: 16 << 10 };
 /// The size of a page while readers compete. It takes well under a millisecond on each thread.
 const CONTENDED_PAGE: PageLimits = PageLimits { max_records: MAX_APPEND_RECORDS as u32, max_bytes: 256 << 10 };
 /// Cuts no append that the request itself does not cut.
 const WHOLE_APPEND_PAGE: PageLimits = PageLimits { max_bytes: u32::MAX, ..CONTENDED_PAGE };
+
+/// The permits for large pages, which readers get in FIFO order.
+pub(crate) struct PagePermits(Semaphore);
+
+impl Default for PagePermits {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_CONCURRENT_PAGES))
+    }
+}
 
 #[derive(Clone, Copy)]
 struct PageLimits {
@@ -41,14 +51,14 @@ struct PageLimits {
 }
 
 impl PageLimits {
-    fn reduce_request(self, read: &ReadRequest) -> ReadRequest {
+    fn reduce_request(self, read: ReadRequest) -> ReadRequest {
         let reduce_limit = |requested: u32, default: usize, limit: u32| {
             if resolve_limit(requested, default) > limit as usize { limit } else { requested }
         };
         ReadRequest {
             max_records: reduce_limit(read.max_records, DEFAULT_READ_RECORDS, self.max_records),
             max_bytes: reduce_limit(read.max_bytes, DEFAULT_READ_BYTES, self.max_bytes),
-            ..read.clone()
+            ..read
         }
     }
 }
@@ -59,26 +69,18 @@ fn resolve_limit(requested: u32, default: usize) -> usize {
 
 /// Executes `read` on this node's shard. While readers compete, the reply can be shorter than its limits allow.
 pub(super) async fn execute_read(caller: &Caller, read: ReadRequest, times: CallTimes) -> Result<ReadReply, Error> {
-    // This read only asks who leads. Thousands of them wait in a failover, and none has records.
-    if read.from_offset == u64::MAX {
-        return read_page(caller, read, times).await;
-    }
-    let PagePermits { large: permits, small: small_permits, .. } = &caller.get_context().page_permits;
+    let permits = &caller.get_context().page_permits.0;
     if read.wait_ms == 0
         && let Ok(permit) = permits.try_acquire()
     {
-        return hold_permit(permit, MAX_PERMIT_DURATION, read_large_page(caller, read, times)).await;
+        return hold_permit(permit, read_large_page(caller, read, times)).await;
     }
 
     // A reduced limit would hide an invalid one.
-    Request::Read(read.clone()).validate_and_resolve_group(&*caller.get_context().get_metadata()?)?;
-    let small_read = SMALL_PAGE.reduce_request(&read);
-    let small_page = read_page(caller, small_read.clone(), times);
-    let reply = match read.wait_ms {
-        0 => hold_permit(acquire_permit(small_permits, times).await?, MAX_SMALL_PERMIT_DURATION, small_page).await?,
-        _ => small_page.await?,
-    };
-    let is_at_end = reply.records.last().is_none_or(|record| record.offset + 1 == reply.end_offset);
+    Request::Read(read).validate_and_resolve_group(&*caller.get_context().get_metadata()?)?;
+    let small_read = SMALL_PAGE.reduce_request(read);
+    let reply = read_page(caller, small_read, times).await?;
+    let is_at_end = read.from_offset + reply.records.len() as u64 == reply.end_offset;
     if (is_at_end || small_read == read) && reply.encoded_len() <= 2 * SMALL_PAGE.max_bytes as usize {
         return Ok(reply);
     }
@@ -86,32 +88,27 @@ pub(super) async fn execute_read(caller: &Caller, read: ReadRequest, times: Call
 
     let read = ReadRequest { wait_ms: 0, ..read };
     if let Ok(permit) = permits.try_acquire() {
-        return hold_permit(permit, MAX_PERMIT_DURATION, read_large_page(caller, read, times)).await;
+        return hold_permit(permit, read_large_page(caller, read, times)).await;
     }
-    let permit = acquire_permit(permits, times).await?;
-    let read_contended_page = async {
-        let reply = read_large_page(caller, CONTENDED_PAGE.reduce_request(&read), times).await?;
-        if !reply.incomplete {
-            return Ok(reply);
-        }
-        drop(reply);
-        read_large_page(caller, WHOLE_APPEND_PAGE.reduce_request(&read), times).await
-    };
-    hold_permit(permit, MAX_PERMIT_DURATION, read_contended_page).await
-}
-
-async fn acquire_permit(permits: &Semaphore, times: CallTimes) -> Result<SemaphorePermit<'_>, Error> {
     let max_wait = times.deadline.saturating_duration_since(Instant::now()).mul_f32(0.9);
     let Ok(Ok(permit)) = timeout(max_wait, permits.acquire()).await else {
         let message = format!("the read waited for {max_wait:?} behind other reads");
         return Err(Error::not_applied(ErrorCode::Overloaded, message));
     };
-    Ok(permit)
+    let read_contended_page = async {
+        let reply = read_large_page(caller, CONTENDED_PAGE.reduce_request(read), times).await?;
+        if !reply.incomplete {
+            return Ok(reply);
+        }
+        drop(reply);
+        read_large_page(caller, WHOLE_APPEND_PAGE.reduce_request(read), times).await
+    };
+    hold_permit(permit, read_contended_page).await
 }
 
-async fn hold_permit<T>(permit: SemaphorePermit<'_>, max_duration: Duration, page: impl Future<Output = T>) -> T {
+async fn hold_permit<T>(permit: SemaphorePermit<'_>, page: impl Future<Output = T>) -> T {
     let mut page = pin!(page);
-    let result = timeout(max_duration, &mut page).await;
+    let result = timeout(MAX_PERMIT_DURATION, &mut page).await;
     drop(permit);
     match result {
         Ok(reply) => reply,

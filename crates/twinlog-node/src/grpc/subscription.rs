@@ -7,23 +7,22 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use twinlog_net::Permission;
 use twinlog_proto::{
     limits::{MAX_APPEND_RECORDS, MAX_MESSAGE_BYTES},
     v1::{Call, Error, ErrorCode, ReadReply, ReadRequest, SubscribeRequest},
 };
 
-use super::Caller;
-use super::call::{execute_call, finish_call, submit_call};
-use super::caller::SendOutcome;
-use super::reply_stream::{CallStream, StreamEnd};
-use crate::budget::Priority;
-use crate::error::create_stopping_error;
-use crate::metrics::CallKind;
-use crate::wire::decoding::decode_request;
-use crate::wire::framing::encode_message;
-use crate::wire::origin::Origin;
-use crate::wire::writer::{MessageWriter, StreamClosed, refuse_request};
+use super::{
+    Caller,
+    call::{execute_call, finish_call, submit_call},
+    caller::SendOutcome,
+    decoding::decode_request,
+    framing::encode_message,
+    log_service::CallStream,
+    origin::Origin,
+    writer::{MessageWriter, StreamClosed, refuse_request},
+};
+use crate::{budget::Priority, context::create_stopping_error, metrics::CallKind};
 
 /// How long one read waits for a record, and so the interval between the replies of an idle subscription.
 const READ_WAIT_MS: u32 = 1000;
@@ -35,66 +34,65 @@ struct Subscription<'a> {
     writer: MessageWriter,
 }
 
+/// Why a subscription ends.
+enum End {
+    Closed,
+    Failed(Error),
+}
+
+impl From<StreamClosed> for End {
+    fn from(StreamClosed: StreamClosed) -> Self {
+        Self::Closed
+    }
+}
+
 pub(super) async fn serve_subscription(stream: CallStream) -> Result<(), StreamClosed> {
     let CallStream { caller, mut reader, mut response } = stream;
     let admission = async {
+        caller.get_context().get_metadata()?;
         caller.check_budget(Priority::NewSubscription, 0)?;
         let permit = caller.admit_long_call()?;
-        let mut request: SubscribeRequest = decode_request(reader.read_only_message().await?)?;
-        let metadata = caller.get_context().get_metadata()?;
-        request.log = caller.authorize(&metadata, &request.log, Permission::Read)?.get_pinned_name();
-        Ok::<_, Error>((permit, request))
+        Ok::<_, Error>((permit, decode_request(reader.read_only_message().await?)?))
     };
     let admission = admission.await.map_err(|error| refuse_request(&mut response, error));
     let Ok((_permit, request)) = admission else { return Ok(()) };
     let writer = MessageWriter::start_response(&mut response, caller.get_budget().clone())?;
     let mut subscription = Subscription { caller: &caller, writer };
     match subscription.send_replies(request).await {
-        Err(StreamEnd::Closed) => Err(StreamClosed),
-        Err(StreamEnd::Failed(error)) => subscription.writer.send_status(Err(error)),
+        Err(End::Closed) => Err(StreamClosed),
+        Err(End::Failed(error)) => subscription.writer.send_status(Err(error)),
     }
 }
 
 impl Subscription<'_> {
     /// The first reply is sent at once, even if it has no records.
-    async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, StreamEnd> {
-        let SubscribeRequest { log, group, from_offset, from_time, generation, no_forward } = request;
+    async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, End> {
+        let SubscribeRequest { group, from_offset, generation, no_forward } = request;
         let max_records = MAX_APPEND_RECORDS as u32;
-        let mut read = ReadRequest {
-            log,
-            group,
-            from_offset,
-            from_time,
-            max_records,
-            generation,
-            no_forward,
-            ..Default::default()
-        };
+        let mut read = ReadRequest { group, from_offset, max_records, generation, no_forward, ..Default::default() };
         loop {
-            let reply = self.read_reply(&read).await?;
+            let reply = self.read_reply(read).await?;
             read.generation = reply.header.map_or(0, |header| header.generation);
-            let mut next_read = ReadRequest {
+            let next_read = ReadRequest {
+                from_offset: read.from_offset + reply.records.len() as u64,
                 wait_ms: READ_WAIT_MS,
                 known_two_copy_offset: Some(reply.two_copy_offset),
-                ..read.clone()
+                ..read
             };
-            next_read.advance_past(&reply);
             self.send_reply(read, reply).await?;
             read = next_read;
         }
     }
 
-    async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), StreamEnd> {
+    async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), End> {
         let bytes = encode_message(&reply, self.caller.get_budget());
         let encoded_bytes = bytes.len();
-        let from_offset = reply.records.first().map_or(reply.end_offset, |record| record.offset);
-        let max_records = std::mem::take(&mut reply.records).len() as u32;
-        let read = ReadRequest { from_offset, from_time: 0, max_records, ..read };
+        let read = ReadRequest { max_records: std::mem::take(&mut reply.records).len() as u32, ..read };
         self.writer.queue_bytes(bytes);
         while self.writer.has_unsent_bytes() {
             if self.caller.send_chunk(&mut self.writer).await? == SendOutcome::Stalled {
                 let unsent_bytes = self.writer.discard_unsent_bytes();
-                let bytes = self.reload_reply(read.clone(), reply.clone(), encoded_bytes).await?;
+                let bytes = self.reload_reply(read, reply.clone(), encoded_bytes).await?;
                 self.writer.queue_bytes(bytes.slice(encoded_bytes - unsent_bytes..));
             }
         }
@@ -108,10 +106,10 @@ impl Subscription<'_> {
         mut read: ReadRequest,
         mut reply: ReadReply,
         encoded_bytes: usize,
-    ) -> Result<Bytes, StreamEnd> {
+    ) -> Result<Bytes, End> {
         let from_offset = read.from_offset;
         while read.max_records > 0 {
-            let records = self.read_reply(&read).await?.records;
+            let records = self.read_reply(read).await?.records;
             read.from_offset += records.len() as u64;
             read.max_records -= records.len() as u32;
             reply.records.extend(records);
@@ -120,26 +118,25 @@ impl Subscription<'_> {
         if bytes.len() != encoded_bytes {
             // A leader of another release fills other fields of a record.
             let message = format!("the records from offset {from_offset} changed their encoding; subscribe again");
-            return Err(StreamEnd::Failed(Error::not_applied(ErrorCode::Unavailable, message)));
+            return Err(End::Failed(Error::not_applied(ErrorCode::Unavailable, message)));
         }
         Ok(bytes)
     }
 
     /// Returns the reply to `read`, which starts once the subscriber can receive some of it.
-    async fn read_reply(&mut self, read: &ReadRequest) -> Result<ReadReply, StreamEnd> {
+    async fn read_reply(&mut self, read: ReadRequest) -> Result<ReadReply, End> {
         self.writer.wait_for_window(1).await?;
         let reply = self.caller.get_context().draining.run_until_cancelled(Box::pin(repeat_read(self.caller, read)));
         let reply = self.writer.run_until_closed(reply).await?;
-        reply.unwrap_or_else(|| Err(create_stopping_error())).map_err(StreamEnd::Failed)
+        reply.unwrap_or_else(|| Err(create_stopping_error())).map_err(End::Failed)
     }
 }
 
 /// Executes `read` through outages, and within the budget of `caller`.
-async fn repeat_read(caller: &Caller, read: &ReadRequest) -> Result<ReadReply, Error> {
+async fn repeat_read(caller: &Caller, read: ReadRequest) -> Result<ReadReply, Error> {
     loop {
         wait_for_budget(caller).await?;
-        let (call, now) =
-            (Call { id: 0, timeout_ms: READ_TIMEOUT_MS, request: Some(read.clone().into()) }, Instant::now());
+        let (call, now) = (Call { id: 0, timeout_ms: READ_TIMEOUT_MS, request: Some(read.into()) }, Instant::now());
         let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, now)?;
         let result = execute_call(caller, Origin::Client, call).await;
         match ReadReply::try_from(finish_call(caller, CallKind::Read, now.elapsed(), result)) {
@@ -169,7 +166,7 @@ async fn sleep_before_retry() {
 }
 
 /// A node that cannot reach the leader ends the subscription, so that the subscriber continues at another one.
-fn is_transient(error: &Error, read: &ReadRequest) -> bool {
+fn is_transient(error: &Error, read: ReadRequest) -> bool {
     match error.code() {
         ErrorCode::Overloaded => true,
         ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::DeadlineExceeded => {

@@ -16,10 +16,11 @@ use twinlog_net::{Connection, Listener, Network, Permission, ServerIdentity};
 use twinlog_proto::format::FormatVersion;
 use twinlog_shard::ConnectionKind;
 
-use crate::event::{Event, EventSender, PeerEvent};
-use crate::peer_handshake::{
-    HandshakeError, Hello, PeerConnection, PeerIdentity, accept_handshake, initiate_handshake, is_arbiter,
+use super::{
+    PeerEvent,
+    handshake::{HandshakeError, Hello, PeerIdentity, accept_handshake, initiate_handshake},
 };
+use crate::event::{Event, EventSender};
 
 /// Covers one retransmission of the SYN. A longer wait would follow the kernel's exponential backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,11 +28,15 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(2);
 /// A restarted peer dials by itself, so this delay is not part of its recovery time.
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
-/// When an outage ends, the pending dials of both nodes succeed together. The arbiter's gets this long to complete its
-/// handshake, which cancels the other.
-const ARBITER_PRECEDENCE: Duration = Duration::from_millis(50);
 /// The acceptor logs at most one failed handshake in this time.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A connection that completed its handshake.
+pub(crate) struct PeerConnection {
+    pub(super) connection: Connection,
+    pub(super) peer: Hello,
+    pub(super) handshake_start_time: Instant,
+}
 
 /// Returns the current format version of the node.
 pub(crate) type FormatVersionSource = Arc<dyn Fn() -> FormatVersion + Send + Sync>;
@@ -82,9 +87,6 @@ impl Connector {
         let handshake_start_time = Instant::now();
         let connect = self.network.connect(address, ServerIdentity::Node);
         let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
-        if !is_arbiter(self.identity.node_id, node_id) && handshake_start_time.elapsed() >= ARBITER_PRECEDENCE {
-            sleep(ARBITER_PRECEDENCE).await;
-        }
         let hello = Hello { identity: self.identity, kind, format_version: (self.get_format_version)() };
         let handshake = initiate_handshake(&mut connection, hello, node_id);
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;

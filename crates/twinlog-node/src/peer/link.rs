@@ -16,8 +16,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use twinlog_net::Connection;
 use twinlog_shard::{ConnectionKind, Input, LinkId, MAX_FRAME_BYTES};
 
-use crate::event::{Event, EventSender, PeerEvent};
-use crate::peer_handshake::announce_adoption;
+use super::{PeerEvent, handshake::announce_adoption};
+use crate::event::{Event, EventSender};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 

@@ -1,6 +1,7 @@
 //! The peer transport: one connection per peer node and kind, replaced whenever it ends.
 
 mod connector;
+mod handshake;
 mod link;
 #[cfg(test)]
 mod tests;
@@ -16,16 +17,25 @@ use twinlog_consensus::NodeId;
 use twinlog_net::{Listener, Network};
 use twinlog_shard::{ConnectionKind, Input, LinkId};
 
-use self::connector::{Connector, FormatVersionSource};
-use self::link::{FrameSender, LinkTask};
-use crate::event::{EventSender, PeerEvent};
-pub(crate) use crate::peer_handshake::PeerIdentity;
-use crate::peer_handshake::{PeerConnection, is_arbiter};
+pub(crate) use self::handshake::PeerIdentity;
+use self::{
+    connector::{Connector, FormatVersionSource, PeerConnection},
+    handshake::is_arbiter,
+    link::{FrameSender, LinkTask},
+};
+use crate::event::EventSender;
 
 /// Simultaneous dials can close each other's connection. If both nodes then redialed at once, that would repeat for ever.
 /// So the replacement of a link that was younger than this waits for a random time, up to [`MAX_REDIAL_JITTER`].
 const STABLE_LINK_AGE: Duration = Duration::from_secs(1);
 const MAX_REDIAL_JITTER: Duration = Duration::from_millis(20);
+
+/// A report from one of the transport's tasks.
+pub(crate) enum PeerEvent {
+    Connected(Box<PeerConnection>),
+    ConnectionRefused { node_id: NodeId },
+    LinkEnded { link_id: LinkId, reason: String },
+}
 
 /// A peer node and a kind. Each has at most one link.
 type Route = (NodeId, ConnectionKind);

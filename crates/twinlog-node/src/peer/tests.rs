@@ -13,9 +13,11 @@ use twinlog_net::ConnectionLimits;
 use twinlog_proto::format::FormatVersion;
 use twinlog_shard::MAX_FRAME_BYTES;
 
-use super::*;
+use super::{
+    handshake::{HandshakeError, Hello, accept_handshake, initiate_handshake},
+    *,
+};
 use crate::event::Event;
-use crate::peer_handshake::{HandshakeError, Hello, accept_handshake, initiate_handshake};
 
 fn create_identity(node_id: u32) -> PeerIdentity {
     PeerIdentity { cluster_id: 7, node_id: NodeId(node_id), storage_id: StorageId(8), boot_id: BootId(9) }
@@ -254,7 +256,7 @@ async fn nodes_connect_whichever_of_them_has_learned_of_the_newer_version() {
             let hello = Hello { format_version: dialer_version, ..create_hello(2) };
             let accept = async {
                 let received = accept_handshake(&mut acceptor, create_identity(1), acceptor_version).await.unwrap();
-                crate::peer_handshake::announce_adoption(&mut acceptor).await.unwrap();
+                super::handshake::announce_adoption(&mut acceptor).await.unwrap();
                 received
             };
             let (answer, received) = tokio::join!(initiate_handshake(&mut dialer, hello, NodeId(1)), accept);

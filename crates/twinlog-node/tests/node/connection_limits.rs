@@ -111,9 +111,9 @@ async fn too_many_subscriptions_on_one_connection_are_refused_and_appends_contin
     let request = SubscribeRequest { group: 2, ..Default::default() };
     let mut subscriptions = Vec::new();
     for _ in 0..1024 {
-        subscriptions.push(client.subscribe(request.clone()).await.unwrap());
+        subscriptions.push(client.subscribe(request).await.unwrap());
     }
-    let subscribe_status = timeout(CALL_TIMEOUT, client.subscribe(request.clone())).await.unwrap().unwrap_err();
+    let subscribe_status = timeout(CALL_TIMEOUT, client.subscribe(request)).await.unwrap().unwrap_err();
     let read_status = client.read(ReadRequest { wait_ms: 60_000, ..Default::default() }).await.unwrap_err();
     for status in [subscribe_status, read_status] {
         assert!(status.code() == Code::ResourceExhausted && status.message().contains("limit of 1024"), "{status}");
@@ -123,7 +123,6 @@ async fn too_many_subscriptions_on_one_connection_are_refused_and_appends_contin
     subscriptions.pop();
     wait_until("a subscription is accepted again", || {
         let mut client = client.clone();
-        let request = request.clone();
         Box::pin(async move { client.subscribe(request).await.is_ok() })
     })
     .await;

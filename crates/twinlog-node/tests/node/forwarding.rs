@@ -22,7 +22,7 @@ async fn every_node_serves_every_unary_call() {
         assert_eq!(read.get_ref().records[0].value, value);
         let trim = client.trim(TrimRequest { before_offset: offset, ..TrimRequest::default() }).await.unwrap();
         assert_eq!(trim.get_ref().start_offset, offset);
-        assert_eq!(client.get_metadata(GetMetadataRequest::default()).await.unwrap().into_inner(), cluster.metadata);
+        assert_eq!(client.get_metadata(GetMetadataRequest {}).await.unwrap().into_inner(), cluster.metadata);
     }
 }
 

@@ -14,9 +14,7 @@ use tonic_reflection::pb::v1::{
 use twinlog_cluster::{InitOptions, initialize_cluster};
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
-use twinlog_proto::v1::{
-    ClusterMetadata, CommitCursorRequest, GetMetadataRequest, SubscribeRequest, admin_client::AdminClient,
-};
+use twinlog_proto::v1::{ClusterMetadata, GetMetadataRequest, SubscribeRequest, admin_client::AdminClient};
 use twinlog_witness::WitnessConfig;
 
 use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
@@ -58,7 +56,6 @@ async fn metrics_count_calls_and_cover_the_alert_rules() {
     let mut client = cluster.nodes[0].create_client();
     client.append(create_append("")).await.unwrap();
     client.append(create_append(vec![0; 2 << 20])).await.unwrap_err();
-    client.commit_cursor(CommitCursorRequest { name: "billing".to_owned(), ..Default::default() }).await.unwrap();
     let metrics = fetch_http(&cluster.nodes[0], "/metrics").await;
     for expected in [
         "twinlog_call_duration_seconds_count{method=\"append\"} 1\n",
@@ -121,7 +118,7 @@ async fn newer_metadata_does_not_lower_the_format_version() {
     let info = AdminClient::new(channel.clone()).update_metadata(metadata).await.unwrap().into_inner();
     assert_eq!((info.metadata_version, info.format_version), (9, cluster.metadata.format_version));
     let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);
-    let published = stub.get_metadata(twinlog_proto::v1::GetMetadataRequest::default()).await.unwrap().into_inner();
+    let published = stub.get_metadata(twinlog_proto::v1::GetMetadataRequest {}).await.unwrap().into_inner();
     assert_eq!(published.format_version, cluster.metadata.format_version);
 }
 

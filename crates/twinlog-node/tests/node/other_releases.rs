@@ -53,14 +53,14 @@ async fn call_of_a_removed_or_outdated_node_is_refused() {
 #[tokio::test]
 async fn request_with_an_unknown_field_is_refused() {
     let cluster = TestCluster::start(2, false).await;
-    // Field 14, alone and inside a further element of `AppendRequest.records`.
-    let (field, field_in_record) = ([14 << 3, 1], [2 << 3 | 2, 2, 14 << 3, 1]);
+    // Field 15, alone and inside a further element of `AppendRequest.records`.
+    let (field, field_in_record) = ([15 << 3, 1], [2 << 3 | 2, 2, 15 << 3, 1]);
     let append = create_append("").encode_to_vec();
     let cases = [
-        ("Append", [&append[..], &field].concat(), "AppendRequest has the field number 14"),
-        ("Append", [&append[..], &field_in_record].concat(), "NewRecord has the field number 14"),
-        ("Trim", field.to_vec(), "TrimRequest has the field number 14"),
-        ("Subscribe", field.to_vec(), "SubscribeRequest has the field number 14"),
+        ("Append", [&append[..], &field].concat(), "AppendRequest has the field number 15"),
+        ("Append", [&append[..], &field_in_record].concat(), "NewRecord has the field number 15"),
+        ("Trim", field.to_vec(), "TrimRequest has the field number 15"),
+        ("Subscribe", field.to_vec(), "SubscribeRequest has the field number 15"),
     ];
     for node in &cluster.nodes {
         let mut channel = node.create_channel(&Network::default());

@@ -5,9 +5,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::{Code, Status};
 use twinlog_net::{Network, Role, ServerIdentity};
 use twinlog_proto::v1::{
-    AppendRequest, BatchRequest, Call, CheckStoreRequest, CommitCursorRequest, DeleteCursorRequest, ErrorCode,
-    GetNodeStatusRequest, ReadEntriesRequest, ReadRequest, RecoverReplicaRequest, RestoreRequest, RetireReplicaRequest,
-    TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
+    AppendRequest, BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest,
+    RetireReplicaRequest, TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
 };
 use twinlog_witness::WitnessConfig;
 
@@ -42,17 +41,10 @@ async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
 async fn each_role_has_exactly_its_permissions() {
     let cluster = TestCluster::start(2, true).await;
     let expected_permissions = [
-        (Role::ReadOnly, "read cursor status"),
-        (Role::Archiver, "read cursor hold delete_hold entries status"),
-        (Role::Client, "read cursor append batch_append status"),
-        (
-            Role::Operator,
-            "read cursor hold delete_hold entries append batch_append trim batch_trim status read_replica check_store metadata retire recover restore witness",
-        ),
-        (
-            Role::Node,
-            "read cursor hold delete_hold entries append batch_append trim batch_trim status read_replica check_store metadata witness peer",
-        ),
+        (Role::ReadOnly, "read"),
+        (Role::Client, "read append batch_append"),
+        (Role::Operator, "read append batch_append trim batch_trim status metadata retire recover witness"),
+        (Role::Node, "read append batch_append trim batch_trim status metadata witness peer"),
         (Role::Witness, ""),
     ];
     for (role, expected) in expected_permissions {
@@ -63,27 +55,16 @@ async fn each_role_has_exactly_its_permissions() {
         let witness = WitnessConfig { endpoints: cluster.witness.get_addresses(), ..WitnessConfig::default() };
         let retire = RetireReplicaRequest { group: 99, ..Default::default() };
         let recover = RecoverReplicaRequest { group: 99, ..Default::default() };
-        let restore = RestoreRequest { no_forward: true, ..Default::default() };
-        let commit = CommitCursorRequest { name: "cursor".to_owned(), ..Default::default() };
-        let hold = CommitCursorRequest { holding: true, ..commit.clone() };
-        let deletion = DeleteCursorRequest { name: hold.name.clone(), holding: true, ..Default::default() };
         let results = [
             ("read", is_allowed(log.read(ReadRequest::default()).await, Code::Ok)),
-            ("cursor", is_allowed(log.commit_cursor(commit).await, Code::Ok)),
-            ("hold", is_allowed(log.commit_cursor(hold).await, Code::Ok)),
-            ("delete_hold", is_allowed(execute_in_batch(&mut log, deletion.into()).await, Code::Ok)),
-            ("entries", is_allowed(execute_in_batch(&mut log, ReadEntriesRequest::default().into()).await, Code::Ok)),
             ("append", is_allowed(log.append(create_append("")).await, Code::Ok)),
             ("batch_append", is_allowed(execute_in_batch(&mut log, create_append("").into()).await, Code::Ok)),
             ("trim", is_allowed(log.trim(TrimRequest::default()).await, Code::Ok)),
             ("batch_trim", is_allowed(execute_in_batch(&mut log, TrimRequest::default().into()).await, Code::Ok)),
             ("status", is_allowed(admin.get_node_status(GetNodeStatusRequest::default()).await, Code::Ok)),
-            ("read_replica", is_allowed(admin.read_replica(ReadRequest::default()).await, Code::Ok)),
-            ("check_store", is_allowed(admin.check_store(CheckStoreRequest {}).await, Code::Ok)),
             ("metadata", is_allowed(admin.update_metadata(cluster.metadata.clone()).await, Code::Ok)),
             ("retire", is_allowed(admin.retire_replica(retire).await, ErrorCode::NotLeader.to_status_code())),
             ("recover", is_allowed(admin.recover_replica(recover).await, ErrorCode::NotLeader.to_status_code())),
-            ("restore", is_allowed(execute_in_batch(&mut log, restore.into()).await, Code::Unavailable)),
             ("witness", witness.connect(&network).unwrap().get_metadata_summary().await.is_ok()),
             ("peer", is_accepted_as_peer(&cluster, &network).await),
         ];

@@ -15,8 +15,6 @@ const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 pub(crate) struct FailureHistory {
     recovered_at: MonotonicTime,
-    /// Set while a sign of failure has lasted for `fence_timeout`, even if jitter postpones the suspicion.
-    has_outage: bool,
     recent_failure_count: u32,
     /// The longest time between a recovery and the next failure, over the last failures that each came within
     /// `max_rejoin_delay`.
@@ -26,7 +24,7 @@ pub(crate) struct FailureHistory {
 impl FailureHistory {
     /// Forgets the failures that the time since the last recovery has outdated. Call it when that healthy period ends.
     pub fn forget_old_failures(&mut self, now: MonotonicTime, config: &ShardConfig) {
-        let interval = now.duration_since(self.recovered_at);
+        let interval = self.get_time_since_recovery(now);
         if interval >= config.max_rejoin_delay {
             self.longest_flap_interval = Duration::ZERO;
         }
@@ -38,7 +36,7 @@ impl FailureHistory {
     pub fn record_failure(&mut self, now: MonotonicTime, config: &ShardConfig) {
         self.forget_old_failures(now, config);
         self.recent_failure_count = self.recent_failure_count.saturating_add(1);
-        let interval = now.duration_since(self.recovered_at);
+        let interval = self.get_time_since_recovery(now);
         if self.recent_failure_count >= 2 && interval < config.max_rejoin_delay {
             self.longest_flap_interval = self.longest_flap_interval.max(interval);
         }
@@ -48,17 +46,8 @@ impl FailureHistory {
         self.recovered_at = now;
     }
 
-    /// Records the start or the end of an outage. A planned one counts as no failure.
-    pub fn set_outage(&mut self, now: MonotonicTime, config: &ShardConfig, has_outage: bool, is_planned: bool) {
-        match (std::mem::replace(&mut self.has_outage, has_outage), has_outage) {
-            (false, true) if !is_planned => self.record_failure(now, config),
-            (true, false) => self.record_recovery(now),
-            _ => {}
-        }
-    }
-
-    pub fn get_healthy_duration(&self, now: MonotonicTime) -> Duration {
-        if self.has_outage { Duration::ZERO } else { now.duration_since(self.recovered_at) }
+    pub fn get_time_since_recovery(&self, now: MonotonicTime) -> Duration {
+        now.duration_since(self.recovered_at)
     }
 
     /// Returns whether the last failure came soon after a recovery. The frames that a cut has delayed report the

@@ -1,31 +1,29 @@
 //! The nodes with which this node shares groups.
 
-mod catch_up_round;
-mod connections;
 mod detector;
-mod failure;
 mod flapping;
 pub(crate) mod frame;
-pub(crate) mod frame_error;
-mod health;
+mod inbound;
 mod jitter;
 mod link;
+mod monitor;
+mod ping;
 mod rack_cut;
 pub(crate) mod report;
+mod suspicion;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
-use twinlog_witness_scheduler::ProbeSequence;
 
-use self::catch_up_round::PeerCatchUp;
 use self::detector::{FailureDetector, OwnHealth};
-pub(crate) use self::failure::{FailoverCase, get_failover_delay};
-use self::failure::{Failure, FailureCause};
 use self::frame::Item;
 use self::link::Link;
+use self::rack_cut::RackCutDetector;
+pub(crate) use self::suspicion::Suspicion;
+use crate::replication::PeerCatchUp;
 use crate::{ConnectionKind, LinkId, ShardConfig};
 
 /// Another node.
@@ -36,7 +34,7 @@ pub(crate) struct Peer {
     bulk_activity_at: MonotonicTime,
     pub detector: FailureDetector,
     /// The process of the latest connection. It outlives the connection.
-    last_process: Option<twinlog_consensus::ProcessId>,
+    pub last_process: Option<twinlog_consensus::ProcessId>,
     /// Groups that have entries to send and wait for the replication window.
     pub blocked_groups: VecDeque<GroupId>,
     pub catch_up: PeerCatchUp,
@@ -47,7 +45,7 @@ pub(crate) struct Peer {
 impl Peer {
     /// Returns the connection, unless the peer is suspected.
     pub fn get_healthy_link(&self) -> Option<&Link> {
-        self.link.as_ref().filter(|_| self.detector.get_failure().is_none())
+        self.link.as_ref().filter(|_| self.detector.get_suspicion() == Suspicion::None)
     }
 }
 
@@ -63,17 +61,20 @@ pub(crate) struct PeerTable {
     pub is_full_check_due: bool,
     links: BTreeMap<LinkId, (NodeId, ConnectionKind)>,
     needed_node_ids: BTreeSet<NodeId>,
+    /// The nodes of the last `Output::SetPeers`.
+    dialed_node_ids: Vec<NodeId>,
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
-    /// Taken when the pings of all peers in the other rack became overdue.
-    rack_cut_probe_sequence: Option<ProbeSequence>,
+    rack_cut: RackCutDetector,
     /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
     storm_end_time: MonotonicTime,
     /// The duration of the last `Input::DiskStall`.
     disk_stall: Duration,
     /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
     full_node_ids: BTreeSet<NodeId>,
+    /// Since when this node has withheld the replication window of its peers.
+    window_withheld_since: Option<MonotonicTime>,
 }
 
 impl PeerTable {
@@ -100,7 +101,7 @@ impl PeerTable {
         Some(peer)
     }
 
-    pub(crate) fn activate_all_peers(&mut self) {
+    fn activate_all_peers(&mut self) {
         self.active_node_ids.clear();
         self.active_node_ids.extend(self.nodes.keys());
     }
@@ -133,25 +134,30 @@ impl PeerTable {
         self.is_outdated |= !self.needed_node_ids.contains(&node_id);
     }
 
-    /// Returns the failure of `replica_id`, if it is suspected.
-    pub fn get_failure(&self, replica_id: ReplicaId) -> Option<Failure> {
-        let peer = self.nodes.get(&replica_id.node_id)?;
-        if peer.last_process.is_none_or(|process| process.replica_id == replica_id) {
-            return peer.detector.get_failure();
+    /// Returns how far `replica_id` is suspected. A replica whose node runs on another disk is lost.
+    pub fn get_suspicion(&self, replica_id: ReplicaId) -> Suspicion {
+        match self.nodes.get(&replica_id.node_id) {
+            Some(Peer { last_process: Some(process), .. }) if process.replica_id != replica_id => {
+                Suspicion::CampaignIdle
+            }
+            Some(peer) => peer.detector.get_suspicion(),
+            None => Suspicion::None,
         }
-        let cause = FailureCause::Terminated("the peer's node runs on another disk");
-        let (failed_since, detected_at, timeouts) = Default::default();
-        Some(Failure { cause, failed_since, detected_at, is_flapping: false, timeouts })
     }
 
-    pub fn is_suspected(&self, replica_id: ReplicaId) -> bool {
-        self.get_failure(replica_id).is_some()
+    /// Returns why `replica_id` is suspected, if it is.
+    pub fn describe_failure(&self, replica_id: ReplicaId) -> Option<&'static str> {
+        let peer = self.nodes.get(&replica_id.node_id)?;
+        if peer.last_process.is_some_and(|process| process.replica_id != replica_id) {
+            return Some("the peer's node runs on another disk");
+        }
+        peer.detector.get_failure_cause()
     }
 
     /// Records that a client waits for the node of `replica_id`, which is pinged unless it sends a frame soon.
     pub fn expect_frame(&mut self, now: MonotonicTime, replica_id: ReplicaId) {
         if let Some(peer) = self.get_healthy_peer(replica_id) {
-            peer.detector.expect_frame(now);
+            peer.detector.get_ping_timer_mut().expect_frame_for_client(now);
         }
     }
 
@@ -169,7 +175,7 @@ impl PeerTable {
         }
         self.expect_frame(now, leader);
         let Some(peer) = self.get_healthy_peer(leader) else { return false };
-        let is_overdue = peer.detector.is_ping_overdue(now, config);
+        let is_overdue = peer.detector.get_ping_timer().is_overdue(now, config);
         if is_overdue {
             peer.parked_groups.insert(group_id);
         }
@@ -219,7 +225,7 @@ impl PeerTable {
         }
     }
 
-    pub(crate) fn get_link(&mut self, node_id: NodeId) -> Option<&mut Link> {
+    fn get_link(&mut self, node_id: NodeId) -> Option<&mut Link> {
         self.activate_peer(node_id)?.link.as_mut()
     }
 }

@@ -1,4 +1,4 @@
-//! The timeouts of the failure detector, which follow from the configuration and the recent jitter.
+//! The timeouts of a ping, which follow from the configuration and the recent jitter.
 
 use std::time::Duration;
 
@@ -7,36 +7,29 @@ use crate::ShardConfig;
 /// Jitter multiplies the timeouts by at most this factor, so that one long delay is forgotten within 10 s.
 const MAX_JITTER_FACTOR: u32 = 8;
 
-/// The comments give the defaults.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Timeouts {
-    /// A request has had no frame from the peer, and its whole rack answers no ping: 50 ms.
+/// Each timeout counts from the request that the peer has left without any frame. The comments give the defaults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PingTimeouts {
+    /// The peer is suspected together with its whole rack: 50 ms.
     pub rack_timeout: Duration,
-    /// A request has had no frame from the peer, which answers no ping: 100 ms.
-    pub ping_timeout: Duration,
-    /// No frame has arrived: 200 ms. This limits the other two.
-    pub silence_timeout: Duration,
-    /// After an unanswered ping, followers leave a live leader this much more time to fence: 40 ms.
+    /// The peer is suspected by itself: 100 ms.
+    pub peer_timeout: Duration,
+    /// Followers leave a live leader this much more time to fence: 40 ms.
     pub campaign_delay: Duration,
 }
 
-impl Timeouts {
-    /// Jitter above the ping delay prolongs the timeouts in proportion. Only `jitter_before_silence` prolongs the
-    /// longest, because later jitter can come from the failover itself, as on a host with many nodes.
-    pub fn new(config: &ShardConfig, jitter: Duration, jitter_before_silence: Duration) -> Self {
-        let scale_timeout = |timeout: Duration, jitter: Duration| {
-            let factor = jitter.div_duration_f64(get_ping_delay(config)).clamp(1.0, MAX_JITTER_FACTOR.into());
-            Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).unwrap_or(Duration::MAX)
+impl PingTimeouts {
+    /// Jitter above the ping delay prolongs the timeouts in proportion, up to `max_timeout`.
+    pub fn new(config: &ShardConfig, jitter: Duration, max_timeout: Duration) -> Self {
+        let factor = jitter.div_duration_f64(get_ping_delay(config)).clamp(1.0, MAX_JITTER_FACTOR.into());
+        let max_campaign_delay = config.campaign_timeout.saturating_sub(config.fence_timeout);
+        let scale = |timeout: Duration, max: Duration| {
+            Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).map_or(max, |scaled| scaled.min(max))
         };
-        let fence_timeout = config.fence_timeout;
-        let silence_timeout = scale_timeout(fence_timeout / 2, jitter_before_silence);
-        let silence_timeout = silence_timeout.clamp(fence_timeout, fence_timeout.saturating_mul(2));
-        let max_campaign_delay = config.campaign_timeout.saturating_sub(fence_timeout);
         Self {
-            rack_timeout: scale_timeout(fence_timeout / 4, jitter).min(silence_timeout),
-            ping_timeout: scale_timeout(fence_timeout / 2, jitter).min(silence_timeout),
-            silence_timeout,
-            campaign_delay: scale_timeout(max_campaign_delay / 5, jitter).min(max_campaign_delay),
+            rack_timeout: scale(config.fence_timeout / 4, max_timeout),
+            peer_timeout: scale(config.fence_timeout / 2, max_timeout),
+            campaign_delay: scale(max_campaign_delay / 5, max_campaign_delay),
         }
     }
 }
@@ -58,9 +51,12 @@ mod tests {
     #[test]
     fn jitter_prolongs_the_timeouts_up_to_their_limits() {
         let compute_timeouts = |jitter_ms| {
-            let jitter = Duration::from_millis(jitter_ms);
-            let timeouts = Timeouts::new(&ShardConfig::default(), jitter, jitter);
-            [timeouts.rack_timeout, timeouts.ping_timeout, timeouts.campaign_delay].map(|timeout| timeout.as_millis())
+            let timeouts = PingTimeouts::new(
+                &ShardConfig::default(),
+                Duration::from_millis(jitter_ms),
+                Duration::from_millis(400),
+            );
+            [timeouts.rack_timeout, timeouts.peer_timeout, timeouts.campaign_delay].map(|timeout| timeout.as_millis())
         };
         let expected = [[50, 100, 40], [50, 100, 40], [100, 200, 80], [400, 400, 200]];
         assert_eq!([0, 10, 20, 5000].map(compute_timeouts), expected);

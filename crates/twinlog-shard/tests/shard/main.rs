@@ -1,7 +1,6 @@
 //! Tests of a leader and a follower through the inputs and outputs of their shards.
 
 mod deduplication;
-mod feeds;
 mod pair;
 mod reads;
 mod reconciliation;

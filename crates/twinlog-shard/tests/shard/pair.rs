@@ -7,8 +7,7 @@ use tokio::runtime::Runtime;
 use twinlog_consensus::{BootId, CommitMode, GroupId, NodeId, ProcessId, ReplicaId};
 use twinlog_proto::v1 as api;
 use twinlog_shard::{ClientId, ConnectionKind, Input, LinkId, Now, Output, Shard, ShardSetup};
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{Job, JobClass, OpenOptions, Storage, StorageConfig};
+use twinlog_storage::{Job, JobClass, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
 use twinlog_witness::{MemoryStore, Witness};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -31,7 +30,6 @@ pub struct ShardPair {
     /// While this is set, frames wait in `delayed_frames`.
     pub is_link_cut: bool,
     pub replies: Vec<api::CallReply>,
-    pub feed_replies: Vec<api::FeedReply>,
     delayed_frames: [Vec<Input>; 2],
     now: Now,
     witness: Witness,
@@ -80,8 +78,8 @@ impl ShardPair {
                 jobs: Vec::new(),
             }
         });
-        let (replies, feed_replies, delayed_frames) = Default::default();
-        let mut pair = Self { nodes, is_link_cut: false, replies, feed_replies, delayed_frames, now, witness, runtime };
+        let (replies, delayed_frames) = Default::default();
+        let mut pair = Self { nodes, is_link_cut: false, replies, delayed_frames, now, witness, runtime };
         pair.run_for(Duration::from_secs(2));
         for group_id in (0..group_count).map(GroupId) {
             assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
@@ -95,11 +93,7 @@ impl ShardPair {
     }
 
     pub fn submit_calls(&mut self, node_index: usize, calls: Vec<api::Call>) {
-        self.queue_input(node_index, Input::Calls { client_id: ClientId(1), calls });
-    }
-
-    pub fn queue_input(&mut self, node_index: usize, input: Input) {
-        self.nodes[node_index].inputs.push(input);
+        self.nodes[node_index].inputs.push(Input::Calls { client_id: ClientId(1), calls });
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
@@ -146,7 +140,6 @@ impl ShardPair {
         for output in outputs.drain(..) {
             let node = &mut self.nodes[node_index];
             match output {
-                Output::FeedBatch { batch, .. } => self.feed_replies.push(batch.build_reply()),
                 Output::ReadReply { call_id, reply, .. } => self.replies.push(reply.build_call_reply(call_id)),
                 Output::Replies { replies, .. } => self.replies.extend(replies),
                 Output::SendFrame { link_id, frame } => {

@@ -38,26 +38,3 @@ fn write_that_needs_two_copies_waits_through_a_fence() {
     pair.run_for(FAILOVER_TIME);
     assert_eq!(pair.get_append_reply(call_id).copies, 2);
 }
-
-#[test]
-fn long_iteration_commits_the_payments_of_each_group_in_order_after_both_flushes() {
-    const GROUP_COUNT: u32 = 50;
-    for stalled_index in [LEADER, FOLLOWER] {
-        let mut pair = ShardPair::start(GROUP_COUNT);
-        pair.nodes[stalled_index].is_wal_stalled = true;
-        let create_call = |id: u32| {
-            let payment = pair::create_payment(id % GROUP_COUNT, "account".into(), 1, id.to_string().into(), "".into());
-            api::Call { id: id.into(), request: Some(payment.into()), ..Default::default() }
-        };
-        pair.submit_calls(LEADER, (0..4 * GROUP_COUNT).map(create_call).collect());
-        pair.run_for(COMMIT_TIME);
-        assert_eq!(pair.replies, []);
-
-        pair.nodes[stalled_index].is_wal_stalled = false;
-        pair.run_for(COMMIT_TIME);
-        for id in 0..4 * GROUP_COUNT {
-            let reply = pair.get_append_reply(id.into());
-            assert_eq!((reply.copies, reply.balances[0]), (2, (1 + id / GROUP_COUNT).into()), "call {id}");
-        }
-    }
-}

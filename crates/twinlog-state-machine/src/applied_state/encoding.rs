@@ -6,8 +6,7 @@ use twinlog_consensus::LogIndex;
 use twinlog_format::FormatVersion;
 
 use super::{AppliedState, TrimPoint};
-use crate::expiry_batches::ExpiryBatches;
-use crate::{Cursors, Fingerprint, Producer, ProducerId, RequestResult, RestoreState, TimeMarks};
+use crate::{Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
 const VERSION_MARKER: [u8; 2] = [0x80, 0];
@@ -22,10 +21,6 @@ impl AppliedState {
             put_varint(&mut output, self.trim_point.idempotency_start_index.0);
             put_varint(&mut output, self.last_timestamp_ms);
         }
-        if self.format_version >= FormatVersion::V3 {
-            put_varint(&mut output, self.trim_point.expiry_start_index.0);
-            self.expiry_batches.encode(&mut output);
-        }
         put_varint(&mut output, self.next_offset);
         put_varint(&mut output, self.trim_point.start_offset);
         put_varint(&mut output, self.expired_producer_count);
@@ -35,10 +30,6 @@ impl AppliedState {
         }
         if self.format_version >= FormatVersion::V2 {
             self.time_marks.encode(&mut output);
-        }
-        if self.format_version >= FormatVersion::V3 {
-            self.cursors.encode(&mut output);
-            self.restore.iter().for_each(|restore| restore.encode(&mut output));
         }
         output.into_boxed_slice().into()
     }
@@ -54,10 +45,6 @@ impl AppliedState {
         }
         if state.format_version >= FormatVersion::V2 {
             state.time_marks = TimeMarks::decode(&mut decoder)?;
-        }
-        if state.format_version >= FormatVersion::V3 {
-            state.cursors = Cursors::decode(&mut decoder)?;
-            state.restore = (!decoder.remaining.is_empty()).then(|| RestoreState::decode(&mut decoder)).transpose()?;
         }
         Ok(state)
     }
@@ -75,17 +62,12 @@ fn read_scalar_fields(decoder: &mut Decoder<'_>) -> Result<AppliedState, DecodeE
     let mut state = AppliedState::default();
     if let Some(remaining) = decoder.remaining.strip_prefix(&VERSION_MARKER) {
         decoder.remaining = remaining;
-        state.format_version = match decoder.read_varint()? {
-            2 => FormatVersion::V2,
-            3 => FormatVersion::V3,
-            _ => return Err(DecodeError("the format version of a group's state is not supported")),
-        };
+        if decoder.read_varint()? != u64::from(FormatVersion::V2.get_number()) {
+            return Err(DecodeError("the format version of a group's state is not supported"));
+        }
+        state.format_version = FormatVersion::V2;
         state.trim_point.idempotency_start_index = LogIndex(decoder.read_varint()?);
         state.last_timestamp_ms = decoder.read_varint()?;
-    }
-    if state.format_version >= FormatVersion::V3 {
-        state.trim_point.expiry_start_index = LogIndex(decoder.read_varint()?);
-        state.expiry_batches = ExpiryBatches::decode(decoder)?;
     }
     state.next_offset = decoder.read_varint()?;
     state.trim_point.start_offset = decoder.read_varint()?;

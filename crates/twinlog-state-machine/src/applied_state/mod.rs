@@ -1,25 +1,19 @@
-//! The replicated state of a group that is not in its records or its key index: offsets, time, producers and cursors.
+//! The replicated state of a group that is not in its records or its key index: offsets, time and producers.
 
 mod encoding;
 
 use twinlog_consensus::{Entry, LogIndex, prefetch_value};
 use twinlog_format::FormatVersion;
 
-use crate::expiry_batches::{ExpiryBatch, ExpiryBatches};
-use crate::{
-    AgeLimit, Command, CommandHeader, Cursors, Producer, ProducerId, RequestResult, RestoreState, TimeMarks,
-    get_command,
-};
+use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
-/// How much of a group's history is gone. No field ever decreases.
+/// How much of a group's history is gone. Neither field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TrimPoint {
     /// The lowest offset that has not been trimmed. A key whose latest record expires and lies below it is absent.
     pub start_offset: u64,
     /// The idempotency keys of the entries below this index are forgotten.
     pub idempotency_start_index: LogIndex,
-    /// The expiries of producers below this index are forgotten, if they have a timestamp.
-    pub expiry_start_index: LogIndex,
 }
 
 /// The state that results from applying a prefix of a group's log.
@@ -36,9 +30,6 @@ pub struct AppliedState {
     /// In ascending order of ID. Unlike the nodes of a tree, a vector can be prefetched.
     producers: Vec<(ProducerId, Producer)>,
     producer_bytes: usize,
-    expiry_batches: ExpiryBatches,
-    cursors: Cursors,
-    restore: Option<RestoreState>,
 }
 
 impl Default for AppliedState {
@@ -52,9 +43,6 @@ impl Default for AppliedState {
             expired_producer_count: 0,
             producers: Vec::new(),
             producer_bytes: 0,
-            expiry_batches: ExpiryBatches::default(),
-            cursors: Cursors::default(),
-            restore: None,
         }
     }
 }
@@ -63,8 +51,8 @@ impl AppliedState {
     /// Applies the next entry of the log.
     #[inline]
     pub fn apply_entry(&mut self, entry: &Entry) {
-        if let Some(command) = &get_command(entry) {
-            self.apply(entry.index, command);
+        if let Some(command) = get_command(entry) {
+            self.apply(entry.index, &command);
         }
     }
 
@@ -81,54 +69,25 @@ impl AppliedState {
                 let start_offset = &mut self.trim_point.start_offset;
                 *start_offset = self.next_offset.min(*before_offset).max(*start_offset);
             }
-            Command::ExpireProducers { producer_ids, timestamp_ms } => {
-                self.expire_producers(*producer_ids);
-                if let Some(timestamp_ms) = *timestamp_ms {
-                    self.raise_format_version(FormatVersion::V3);
-                    let producer_count = producer_ids.count() as u64;
-                    self.expiry_batches.add_expiry(ExpiryBatch { producer_count, last_index: index, timestamp_ms });
-                }
-            }
-            Command::ForgetProducers => {
-                let batch = self.expiry_batches.take_older_batch();
-                self.expired_producer_count -= batch.producer_count;
-                let start_index = &mut self.trim_point.expiry_start_index;
-                *start_index = batch.last_index.get_next().max(*start_index);
-            }
+            Command::ExpireProducers(producer_ids) => self.expire_producers(*producer_ids),
             Command::ExpireIdempotencyKeys { before_index } => {
-                self.raise_format_version(FormatVersion::V2);
+                self.format_version = FormatVersion::V2;
                 let start_index = &mut self.trim_point.idempotency_start_index;
                 *start_index = index.min(*before_index).max(*start_index);
             }
             Command::TimeMark(mark) => {
-                self.raise_format_version(FormatVersion::V2);
+                self.format_version = FormatVersion::V2;
                 self.last_timestamp_ms = self.last_timestamp_ms.max(mark.timestamp_ms);
                 self.time_marks.apply_command(index, *mark);
             }
-            Command::Restore(restore) => {
-                self.raise_format_version(FormatVersion::V3);
-                self.restore = Some(*restore);
-            }
-            Command::SetCursor { name, cursor } => {
-                self.raise_format_version(FormatVersion::V3);
-                self.cursors.set_cursor(name, *cursor);
-            }
         }
-    }
-
-    #[inline]
-    fn raise_format_version(&mut self, format_version: FormatVersion) {
-        self.format_version = self.format_version.max(format_version);
     }
 
     #[inline]
     fn apply_header(&mut self, index: LogIndex, header: &CommandHeader<'_>, command: &Command<'_>) {
         if header.format_version >= FormatVersion::V2 {
-            self.raise_format_version(FormatVersion::V2);
+            self.format_version = FormatVersion::V2;
             self.last_timestamp_ms = self.last_timestamp_ms.max(header.timestamp_ms);
-        }
-        if let Some(restore @ RestoreState { is_finished: false, .. }) = &mut self.restore {
-            restore.command_count += 1;
         }
         let Some(tag) = header.get_producer() else { return };
         let result = RequestResult::from_command(index, command).expect("a producer's tag is part of a result");
@@ -182,28 +141,7 @@ impl AppliedState {
         &self.time_marks
     }
 
-    /// Returns the restore that has filled the group, or is filling it.
-    pub fn get_restore(&self) -> Option<RestoreState> {
-        self.restore
-    }
-
-    /// Returns whether a restore has begun and is not finished.
-    #[inline]
-    pub fn is_restoring(&self) -> bool {
-        self.restore.is_some_and(|restore| !restore.is_finished)
-    }
-
-    /// Returns the named cursors.
-    pub fn get_cursors(&self) -> &Cursors {
-        &self.cursors
-    }
-
-    /// Returns whether [`Command::ForgetProducers`] would forget some expiries, all of which have the age of `age_limit`.
-    pub fn can_forget_producers(&self, age_limit: AgeLimit) -> bool {
-        self.expiry_batches.has_batch_with_age(age_limit)
-    }
-
-    /// Returns how many expired producers the group remembers. While it is 0, an unknown producer is a new one.
+    /// Returns how many producers have expired. While it is 0, an unknown producer is a new one.
     pub fn get_expired_producer_count(&self) -> u64 {
         self.expired_producer_count
     }
@@ -231,5 +169,19 @@ impl AppliedState {
     #[inline]
     pub fn prefetch_producers(&self) {
         prefetch_value(&self.producers[..]);
+    }
+
+    /// Starts to load the oldest result of `producer_id`. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_results(&self, producer_id: ProducerId) {
+        if let Some(producer) = self.get_producer(producer_id) {
+            producer.prefetch_results();
+        }
+    }
+
+    /// Starts to load what [`Self::apply_entry`] needs. Call [`Self::prefetch_producers`] some time before.
+    pub fn prefetch_for_entry(&self, entry: &Entry) {
+        if let Some(tag) = get_command(entry).and_then(|command| command.get_header()?.get_producer()) {
+            self.prefetch_results(tag.producer_id);
+        }
     }
 }

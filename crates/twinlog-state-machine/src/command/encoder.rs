@@ -32,7 +32,7 @@ impl CommandEncoder {
     }
 
     /// Encodes an append that takes `offsets` but stores only `records`, in ascending order.
-    pub fn encode_sparse_append<'a>(
+    pub(crate) fn encode_sparse_append<'a>(
         &mut self,
         header: CommandHeader<'_>,
         offsets: Range<u64>,
@@ -56,15 +56,9 @@ impl CommandEncoder {
         self.finish_command()
     }
 
-    /// Encodes the expiry of `producer_ids`. With `timestamp_ms`, which needs version 3, it can be forgotten later.
-    pub fn encode_producer_expiry(&mut self, producer_ids: &[ProducerId], timestamp_ms: Option<u64>) -> Bytes {
-        match timestamp_ms {
-            Some(timestamp_ms) => {
-                start_command(&mut self.scratch, KIND_EXPIRE_PRODUCERS_WITH_TIME);
-                put_varint(&mut self.scratch, timestamp_ms);
-            }
-            None => start_command(&mut self.scratch, KIND_EXPIRE_PRODUCERS),
-        }
+    /// Encodes the permanent expiry of `producer_ids`.
+    pub fn encode_producer_expiry(&mut self, producer_ids: &[ProducerId]) -> Bytes {
+        start_command(&mut self.scratch, KIND_EXPIRE_PRODUCERS);
         for producer_id in producer_ids {
             self.scratch.put_u128_le(producer_id.0);
         }
@@ -78,35 +72,12 @@ impl CommandEncoder {
         self.finish_command()
     }
 
-    /// Encodes that the group forgets its oldest batch of expired producers. Needs version 3.
-    pub fn encode_expiry_removal(&mut self) -> Bytes {
-        start_command(&mut self.scratch, KIND_FORGET_PRODUCERS);
-        self.finish_command()
-    }
-
     /// Encodes a time mark. Needs version 2.
     pub fn encode_time_mark(&mut self, mark: TimeMarkCommand) -> Bytes {
         start_command(&mut self.scratch, KIND_TIME_MARK);
         put_varint(&mut self.scratch, mark.timestamp_ms);
         put_varint(&mut self.scratch, mark.elapsed_ms);
         put_varint(&mut self.scratch, mark.confirmed_unix_ms.map_or(0, |unix_ms| unix_ms + 1));
-        self.finish_command()
-    }
-
-    /// Encodes the new state of the cursor `name`, or its deletion. Needs version 3.
-    pub fn encode_cursor_change(&mut self, name: &str, cursor: Option<Cursor>) -> Bytes {
-        start_command(&mut self.scratch, KIND_SET_CURSOR);
-        put_prefixed_bytes(&mut self.scratch, name.as_bytes());
-        if let Some(cursor) = cursor {
-            cursor.encode(&mut self.scratch);
-        }
-        self.finish_command()
-    }
-
-    /// Encodes the begin or the end of a restore. Needs version 3.
-    pub(crate) fn encode_restore_state(&mut self, state: RestoreState) -> Bytes {
-        start_command(&mut self.scratch, KIND_RESTORE);
-        state.encode(&mut self.scratch);
         self.finish_command()
     }
 

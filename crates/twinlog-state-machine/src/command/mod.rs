@@ -11,9 +11,9 @@ use twinlog_format::FormatVersion;
 
 pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
-pub use self::records::{LoggedChange, RecordRef, Records, iterate_headers, put_headers};
-use crate::cursors::read_cursor_name;
-use crate::{Cursor, Fingerprint, RestoreState, TimeMarkCommand};
+pub use self::records::{LoggedChange, RecordRef, Records};
+pub(crate) use self::records::{iterate_headers, put_headers};
+use crate::{Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -31,11 +31,6 @@ const REQUEST_HAS_PRODUCER: u8 = 2;
 const REQUEST_HAS_IDEMPOTENCY_KEY: u8 = 4;
 const REQUEST_HAS_WRITER: u8 = 8;
 const LAST_REQUEST_KIND: u8 = KIND_REQUEST | 0x0f;
-// The kinds of version 3.
-const KIND_SET_CURSOR: u8 = 8;
-const KIND_EXPIRE_PRODUCERS_WITH_TIME: u8 = 9;
-const KIND_FORGET_PRODUCERS: u8 = 10;
-const KIND_RESTORE: u8 = 12;
 
 /// Identifies a producer by the hash of its `producer_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -125,25 +120,12 @@ pub enum Command<'a> {
     Trim {
         before_offset: u64,
     },
-    ExpireProducers {
-        producer_ids: ProducerIds<'a>,
-        /// Before version 3 there is none, and the group remembers the expiry for ever.
-        timestamp_ms: Option<u64>,
-    },
-    /// Forgets the oldest batch of expired producers.
-    ForgetProducers,
+    ExpireProducers(ProducerIds<'a>),
     /// Forgets the idempotency keys of the entries below `before_index`.
     ExpireIdempotencyKeys {
         before_index: LogIndex,
     },
     TimeMark(TimeMarkCommand),
-    /// Begins or finishes a restore.
-    Restore(RestoreState),
-    /// Stores a named cursor, or deletes it if `cursor` is `None`.
-    SetCursor {
-        name: &'a str,
-        cursor: Option<Cursor>,
-    },
 }
 
 impl<'a> Command<'a> {
@@ -180,19 +162,13 @@ impl<'a> Command<'a> {
         Ok(Self::Append { header, records: Records::parse(decoder, format_version)? })
     }
 
-    /// A call would make the compiler build every parsed command in memory, and copy it from there.
-    #[inline(always)]
     fn parse_maintenance_command(kind: u8, mut decoder: Decoder<'a>) -> Result<Self, DecodeError> {
         match kind {
             KIND_TRIM => Ok(Self::Trim { before_offset: decoder.read_varint()? }),
-            KIND_EXPIRE_PRODUCERS | KIND_EXPIRE_PRODUCERS_WITH_TIME => {
-                let timestamp_ms = if kind == KIND_EXPIRE_PRODUCERS { None } else { Some(decoder.read_varint()?) };
-                match decoder.remaining.as_chunks() {
-                    (ids, []) => Ok(Self::ExpireProducers { producer_ids: ProducerIds(ids), timestamp_ms }),
-                    _ => Err(DecodeError("a producer ID is incomplete")),
-                }
-            }
-            KIND_FORGET_PRODUCERS => Ok(Self::ForgetProducers),
+            KIND_EXPIRE_PRODUCERS => match decoder.remaining.as_chunks() {
+                (producer_ids, []) => Ok(Self::ExpireProducers(ProducerIds(producer_ids))),
+                _ => Err(DecodeError("a producer ID is incomplete")),
+            },
             KIND_EXPIRE_IDEMPOTENCY_KEYS => {
                 Ok(Self::ExpireIdempotencyKeys { before_index: LogIndex(decoder.read_varint()?) })
             }
@@ -201,12 +177,6 @@ impl<'a> Command<'a> {
                 elapsed_ms: decoder.read_varint()?,
                 confirmed_unix_ms: decoder.read_varint()?.checked_sub(1),
             })),
-            KIND_RESTORE => Ok(Self::Restore(RestoreState::decode(&mut decoder)?)),
-            KIND_SET_CURSOR => {
-                let name = read_cursor_name(&mut decoder)?;
-                let cursor = if decoder.remaining.is_empty() { None } else { Some(Cursor::decode(&mut decoder)?) };
-                Ok(Self::SetCursor { name, cursor })
-            }
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
     }

@@ -163,7 +163,7 @@ impl<'a> Iterator for Records<'a> {
 }
 
 /// Appends `headers` in the encoding of [`RecordRef::headers`].
-pub fn put_headers(output: &mut Vec<u8>, headers: &[api::Header]) {
+pub(crate) fn put_headers(output: &mut Vec<u8>, headers: &[api::Header]) {
     for header in headers {
         put_prefixed_bytes(output, header.key.as_bytes());
         put_prefixed_bytes(output, &header.value);
@@ -171,7 +171,7 @@ pub fn put_headers(output: &mut Vec<u8>, headers: &[api::Header]) {
 }
 
 /// Iterates over the keys and values in [`RecordRef::headers`].
-pub fn iterate_headers(headers: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub(crate) fn iterate_headers(headers: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let mut decoder = Decoder::new(headers);
     std::iter::from_fn(move || decoder.read_prefixed_bytes().ok().zip(decoder.read_prefixed_bytes().ok()))
 }

@@ -32,7 +32,7 @@ fn encode_common_commands(format_version: FormatVersion) -> Vec<Bytes> {
         encoder.encode_append(create_header(format_version, RequestId::Producer(TAG)), 3, records.into_iter()),
         encoder.encode_refusal(create_header(format_version, RequestId::Producer(refused_tag))),
         encoder.encode_trim(2),
-        encoder.encode_producer_expiry(&[ProducerId(9)], None),
+        encoder.encode_producer_expiry(&[ProducerId(9)]),
     ]
 }
 

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::BufMut;
 
-use super::pacing::{StepMeter, WRITE_BYTES};
+use super::pacing::StepMeter;
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::file_system::AlignedBuffer;
 use crate::{File, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
@@ -43,7 +43,7 @@ pub(super) async fn write_atomic_file(
     let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
     let file = file_system.open_file(&temporary_name, OpenMode::Create)?;
     let mut buffer = AlignedBuffer::default();
-    for part in copy.chunks(WRITE_BYTES).chain(copy.chunks(WRITE_BYTES)) {
+    for part in copy.chunks(super::data_file::WRITE_BYTES).chain(copy.chunks(super::data_file::WRITE_BYTES)) {
         buffer.append_bytes(part);
         if let Err(error) = buffer.write_whole_pages(&*file) {
             // The part that was written may be all the space that a full disk had left. If the removal fails too, the

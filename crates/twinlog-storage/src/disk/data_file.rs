@@ -6,12 +6,15 @@ use bytes::Bytes;
 
 use super::pacing::PacedDisk;
 use super::{Disk, ReadError, is_device_error};
-use crate::file_names::DATA_EXTENSION;
 use crate::file_system::AlignedBuffer;
 use crate::{DecodeError, File, OpenMode, PAGE_BYTES};
 
+pub(crate) const FILE_EXTENSION: &str = "data";
+/// The size of one background write. A WAL flush waits for at most one per job.
+pub(crate) const WRITE_BYTES: usize = 256 << 10;
+
 pub(crate) fn format_file_name(file_id: u64) -> String {
-    format!("{file_id:016}.{DATA_EXTENSION}")
+    format!("{file_id:016}.{FILE_EXTENSION}")
 }
 
 /// A range of a data file.
@@ -135,13 +138,12 @@ impl<'a> DataWriter<'a> {
                 &self.file.insert((file_id, file)).1
             }
         };
-        let (mut remaining, write_bytes) = (bytes, self.disk.get_write_bytes());
+        let mut remaining = bytes;
         while !remaining.is_empty() {
-            let free_bytes = write_bytes.saturating_sub(self.buffer.get_length());
-            let (part, rest) = remaining.split_at(remaining.len().min(free_bytes));
+            let (part, rest) = remaining.split_at(remaining.len().min(WRITE_BYTES - self.buffer.get_length()));
             self.buffer.append_bytes(part);
-            if self.buffer.get_length() >= write_bytes {
-                self.disk.charge_bytes(self.buffer.get_length() as u64);
+            if self.buffer.get_length() == WRITE_BYTES {
+                self.disk.charge_bytes(WRITE_BYTES as u64);
                 self.buffer.write_whole_pages(&**file)?;
             }
             remaining = rest;

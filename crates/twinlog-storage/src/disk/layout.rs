@@ -1,21 +1,19 @@
 //! Where the checkpointed part of one group's log is on disk, and the reads of it.
 
-pub(crate) mod losses;
-
 use std::{collections::BTreeSet, io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
-use self::losses::{Losses, LostOffsets};
 use super::data_file::{DataWriter, Extent};
-use super::key_cache::CacheId;
 use super::key_run::{KeyHash, KeyRun, RowBatch, RunWriter};
+use super::losses::{Losses, LostOffsets};
 use super::pacing::PacedDisk;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
+use crate::memory::key_cache::CacheId;
 use crate::{DecodeError, OpenMode};
 
 /// The segments and key runs that hold a log up to `last_index`. All its entries are committed.
@@ -39,7 +37,7 @@ pub(crate) struct Layout {
     pub compaction_offset: u64,
     /// The start offset when a compaction last went over all retained records.
     pub full_compaction_offset: u64,
-    pub(super) losses: Losses,
+    pub losses: Losses,
     /// The segments that are known to be damaged. A restart would otherwise forget them until the next scrub.
     pub damaged_extents: BTreeSet<Extent>,
     /// While the key index is rebuilt, the runs that it had. If a segment turns out to be damaged too, their intact
@@ -74,11 +72,6 @@ impl Layout {
         self.get_extents().chain(self.retired_runs.iter().map(|run| run.extent))
     }
 
-    /// Returns whether an extent is in one of `file_ids`.
-    pub fn uses_any_file(&self, file_ids: &BTreeSet<u64>) -> bool {
-        !file_ids.is_empty() && self.get_extents().any(|extent| file_ids.contains(&extent.file_id))
-    }
-
     /// Returns the end offset of the segment before the one at `position`.
     pub fn get_offset_before(&self, position: usize) -> u64 {
         self.segments[..position].last().map_or(0, |segment| segment.end_offset)
@@ -111,11 +104,6 @@ impl Layout {
         !self.damaged_extents.is_empty()
     }
 
-    /// Returns true if the segments and their key index answer every read.
-    pub fn is_intact(&self) -> bool {
-        self.is_indexed() && !self.has_damaged_segments() && !self.has_losses()
-    }
-
     pub fn is_indexed(&self) -> bool {
         self.indexed_index == self.last_index
     }
@@ -137,7 +125,7 @@ impl Layout {
 
     /// Returns true if memory shows that no entry in the segments has a row with `hash`.
     pub fn is_known_absent(&self, hash: KeyHash) -> bool {
-        self.is_indexed() && !self.has_losses() && !self.runs.iter().any(|run| run.may_contain(hash))
+        self.is_indexed() && self.losses.is_empty() && !self.runs.iter().any(|run| run.may_contain(hash))
     }
 
     pub fn drop_retired_runs(&mut self) {
@@ -179,7 +167,7 @@ impl Layout {
         first_index: LogIndex,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadFailure> {
-        if let Some(range) = self.find_lost_range(first_index) {
+        if let Some(range) = self.losses.find_range_from_index(first_index) {
             return Err(LostOffsets(range.offsets.clone()).into());
         }
         let mut entries = Vec::new();
@@ -192,7 +180,7 @@ impl Layout {
     /// The records end before the next lost range.
     pub fn read_records(&self, disk: &Disk, collector: &mut RecordCollector) -> Result<(), ReadFailure> {
         let mut end_offset = u64::MAX;
-        if let Some(lost) = self.find_lost_offsets(collector.next_offset) {
+        if let Some(lost) = self.losses.find_offsets_from(collector.next_offset) {
             if lost.0.start <= collector.next_offset {
                 return Err(lost.into());
             }
@@ -212,7 +200,7 @@ impl Layout {
     /// Returns the part of an entry that a live row of the key index stands for, as a command of its own.
     pub fn read_row_command(&self, disk: &Disk, target: RowTarget) -> Result<Bytes, ReadError> {
         let start = match target {
-            RowTarget::Result { index } | RowTarget::ProducerExpiry { index } => ScanStart::Index(index),
+            RowTarget::Result { index } => ScanStart::Index(index),
             RowTarget::Record { offset } | RowTarget::ExpiringRecord { offset } | RowTarget::Tombstone { offset } => {
                 ScanStart::Offset(offset)
             }

@@ -19,11 +19,11 @@ use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 
 use self::base::{BaseField, BaseReference, BaseWriter};
 use super::atomic_file::{FileCondition, inspect_file, read_atomic_file, write_atomic_file};
-use super::data_file::Extent;
+use super::data_file::{self, Extent};
 use super::layout::Layout;
 use super::pacing::PacedDisk;
+use super::parse_file_number;
 use crate::codec::decode_value;
-use crate::file_names::{DATA_EXTENSION, parse_file_number};
 use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
 pub(crate) const FILE_NAME: &str = "manifest";
@@ -148,7 +148,7 @@ impl Manifest {
         }
     }
 
-    pub fn decode(version: FormatVersion, bytes: &[u8]) -> Result<Self, DecodeError> {
+    fn decode(version: FormatVersion, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {
             FormatVersion::V1 => decode_value(bytes),
             FormatVersion::V2 | FormatVersion::V3 => v2::decode_manifest(bytes),
@@ -192,7 +192,7 @@ impl Manifest {
         }
 
         for (name, size) in disk.file_system.list_files()? {
-            let Some(file_id) = parse_file_number(&name, DATA_EXTENSION) else { continue };
+            let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION) else { continue };
             match live_bytes.get(&file_id) {
                 _ if file_id >= first_protected_file_id => {}
                 None => usage.unused_file_ids.push(file_id),

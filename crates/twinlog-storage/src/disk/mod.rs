@@ -2,10 +2,9 @@
 
 pub(crate) mod atomic_file;
 pub(crate) mod data_file;
-pub(crate) mod key_cache;
 pub(crate) mod key_run;
-mod latest_records;
 pub(crate) mod layout;
+pub(crate) mod losses;
 pub(crate) mod manifest;
 pub(crate) mod node_file;
 pub(crate) mod open_files;
@@ -22,11 +21,11 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use self::key_cache::KeyCache;
-use self::layout::losses::LostOffsets;
+use crate::memory::key_cache::KeyCache;
 use crate::{NodeFile, SharedFileSystem, StorageConfig, file_system::is_disk_full_error};
 use data_file::Extent;
 use key_run::KeyHasher;
+use losses::LostOffsets;
 
 /// What all jobs of a node share.
 pub(crate) struct Disk {
@@ -89,4 +88,10 @@ pub(crate) enum JobError {
 /// Returns whether the device has reported a failure, after which written data may be lost.
 pub(crate) fn is_device_error(error: &io::Error) -> bool {
     !is_disk_full_error(error) && error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+/// Returns the number in a file name of the form `0000000000000001.EXTENSION`.
+pub(crate) fn parse_file_number(name: &str, extension: &str) -> Option<u64> {
+    let digits = name.strip_suffix(extension)?.strip_suffix('.').filter(|digits| digits.len() == 16)?;
+    digits.parse().ok()
 }

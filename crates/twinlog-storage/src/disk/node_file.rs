@@ -13,12 +13,11 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
 use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, write_atomic_file};
-use super::manifest;
 use super::pacing::{StepMeter, run_unpaced};
 use super::reserve_file;
+use super::{manifest, orphans};
 use crate::PAGE_BYTES;
 use crate::codec::{decode_value, encode_value};
-use crate::file_names::is_orphan;
 use crate::file_system::is_disk_full_error;
 use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
@@ -85,7 +84,8 @@ impl NodeFile {
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
         let is_leftover = |name: &str| {
-            is_orphan(name) || matches!(name.strip_suffix(TEMPORARY_SUFFIX), Some(FILE_NAME | manifest::FILE_NAME))
+            orphans::is_orphan(name)
+                || matches!(name.strip_suffix(TEMPORARY_SUFFIX), Some(FILE_NAME | manifest::FILE_NAME))
         };
         if let Some(file_name) = file_names.find(|name| !is_leftover(name)) {
             return Err(OpenError::NotEmpty { file_name });
@@ -246,23 +246,21 @@ impl NodeFile {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{RealFileSystem, golden::assert_golden_bytes};
+    use crate::{DiskImage, SimulatedFileSystem, golden::assert_golden_bytes};
 
     const FILE_OF_RELEASE_0_1_0: &[u8] = include_bytes!("../../tests/fixtures/version-1/node");
 
     #[test]
     fn file_has_its_golden_bytes() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(FILE_NAME);
-        std::fs::write(&path, FILE_OF_RELEASE_0_1_0).unwrap();
-        let file_system = RealFileSystem::open_offline(directory.path()).unwrap();
-        let node_file = NodeFile::read(Arc::new(file_system)).unwrap().unwrap();
+        let disk = SimulatedFileSystem::default();
+        disk.restore_image(DiskImage([(FILE_NAME.to_owned(), FILE_OF_RELEASE_0_1_0.to_vec())].into()));
+        let node_file = NodeFile::read(Arc::new(disk.clone())).unwrap().unwrap();
         node_file.save_metadata(7, "metadata".into()).unwrap();
-        assert_eq!(std::fs::read(&path).unwrap(), FILE_OF_RELEASE_0_1_0);
+        assert_eq!(disk.save_image().0[FILE_NAME], FILE_OF_RELEASE_0_1_0);
 
         node_file.raise_format_version(FormatVersion::V2);
         node_file.persist_format_version().unwrap();
-        let bytes = &std::fs::read(&path).unwrap();
+        let bytes = &disk.save_image().0[FILE_NAME];
         let first_copy = &bytes[..bytes.len() / 2];
         let length_without_padding = first_copy.iter().rposition(|byte| *byte != 0).unwrap() + 1;
         assert_golden_bytes(FormatVersion::V2, "node", &first_copy[..length_without_padding]);

@@ -10,10 +10,10 @@ use twinlog_consensus::BootId;
 use super::atomic_file::{self, FileCondition, TEMPORARY_SUFFIX};
 use super::node_file::{self, NodeFile};
 use super::pacing::PacedDisk;
-use super::{manifest, reserve_file};
-use crate::file_names::{DATA_EXTENSION, ORPHAN_SUFFIX, WAL_EXTENSION, is_orphan, parse_file_number};
-use crate::{OpenError, OpenOptions, SharedFileSystem};
+use super::{data_file, manifest, parse_file_number, reserve_file};
+use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
+const SUFFIX: &str = ".orphan";
 const FIXED_NAMES: [&str; 5] = [
     manifest::FILE_NAME,
     manifest::base::FILE_NAMES[0],
@@ -21,6 +21,10 @@ const FIXED_NAMES: [&str; 5] = [
     node_file::FILE_NAME,
     reserve_file::FILE_NAME,
 ];
+
+pub(crate) fn is_orphan(name: &str) -> bool {
+    name.ends_with(SUFFIX)
+}
 
 /// Renames every file if the directory was in use and cannot be recovered. A directory with foreign files is left alone.
 pub(crate) fn rename_unrecoverable_files(
@@ -35,7 +39,7 @@ pub(crate) fn rename_unrecoverable_files(
         return Ok(());
     }
     let BootId(boot_id) = options.boot_id;
-    let suffix = format!(".{boot_id:016x}{ORPHAN_SUFFIX}");
+    let suffix = format!(".{boot_id:016x}{SUFFIX}");
     tracing::error!(
         file_name = lost_name,
         suffix,
@@ -54,7 +58,9 @@ pub(crate) fn rename_unrecoverable_files(
 }
 
 fn is_numbered(name: &str) -> bool {
-    [DATA_EXTENSION, WAL_EXTENSION].iter().any(|extension| parse_file_number(name, extension).is_some())
+    [data_file::FILE_EXTENSION, wal::FILE_EXTENSION]
+        .iter()
+        .any(|extension| parse_file_number(name, extension).is_some())
 }
 
 /// Returns the name of a file without which the directory of `names` cannot be recovered.

@@ -10,20 +10,14 @@ use std::{future::poll_fn, io, mem, ops::Deref, pin::Pin, pin::pin};
 use super::Disk;
 use crate::{File, OpenMode};
 
-/// The size of one background write. A WAL flush waits for at most one per job.
-pub(crate) const WRITE_BYTES: usize = 256 << 10;
 /// Freeing this many bytes is charged as one byte of I/O. Where freed blocks are discarded at once, that takes the disk
 /// about 1 ms per MB.
 const FREED_BYTES_PER_CHARGED_BYTE: u64 = 2;
-/// The scheduler shrinks a step to a multiple of this.
-const MIN_WRITE_BYTES: u64 = 64 << 10;
 
 /// Counts the I/O of one job's current step.
 #[derive(Default)]
 pub(crate) struct StepMeter {
     max_step_bytes: u64,
-    /// The scheduler's limit for the current step.
-    permitted_bytes: AtomicU64,
     step_bytes: AtomicU64,
     is_suspended: AtomicBool,
 }
@@ -36,13 +30,12 @@ impl StepMeter {
     }
 
     fn yield_if_due(&self) -> impl Future<Output = ()> + use<> {
-        let mut is_due = self.step_bytes.load(Relaxed) >= self.permitted_bytes.load(Relaxed).min(self.max_step_bytes);
+        let mut is_due = self.step_bytes.load(Relaxed) >= self.max_step_bytes;
         poll_fn(move |_| if mem::take(&mut is_due) { Poll::Pending } else { Poll::Ready(()) })
     }
 
     /// Runs one step of the job that uses this meter. Returns its result and the bytes that it has charged.
-    pub fn run_step<F: Future + ?Sized>(&self, job: Pin<&mut F>, max_bytes: u64) -> (Poll<F::Output>, u64) {
-        self.permitted_bytes.store((max_bytes / MIN_WRITE_BYTES).max(1) * MIN_WRITE_BYTES, Relaxed);
+    pub fn run_step<F: Future + ?Sized>(&self, job: Pin<&mut F>) -> (Poll<F::Output>, u64) {
         self.is_suspended.store(false, Relaxed);
         let result = job.poll(&mut Context::from_waker(Waker::noop()));
         self.is_suspended.store(true, Relaxed);
@@ -76,21 +69,12 @@ impl Deref for PacedDisk {
 
 impl PacedDisk {
     pub fn new(disk: Arc<Disk>) -> Self {
-        let meter = Arc::new(StepMeter {
-            max_step_bytes: disk.config.step_bytes,
-            permitted_bytes: u64::MAX.into(),
-            ..StepMeter::default()
-        });
+        let meter = Arc::new(StepMeter { max_step_bytes: disk.config.step_bytes, ..StepMeter::default() });
         Self { disk, meter }
     }
 
     pub fn get_meter(&self) -> &Arc<StepMeter> {
         &self.meter
-    }
-
-    /// Returns the size of a write in the current step.
-    pub fn get_write_bytes(&self) -> usize {
-        self.meter.permitted_bytes.load(Relaxed).min(WRITE_BYTES as u64) as usize
     }
 
     /// Returns whether the job is between two steps.

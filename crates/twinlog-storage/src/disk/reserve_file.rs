@@ -6,7 +6,8 @@
 use std::io;
 
 use super::Disk;
-use super::pacing::{PacedDisk, WRITE_BYTES};
+use super::data_file::WRITE_BYTES;
+use super::pacing::PacedDisk;
 use crate::file_system::AlignedBuffer;
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, StorageConfig};
 

@@ -3,30 +3,22 @@
 use std::{ops::Range, sync::Arc};
 
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{CommandEncoder, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
-use super::data_file::ExtentReader;
-use super::key_run::{KeyRun, RowBatch, RowSelection, Tombstones};
-use super::latest_records::find_latest_records;
-use super::layout::losses::fill::{Filled, FoundEntries, fill_lost_range};
-use super::layout::losses::salvage::{Salvaged, salvage_segments};
-use super::layout::losses::{Losses, LostRange, update_rows};
+use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
 use super::layout::{Layout, LayoutWriter};
+use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
+use super::losses::salvage::{Salvaged, salvage_segments};
+use super::losses::{Losses, LostRange, update_rows};
 use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::splice::Replacement;
 use super::{JobError, ReadError, pacing::PacedDisk};
-use crate::OpenMode;
-
-/// Bounds the reads in flight, behind which a WAL flush may wait.
-const MAX_PREFETCHED_STEP_COUNT: u64 = 3;
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
     /// Also moves a single run out of a sparse file, or rewrites it with intact summaries in the newest format.
     MergeRuns(Range<usize>),
-    /// Merges runs into two: the rows without a record, which erasure need not rewrite again, and then the others.
-    SplitRuns(Range<usize>),
     /// Also moves a single segment out of a sparse file, and drops the forgotten idempotency keys of compacted entries.
     MergeSegments(Range<usize>),
     /// Drops the records below `trim_offset` that are not the latest of their key.
@@ -52,7 +44,7 @@ pub(crate) enum Task {
 pub(crate) enum TaskOutput {
     MergedRuns {
         positions: Range<usize>,
-        runs: Vec<KeyRun>,
+        run: Option<KeyRun>,
     },
     /// `compaction` is `None` for a merge.
     Segments {
@@ -82,9 +74,7 @@ pub(crate) struct CompactedRange {
 impl Task {
     pub fn get_input_bytes(&self, layout: &Layout) -> u64 {
         match self {
-            Self::MergeRuns(positions) | Self::SplitRuns(positions) => {
-                layout.runs[positions.clone()].iter().map(|run| run.extent.length).sum()
-            }
+            Self::MergeRuns(positions) => layout.runs[positions.clone()].iter().map(|run| run.extent.length).sum(),
             Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
             }
@@ -95,36 +85,9 @@ impl Task {
         }
     }
 
-    /// Returns whether the task merges extents of less than half a page on average. The padding of their files and
-    /// their entries in the manifest can take more space than their data.
-    pub fn merges_small_extents(&self, layout: &Layout) -> bool {
-        let (Self::MergeRuns(positions) | Self::MergeSegments(positions)) = self else { return false };
-        positions.len() > 1 && self.get_input_bytes(layout) < (positions.len() * crate::PAGE_BYTES / 2) as u64
-    }
-
-    /// Starts to read the small extents that the task needs. One cold read after another cannot keep up with retention.
-    pub fn prefetch_inputs(&self, disk: &PacedDisk, layout: &Layout) {
-        let (segments, runs) = match self {
-            Self::MergeRuns(positions) => (&[][..], &layout.runs[positions.clone()]),
-            Self::MergeSegments(positions) => (&layout.segments[positions.clone()], &[][..]),
-            Self::Compact { positions, .. } => (&layout.segments[positions.clone()], &layout.runs[..]),
-            _ => return,
-        };
-        let extents = segments.iter().map(|segment| segment.extent).chain(runs.iter().map(|run| run.extent));
-        let mut remaining_bytes = MAX_PREFETCHED_STEP_COUNT * disk.config.step_bytes;
-        for extent in extents.filter(|extent| extent.length <= disk.config.step_bytes) {
-            let Some(byte_count) = remaining_bytes.checked_sub(extent.length) else { break };
-            remaining_bytes = byte_count;
-            // The task's own read reports a failure.
-            if let Ok(reader) = ExtentReader::open_with_mode(disk, extent, OpenMode::ReadRandom) {
-                reader.prefetch_range(0..extent.length);
-            }
-        }
-    }
-
     /// Returns whether the group's second copy, or calls to the group, wait for the task.
     pub fn is_repair(&self) -> bool {
-        !matches!(self, Self::MergeRuns(_) | Self::SplitRuns(_) | Self::MergeSegments(_) | Self::Compact { .. })
+        !matches!(self, Self::MergeRuns(_) | Self::MergeSegments(_) | Self::Compact { .. })
     }
 
     /// `trim_point` is that of the checkpoint at which `layout` ends.
@@ -135,27 +98,20 @@ impl Task {
         writer: &mut LayoutWriter<'_>,
     ) -> Result<TaskOutput, JobError> {
         let (disk, input_bytes) = (writer.segments.disk, self.get_input_bytes(layout));
-        let needs_tombstones = layout.needs_tombstones();
-        let selections: &[_] = match self {
-            Self::SplitRuns(_) => &[RowSelection::WithoutRecords, RowSelection::WithRecords],
-            _ => &[RowSelection::All],
-        };
+        let needs_tombstones = layout.losses.needs_tombstones(layout.last_index);
         match self {
-            Self::MergeRuns(positions) | Self::SplitRuns(positions) => {
+            Self::MergeRuns(positions) => {
                 let tombstones =
                     if positions.start == 0 && !needs_tombstones { Tombstones::Drop } else { Tombstones::Keep };
                 let has_own_file = input_bytes >= disk.config.get_large_segment_bytes();
                 if has_own_file {
                     writer.runs.file.close_file()?;
                 }
-                let (inputs, mut runs) = (&layout.runs[positions.clone()], Vec::new());
-                for selection in selections {
-                    runs.extend(writer.runs.merge_runs(inputs, tombstones, trim_point, *selection).await?);
-                    if has_own_file {
-                        writer.runs.file.close_file()?;
-                    }
+                let run = writer.runs.merge_runs(&layout.runs[positions.clone()], tombstones, trim_point).await?;
+                if has_own_file {
+                    writer.runs.file.close_file()?;
                 }
-                Ok(TaskOutput::MergedRuns { positions, runs })
+                Ok(TaskOutput::MergedRuns { positions, run })
             }
             Self::MergeSegments(positions) => {
                 let mut builder = SegmentBuilder::new(&mut writer.segments, input_bytes);
@@ -176,17 +132,7 @@ impl Task {
                 let entries = read_segments(disk, &layout.segments[positions.clone()]).await?;
                 let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
                 let tombstones = if needs_tombstones { Tombstones::Keep } else { tombstones };
-                let (new_entries, range) = compact_entries(disk, layout, &entries, trim_point, tombstones).await?;
-                let inputs = &layout.segments[positions.clone()];
-                // Erasure visits all retained records again and again, and most large segments have none to drop.
-                let is_unchanged = input_bytes >= disk.config.get_large_segment_bytes()
-                    && range.last_index <= layout.compacted_index
-                    && new_entries == entries;
-                let segments = if is_unchanged {
-                    inputs.to_vec()
-                } else {
-                    write_segments(&mut writer.segments, &new_entries, range.last_index).await?
-                };
+                let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer).await?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
@@ -224,8 +170,8 @@ impl TaskOutput {
     pub fn apply(self, planned: &Layout, current: &mut Layout) -> bool {
         // Checkpoints only append, so the inputs are at the same positions unless a repair or a reset replaced them.
         match self {
-            Self::MergedRuns { positions, runs } if current.runs.starts_with(&planned.runs[..positions.end]) => {
-                current.runs.splice(positions, runs);
+            Self::MergedRuns { positions, run } if current.runs.starts_with(&planned.runs[..positions.end]) => {
+                current.runs.splice(positions, run);
             }
             Self::Segments { positions, segments, compaction }
                 if current.segments.starts_with(&planned.segments[..positions.end]) =>
@@ -260,18 +206,19 @@ impl TaskOutput {
     }
 }
 
-/// Returns the retained records of the trimmed `entries`, followed by the other entries.
+/// Writes the retained records of the trimmed `entries`, followed by the other entries.
 async fn compact_entries(
-    disk: &PacedDisk,
     layout: &Layout,
     entries: &[Entry],
     trim_point: TrimPoint,
     tombstones: Tombstones,
-) -> Result<(Vec<Entry>, CompactedRange), ReadError> {
+    writer: &mut LayoutWriter<'_>,
+) -> Result<(Vec<Segment>, CompactedRange), JobError> {
+    let disk = writer.segments.disk;
     // The records of a lost range may come back, so the compacted prefix ends before one that is not trimmed.
     let is_untrimmed = |range: &&LostRange| range.offsets.end > trim_point.start_offset;
     let last_trimmed_index =
-        layout.get_lost_ranges().iter().find(is_untrimmed).map_or(LogIndex(u64::MAX), |range| range.first_index);
+        layout.losses.get_ranges().iter().find(is_untrimmed).map_or(LogIndex(u64::MAX), |range| range.first_index);
     let is_kept_whole = |entry: &Entry| {
         let has_untrimmed_records =
             get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_point.start_offset);
@@ -289,5 +236,39 @@ async fn compact_entries(
     let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
     let [last_index, dropped_tombstone_index] =
         [trimmed.last(), last_dropped].map(|entry| entry.map_or(LogIndex(0), |entry| entry.index));
-    Ok((new_entries, CompactedRange { last_index, dropped_tombstone_index }))
+    let segments = write_segments(&mut writer.segments, &new_entries, last_index).await?;
+    Ok((segments, CompactedRange { last_index, dropped_tombstone_index }))
+}
+
+/// Returns the sorted offsets of the records in `entries` that must outlive the trim.
+pub(super) async fn find_latest_records(
+    disk: &PacedDisk,
+    layout: &Layout,
+    entries: &[Entry],
+    tombstones: Tombstones,
+) -> Result<Vec<u64>, ReadError> {
+    let mut rows: Vec<KeyRow> = Vec::new();
+    for entry in entries.iter().filter(|entry| get_entry_offsets(entry).is_some()) {
+        disk.key_hasher.visit_rows(entry, |row| rows.push(row));
+    }
+    rows.retain(|(_, version)| match version.get_target() {
+        RowTarget::Record { .. } => true,
+        RowTarget::ExpiringRecord { .. } | RowTarget::Tombstone { .. } => tombstones == Tombstones::Keep,
+        RowTarget::Result { .. } => false,
+    });
+    rows.sort_unstable();
+    let hashes: Vec<_> = rows.iter().map(|(hash, _)| *hash).collect();
+    let is_retained = |version: Version, latest: Option<Version>| match version.get_target() {
+        RowTarget::Record { .. } => latest == Some(version),
+        // The index forgets deleted and expired keys before the segments do. It also keeps the row of an expiring
+        // record that has become a tombstone.
+        _ => latest.is_none_or(|latest| latest.get_offset() == version.get_offset()),
+    };
+    let retained = rows
+        .iter()
+        .zip(find_versions_paced(disk, &layout.runs, &hashes).await?)
+        .filter(|((_, version), latest)| is_retained(*version, *latest));
+    let mut offsets: Vec<_> = retained.map(|((_, version), _)| version.get_offset()).collect();
+    offsets.sort_unstable();
+    Ok(offsets)
 }

@@ -1,7 +1,5 @@
 //! Segments: consecutive entries of one group in checksummed blocks, followed by a sparse index.
 
-mod point_reader;
-
 use std::{io, ops::ControlFlow, ops::Range, ops::RangeInclusive};
 
 use bytes::{BufMut, Bytes};
@@ -13,8 +11,6 @@ use super::pacing::PacedDisk;
 use super::{Disk, ReadError};
 use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
-
-pub(crate) use point_reader::PointReader;
 
 const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.

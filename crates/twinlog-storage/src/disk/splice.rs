@@ -8,9 +8,9 @@ use twinlog_state_machine::{CommandEncoder, TrimPoint, compact_entry, get_entry_
 
 use super::JobError;
 use super::key_run::Tombstones;
-use super::latest_records::find_latest_records;
 use super::layout::{Layout, LayoutWriter};
 use super::pacing::PacedDisk;
+use super::rewrite::find_latest_records;
 use super::segment::{Segment, read_segments, write_segments};
 
 /// How a repair keeps deleted keys from returning.
@@ -35,7 +35,7 @@ pub(crate) struct Replacement {
 impl RepairMethod {
     /// Returns whether the method can replace the entries of `layout` from `first_index` to `last_index`.
     pub fn is_applicable(self, layout: &Layout, first_index: LogIndex, last_index: LogIndex) -> bool {
-        let has_lost_entries = layout.is_affected_by_losses(first_index..=last_index, false);
+        let has_lost_entries = layout.losses.affects(first_index..=last_index, false);
         match self {
             Self::Uncompacted => first_index > layout.compacted_index && !has_lost_entries,
             Self::WholePrefix => last_index >= get_min_prefix_index(layout),
@@ -46,7 +46,7 @@ impl RepairMethod {
 
 /// Returns the index that a repair by [`RepairMethod::WholePrefix`] must reach.
 pub(crate) fn get_min_prefix_index(layout: &Layout) -> LogIndex {
-    layout.dropped_tombstone_index.max(layout.get_last_lost_index())
+    layout.dropped_tombstone_index.max(layout.losses.get_last_index())
 }
 
 impl Replacement {
@@ -131,9 +131,7 @@ impl Replacement {
             current.dropped_tombstone_index = current.dropped_tombstone_index.max(dropped_index);
             current.full_compaction_offset = 0;
         }
-        if self.method == RepairMethod::WholePrefix
-            && !std::mem::replace(&mut current.losses, received.losses.clone()).is_empty()
-        {
+        if self.method == RepairMethod::WholePrefix && !std::mem::take(&mut current.losses).is_empty() {
             // The runs may lack the rows of the restored entries.
             current.reset_index();
             current.drop_retired_runs();

@@ -55,12 +55,6 @@ impl AlignedBuffer {
         result.map(|()| self.drop_whole_pages())
     }
 
-    /// Drops the partial page that [`Self::write_padded`] has written, so that the next byte starts a new page.
-    pub fn skip_to_next_page(&mut self) {
-        self.file_position = self.get_end_position().next_multiple_of(PAGE_BYTES as u64);
-        self.allocation.truncate(self.start);
-    }
-
     /// Writes the whole pages, and keeps the rest buffered.
     pub fn write_whole_pages(&mut self, file: &dyn File) -> io::Result<()> {
         self.write_prefix(file, self.get_length() / PAGE_BYTES * PAGE_BYTES).map(|()| self.drop_whole_pages())

@@ -10,7 +10,6 @@ use std::{
 };
 
 use super::{File, FileSystem, OpenMode, SharedFileSystem};
-use crate::file_names::DATA_EXTENSION;
 
 /// The switches of a [`FaultyFileSystem`]. Any thread can change them at any time.
 #[derive(Debug, Default)]
@@ -82,7 +81,7 @@ impl FileSystem for FaultyFileSystem {
             faults: self.faults.clone(),
             // Only the WAL overwrites existing files.
             is_wal: mode == OpenMode::Write,
-            is_data_file: name.ends_with(DATA_EXTENSION),
+            is_data_file: name.ends_with(crate::disk::data_file::FILE_EXTENSION),
             has_discarded_write: AtomicBool::new(false),
         }))
     }

@@ -3,6 +3,7 @@
 mod aligned_buffer;
 mod faulty;
 mod real;
+mod simulated;
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -11,12 +12,10 @@ use std::{io, sync::Arc};
 pub(crate) use aligned_buffer::AlignedBuffer;
 pub use faulty::{DiskFaults, FaultyFileSystem};
 pub use real::RealFileSystem;
+pub use simulated::{DiskImage, SimulatedFileSystem};
 
 /// The alignment of the position, length and address of a write to a file that is open for direct I/O.
 pub const PAGE_BYTES: usize = 4096;
-/// The size of the restart marker, by itself and with a history of 32 starts.
-pub(crate) const MARKER_BYTES: usize = 40;
-pub(crate) const MARKER_WITH_HISTORY_BYTES: usize = MARKER_BYTES + 32 * 16 + 4;
 
 /// How a file is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,8 +36,7 @@ impl OpenMode {
         matches!(self, Self::Read | Self::ReadRandom)
     }
 
-    /// Returns whether the file is created, or emptied if it exists.
-    pub fn is_creating(self) -> bool {
+    fn is_creating(self) -> bool {
         matches!(self, Self::Create | Self::CreateCached)
     }
 }

@@ -7,10 +7,10 @@ use twinlog_consensus::{Entry, GroupId, LogIndex, LogSummary, prefetch_value};
 use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command_bytes, verify_entry};
 
 use super::Arena;
+use super::key_cache::CacheId;
 use super::key_table::KeyTable;
 use super::memtable::{LogEnd, Memtable, Slot};
 use crate::collector::RecordCollector;
-use crate::disk::key_cache::CacheId;
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::{Checkpoint, StoredReplica};
@@ -18,6 +18,20 @@ use crate::{DecodeError, DiskStatus, RetentionLimits, StorageError, WriteSequenc
 
 /// The most applied entries that a key lookup may have to index first.
 const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
+
+/// About the size of a payment's command up to its last key.
+const COMMAND_PREFIX_BYTES: usize = 128;
+
+/// The steps of [`GroupLog::prefetch_for_commit`], in order.
+#[derive(Clone, Copy, Debug)]
+pub enum CommitPrefetchStep {
+    /// The first unapplied entry and the producers.
+    Tables,
+    /// The command of that entry.
+    Command,
+    /// The results of that command's producer.
+    Results,
+}
 
 /// The log and the applied state of one replica.
 pub struct GroupLog {
@@ -46,9 +60,6 @@ impl GroupLog {
         if checkpoint.summary.validate().is_err() || checkpoint.summary.get_last_index() != stored.layout.last_index {
             return Err(DecodeError("the summary of a checkpoint does not match its segments"));
         }
-        if stored.layout.segments.iter().any(|segment| segment.record_count > segment.end_offset) {
-            return Err(DecodeError("a segment has more records than offsets"));
-        }
         let applied = LogEnd { index: stored.layout.last_index, offset: state.get_next_offset(), byte_count: 0 };
         let mut log = Self {
             memtable: Memtable::new(applied),
@@ -76,6 +87,36 @@ impl GroupLog {
     pub fn prefetch_for_append(&self) {
         self.summary.get_runs().last().inspect(|run| prefetch_value(*run));
         self.memtable.prefetch_slot_after(self.get_last_index());
+    }
+
+    /// Starts to load what the next commit needs. Each `step` follows the pointers that the one before has loaded.
+    #[inline]
+    pub fn prefetch_for_commit(&self, step: CommitPrefetchStep) {
+        if self.applied.index == self.get_last_index() {
+            return;
+        }
+        match step {
+            CommitPrefetchStep::Tables => {
+                self.memtable.prefetch_slot_after(self.applied.index);
+                self.state.prefetch_producers();
+            }
+            CommitPrefetchStep::Command => self.prefetch_command(self.applied.index.get_next()),
+            CommitPrefetchStep::Results if self.state.get_producers().len() == 0 => {}
+            CommitPrefetchStep::Results => {
+                if let Some(entry) = self.get_unapplied_entries().next() {
+                    self.state.prefetch_for_entry(entry);
+                }
+            }
+        }
+    }
+
+    /// Starts to load the header and the keys of the command at `index`, which is in the memtable.
+    #[inline]
+    pub(crate) fn prefetch_command(&self, index: LogIndex) {
+        if let Some(command) = self.memtable.get_entries_after(index.get_previous()).next().and_then(get_command_bytes)
+        {
+            prefetch_value(&command[..command.len().min(COMMAND_PREFIX_BYTES)]);
+        }
     }
 
     /// Returns the state at the applied index.
@@ -110,13 +151,30 @@ impl GroupLog {
 
     /// Returns the last index at which damage may have destroyed the expiry of a producer that nothing names, or 0.
     pub fn get_unknown_expiry_index(&self) -> LogIndex {
-        self.stored.layout.get_unknown_expiry_index()
+        self.stored.layout.losses.get_unknown_expiry_index()
     }
 
     /// Returns the offset below which compaction has dropped records. It exceeds the start offset if the replica has
     /// acted on a trim that is not in its log.
     pub fn get_compacted_offset(&self) -> u64 {
         self.compacted_offset
+    }
+
+    fn compute_compacted_offset(&self) -> u64 {
+        let layout = &self.stored.layout;
+        let mut whole_segments = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
+        let (end_offset, record_count, last_index) = match whole_segments.find(|segment| segment.record_count > 0) {
+            Some(segment) => (segment.end_offset, segment.record_count, segment.last_index),
+            None => (self.memtable.get_start().offset, 0, layout.last_index),
+        };
+        let mut first_offset = end_offset - record_count;
+        for range in layout.losses.get_ranges() {
+            if range.last_index > layout.compacted_index && range.first_index <= last_index {
+                // Lost records are missing from the segments, but were not dropped.
+                first_offset = first_offset.saturating_sub(range.offsets.end - range.offsets.start);
+            }
+        }
+        first_offset
     }
 
     /// Returns the last index in segments. Later entries are in memory.
@@ -174,11 +232,7 @@ impl GroupLog {
             let end_offset = self.get_end_offset_at(self.get_checkpoint_index());
             return (end_offset > start_offset).then_some(end_offset);
         }
-        // The offsets before a segment without records can be lost ones, of any age.
-        segments[..expired_count]
-            .iter()
-            .rfind(|segment| segment.timestamps_ms.is_some())
-            .map(|segment| segment.end_offset)
+        segments[..expired_count].last().map(|segment| segment.end_offset)
     }
 
     /// Returns the index below which every idempotency key is trimmed and has a timestamp below `min_timestamp_ms`, if
@@ -196,9 +250,15 @@ impl GroupLog {
             .take_while(|segment| segment.end_offset <= trim_point.start_offset)
             .filter(|segment| segment.idempotency_keys.count > 0)
             .take_while(|segment| segment.idempotency_keys.max_timestamp_ms < min_timestamp_ms);
-        // Only a later segment bounds the offsets and timestamps of lost entries.
+        // The offsets and timestamps of a segment omit its lost entries, so only a later segment vouches for those.
+        let has_lost_entries = |last_index: LogIndex| {
+            let earlier_segments = &layout.segments[..layout.find_segment_after(last_index.get_previous())];
+            let previous_index = earlier_segments.last().map_or(LogIndex(0), |segment| segment.last_index);
+            let mut ranges = layout.losses.get_ranges().iter();
+            ranges.any(|range| range.first_index <= last_index && range.last_index > previous_index)
+        };
         let last_indexes = expired.map(|segment| segment.last_index);
-        last_indexes.filter(|last_index| !layout.has_gap_in_segment(*last_index)).last().map(LogIndex::get_next)
+        last_indexes.filter(|last_index| !has_lost_entries(*last_index)).last().map(LogIndex::get_next)
     }
 
     /// Returns the trim point at the end of the segments.
@@ -341,8 +401,8 @@ impl GroupLog {
 
     fn handle_layout_change(&mut self) {
         self.summary.compact(self.stored.layout.compacted_index);
-        self.compacted_offset = self.stored.layout.compute_compacted_offset(self.memtable.get_start().offset);
-        self.last_lost_index = self.stored.layout.get_last_lost_index();
+        self.compacted_offset = self.compute_compacted_offset();
+        self.last_lost_index = self.stored.layout.losses.get_last_index();
     }
 }
 

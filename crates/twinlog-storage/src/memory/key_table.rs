@@ -153,7 +153,6 @@ impl KeyTable {
     }
 
     /// Starts to load what [`Self::prefetch_row`] reads.
-    #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
         self.active.prefetch_slot(hash);
         self.frozen.prefetch_slot(hash);

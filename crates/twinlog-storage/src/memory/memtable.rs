@@ -147,12 +147,6 @@ impl Memtable {
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 
-    /// Undoes [`Self::freeze`], whose result must have been dropped.
-    pub fn unfreeze(&mut self) {
-        let frozen = self.frozen.take().and_then(Arc::into_inner).expect("only the memtable holds its frozen entries");
-        self.active.splice(..0, frozen);
-    }
-
     /// Removes and returns the frozen entries.
     pub fn release_frozen(&mut self) -> Option<Arc<Vec<Slot>>> {
         self.start = self.get_end_at(self.get_frozen_index());

@@ -2,11 +2,12 @@
 
 mod arena;
 mod group_log;
+pub(crate) mod key_cache;
 pub(crate) mod key_table;
 pub(crate) mod memtable;
 mod replica_table;
 mod retention_estimate;
 
 pub(crate) use arena::Arena;
-pub use group_log::GroupLog;
+pub use group_log::{CommitPrefetchStep, GroupLog};
 pub(crate) use replica_table::{Capture, ReplicaTable};

@@ -7,9 +7,9 @@ use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId, LogIndex};
 use twinlog_state_machine::AppliedState;
 
+use super::key_cache::CacheId;
 use super::memtable::Slot;
 use super::{Arena, GroupLog};
-use crate::disk::key_cache::CacheId;
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::{Layout, LayoutExtension};
 use crate::disk::manifest::{Checkpoint, Manifest, QuarantinedReplica, StoredReplica, WalStart};
@@ -68,7 +68,6 @@ impl ReplicaTable {
         }
     }
 
-    #[inline]
     pub fn get_log(&self, group_id: GroupId) -> Result<&GroupLog, StorageError> {
         self.logs.get(&group_id).map(Box::as_ref).ok_or(StorageError::UnknownGroup(group_id))
     }
@@ -220,19 +219,6 @@ impl ReplicaTable {
         })
     }
 
-    /// Takes an unwritten `capture` again if it has unapplied entries, and its replica has changed since.
-    pub fn refresh_capture(&mut self, capture: Capture, sequence: WriteSequence) -> Option<Capture> {
-        let group_id = capture.group_id;
-        let log = self.get_incarnation(group_id, capture.incarnation)?;
-        if !log.is_dirty || capture.checkpoint.unapplied_entries.is_empty() {
-            return Some(capture);
-        }
-        drop(capture);
-        log.memtable.unfreeze();
-        log.keys = Default::default();
-        self.capture_replica(group_id, sequence)
-    }
-
     /// Replaces the frozen entries of a replica by the segments that hold them.
     pub fn release_capture(&mut self, capture: Capture, extension: LayoutExtension) {
         let Some(log) = self.logs.get_mut(&capture.group_id).filter(|log| log.incarnation == capture.incarnation)
@@ -267,7 +253,7 @@ impl ReplicaTable {
         let is_captured = log.memtable.get_frozen_index() > log.get_checkpoint_index();
         let own_layout = &log.stored.layout;
         let is_own = own_layout.last_index == layout.last_index && own_layout.segments == layout.segments;
-        if !is_own || is_captured || own_layout.has_losses() {
+        if !is_own || is_captured || !own_layout.losses.is_empty() {
             return new_id;
         }
         std::mem::replace(&mut log.cache_id, new_id)

@@ -19,9 +19,10 @@ use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::disk::{Disk, manifest::WalStart, pacing::PacedDisk};
 use crate::memory::{Capture, memtable::Slot};
 use crate::recovery::RecoveredDirectory;
-use crate::timer::{Timer, TimerId};
+use crate::timer::Timer;
 use crate::{JobClass, OpenMode, PAGE_BYTES};
 
+const GROUPS_PER_POLL: usize = 32;
 const PREFETCHED_ENTRY_COUNT: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time from a trim to the checkpoint that lets compaction act on it. Trims within it share one checkpoint.
@@ -55,22 +56,24 @@ pub(super) struct CheckpointState {
     /// Where recovery can start once the current checkpoint is in the manifest.
     wal_start: WalStart,
     /// The bytes of all WAL records of this process, and of those that it recovered.
-    logged_bytes: u64,
+    pub logged_bytes: u64,
     /// The value of `logged_bytes` when the last checkpoint started.
     start_bytes: u64,
     /// The time and `logged_bytes` when the rate of writes was last measured.
     rate_sample: (MonotonicTime, u64),
     /// Varies the threshold, so that nodes on one disk do not checkpoint in step.
     jitter: u64,
+    pub delay_timer: Timer,
+    pub retry_timer: Timer,
     is_requested: bool,
     /// True if a trim has arrived since the disk became full.
     follows_trim: bool,
     /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
     has_large_unapplied_entries: bool,
     /// The payload bytes of the memtable that are in segments already.
-    written_bytes: Arc<AtomicU64>,
+    pub written_bytes: Arc<AtomicU64>,
     /// Set while files of this checkpoint may exist that no layout refers to.
-    first_file_id: Option<u64>,
+    pub first_file_id: Option<u64>,
 }
 
 impl CheckpointState {
@@ -82,19 +85,14 @@ impl CheckpointState {
     pub fn new(directory: &RecoveredDirectory, boot_id: BootId) -> Self {
         let needed_files = directory.wal_files.iter().filter(|file| file.number >= directory.wal_start.file_number);
         let logged_bytes = needed_files.map(|file| file.size).sum::<u64>() / 2;
-        Self { logged_bytes, rate_sample: (MonotonicTime(0), logged_bytes), jitter: boot_id.0, ..Self::default() }
-    }
-
-    pub fn record_logged_bytes(&mut self, byte_count: u64) {
-        self.logged_bytes += byte_count;
-    }
-
-    pub fn get_written_bytes(&self) -> Arc<AtomicU64> {
-        self.written_bytes.clone()
-    }
-
-    pub fn get_first_file_id(&self) -> Option<u64> {
-        self.first_file_id
+        Self {
+            logged_bytes,
+            rate_sample: (MonotonicTime(0), logged_bytes),
+            jitter: boot_id.0,
+            // The checkpoint takes the damaged part of the WAL out of use.
+            delay_timer: if directory.has_damage { Timer::Starting(Duration::ZERO) } else { Timer::Stopped },
+            ..Self::default()
+        }
     }
 }
 
@@ -103,7 +101,7 @@ impl Storage {
     pub fn request_checkpoint(&mut self) {
         self.needs_poll = true;
         if !std::mem::replace(&mut self.checkpoint.is_requested, true) {
-            self.timers[TimerId::CheckpointDelay] = Timer::Starting(TRIM_DELAY);
+            self.checkpoint.delay_timer = Timer::Starting(TRIM_DELAY);
         }
     }
 
@@ -149,11 +147,11 @@ impl Storage {
             self.request_checkpoint();
             if self.space.is_full() {
                 // The checkpoint may have to wait for the space that the trim frees.
-                self.request_compaction(self.replicas.list_group_ids());
+                self.compaction.add_candidates(self.replicas.list_group_ids());
             }
         }
         if self.replicas.applied_bytes > 0 {
-            self.timers[TimerId::CheckpointDelay].ensure_started(MAX_DELAY);
+            self.checkpoint.delay_timer.ensure_started(MAX_DELAY);
             if std::mem::take(&mut self.checkpoint.has_large_unapplied_entries) {
                 self.request_checkpoint();
             }
@@ -161,11 +159,11 @@ impl Storage {
         let config = &self.disk.config;
         let max_bytes = config.checkpoint_bytes.min(config.memory_budget_bytes / 8);
         self.update_demand(max_bytes);
-        if self.timers[TimerId::CheckpointDelay].poll_expiry(self.now) {
+        if self.checkpoint.delay_timer.poll_expiry(self.now) {
             // Keeps the checkpoint due if another one is still running.
             self.replicas.applied_bytes += max_bytes;
         }
-        let is_ready = self.timers[TimerId::CheckpointRetry].poll_ready(self.now);
+        let is_ready = self.checkpoint.retry_timer.poll_ready(self.now);
         let threshold_bytes = max_bytes - max_bytes / 1024 * (self.checkpoint.jitter % 256);
         let new_bytes = self.replicas.applied_bytes.max(self.checkpoint.logged_bytes - self.checkpoint.start_bytes);
         self.checkpoint.phase = match std::mem::take(&mut self.checkpoint.phase) {
@@ -181,8 +179,7 @@ impl Storage {
             WalStart { file_number: self.wal.get_current_file_number(), sequence: self.get_last_sequence() };
         let state = &mut self.checkpoint;
         (state.wal_start, state.start_bytes) = (wal_start, state.logged_bytes);
-        state.is_requested = false;
-        self.timers[TimerId::CheckpointDelay] = Timer::Stopped;
+        (state.delay_timer, state.is_requested) = (Timer::Stopped, false);
         state.jitter = xxhash_rust::xxh3::xxh3_64(&state.jitter.to_le_bytes());
         self.replicas.applied_bytes = 0;
         self.needs_poll = true;
@@ -195,36 +192,34 @@ impl Storage {
 
     fn capture_groups(&mut self, mut group_ids: Vec<GroupId>, mut captures: Vec<Capture>) -> Phase {
         let sequence = self.get_last_sequence();
-        let batch = group_ids.drain(group_ids.len().saturating_sub(self.groups_per_poll)..);
+        let batch = group_ids.drain(group_ids.len().saturating_sub(GROUPS_PER_POLL)..);
         captures.extend(batch.filter_map(|group_id| self.replicas.capture_replica(group_id, sequence)));
         if !group_ids.is_empty() {
             self.needs_poll = true;
             return Phase::Capturing { group_ids, captures };
         }
-        if self.space.is_full() {
+        let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
+        let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
+        let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
+        // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
+        let growth_bytes = 2 * self.estimate_manifest_growth(&captures);
+        let peak_bytes = data_bytes + growth_bytes + 2 * PAGE_BYTES as u64;
+        // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
+        self.checkpoint.follows_trim |= omitted_bytes > 0;
+        let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
+        let freed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
+        if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
             let trim_points: Vec<_> = captures.iter().map(|capture| self.find_new_trim_point(capture)).collect();
             if trim_points.iter().any(Option::is_some) {
                 return self.omit_trimmed_records(captures, trim_points);
             }
-        }
-        let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
-        let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
-        let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
-        let growth_bytes = self.estimate_manifest_growth(&captures);
-        // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
-        let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
-        // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
-        self.checkpoint.follows_trim |= omitted_bytes > 0;
-        let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
-        let trimmed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
-        let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
-        if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
-            return self.delay_checkpoint(captures, RETRY_DELAY);
+            self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
+            return Phase::Capturing { group_ids, captures };
         }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
         let written_bytes = self.checkpoint.written_bytes.clone();
-        let metadata_bytes = self.space.get_metadata_bytes_after(&self.disk.config, growth_bytes);
+        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let write = move |disk: PacedDisk| async move {
             let result = match check_manifest_space(&disk, growth_bytes, data_bytes + metadata_bytes) {
                 Ok(()) => write_captures(&disk, metadata_bytes, &mut captures, &written_bytes).await,
@@ -241,28 +236,18 @@ impl Storage {
                     }
                     storage.report_write_error("a checkpoint", &error);
                     storage.checkpoint.written_bytes = Arc::default();
+                    storage.checkpoint.retry_timer.ensure_started(4 * RETRY_DELAY);
                     storage.checkpoint.first_file_id = None;
-                    storage.delay_checkpoint(captures, 4 * RETRY_DELAY)
+                    Phase::Capturing { group_ids: Vec::new(), captures }
                 }
             };
         });
         Phase::Writing
     }
 
-    /// Schedules another attempt. Entries that were applied meanwhile then need no space in the manifest.
-    fn delay_checkpoint(&mut self, mut captures: Vec<Capture>, delay: Duration) -> Phase {
-        self.timers[TimerId::CheckpointRetry].ensure_started(delay);
-        if self.estimate_manifest_growth(&captures) > 0 {
-            let sequence = self.get_last_sequence();
-            let refresh_capture = |capture| self.replicas.refresh_capture(capture, sequence);
-            captures = captures.into_iter().filter_map(refresh_capture).collect();
-        }
-        Phase::Capturing { group_ids: Vec::new(), captures }
-    }
-
     /// Returns the point up to which `capture` can omit records, if that is further than before.
     fn find_new_trim_point(&self, capture: &Capture) -> Option<TrimPoint> {
-        let log = self.get_log(capture.group_id).filter(|log| !log.stored.layout.has_damaged_segments())?;
+        let log = self.get_log(capture.group_id).filter(|_| self.damage.get(capture.group_id).is_none())?;
         let first_offset = log.get_end_offset_at(log.get_checkpoint_index());
         let omitted_offset = capture.trimmed_prefix.as_ref().map_or(first_offset, |prefix| prefix.trim_offset);
         let start_offset = self.get_committed_start_offset(log);
@@ -289,20 +274,18 @@ impl Storage {
         Phase::Writing
     }
 
-    /// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest file, which has
-    /// two copies of them. The result is negative if they replace more.
-    fn estimate_manifest_growth(&self, captures: &[Capture]) -> i64 {
+    /// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest.
+    fn estimate_manifest_growth(&self, captures: &[Capture]) -> u64 {
         let logs = captures.iter().filter_map(|capture| self.get_log(capture.group_id));
         let old_bytes = count_entry_bytes(logs.flat_map(|log| &log.stored.checkpoint.unapplied_entries));
         let new_bytes = count_entry_bytes(captures.iter().flat_map(|capture| &capture.checkpoint.unapplied_entries));
-        let page_count = (new_bytes as i64 - old_bytes as i64) / PAGE_BYTES as i64;
-        2 * page_count * PAGE_BYTES as i64
+        new_bytes.saturating_sub(old_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64
     }
 
     fn release_groups(&mut self, mut results: Vec<(Capture, WrittenCapture)>) -> Phase {
         let mut unreleased_bytes = self.checkpoint.written_bytes.load(Relaxed);
-        for (capture, written) in results.drain(results.len().saturating_sub(self.groups_per_poll)..) {
-            self.request_compaction([capture.group_id]);
+        for (capture, written) in results.drain(results.len().saturating_sub(GROUPS_PER_POLL)..) {
+            self.compaction.add_candidates([capture.group_id]);
             let unapplied_bytes = count_entry_bytes(capture.checkpoint.unapplied_entries.iter());
             self.checkpoint.has_large_unapplied_entries |= unapplied_bytes > MAX_UNAPPLIED_BYTES;
             unreleased_bytes = unreleased_bytes.saturating_sub(capture.byte_count);
@@ -314,8 +297,6 @@ impl Storage {
                     layout.compacted_index = layout.last_index;
                     layout.reference_index = capture.checkpoint.summary.get_last_index();
                 });
-                // A running pass would drop the new tombstones, although its earlier steps have kept their keys.
-                self.compaction.cancel_pass(capture.group_id);
             }
             self.replicas.release_capture(capture, written.uncompacted);
         }
@@ -337,10 +318,10 @@ fn count_entry_bytes<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| get_payload_bytes(entry) as u64).sum()
 }
 
-/// Fails if the manifest grows by `growth_bytes`, and `needed_bytes` are not available. A released capture cannot be
+/// Fails if the manifests grow by `growth_bytes` that do not fit beside `other_bytes`. A released capture cannot be
 /// undone, and no file is freed without a manifest. The last measurement may predate another program's writes.
-fn check_manifest_space(disk: &Disk, growth_bytes: i64, needed_bytes: u64) -> io::Result<()> {
-    if growth_bytes > 0 && disk.file_system.get_available_bytes()? < needed_bytes {
+fn check_manifest_space(disk: &Disk, growth_bytes: u64, other_bytes: u64) -> io::Result<()> {
+    if growth_bytes > 0 && disk.file_system.get_available_bytes()? < growth_bytes + other_bytes {
         return Err(io::ErrorKind::StorageFull.into());
     }
     Ok(())

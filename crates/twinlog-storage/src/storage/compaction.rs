@@ -4,17 +4,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    ops::Range,
     sync::Arc,
 };
 
 use twinlog_consensus::GroupId;
 use twinlog_state_machine::TrimPoint;
 
-use super::erasure::GroupStep;
 use super::rewrite_plans::{
-    CompactionPass, MAX_MERGED_RUN_COUNT, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
-    plan_pass, plan_refusal_pass, plan_run_erasure, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
+    CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
+    plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
 };
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
@@ -25,9 +23,10 @@ use crate::disk::pacing::PacedDisk;
 use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
 use crate::disk::{JobError, ReadError};
-use crate::timer::TimerId;
+use crate::timer::Timer;
 use crate::{GroupLog, OpenMode, WriteSequence};
 
+const GROUPS_PER_POLL: usize = 64;
 const MAX_BATCH_TASK_COUNT: usize = 256;
 
 struct PlannedTask {
@@ -36,14 +35,6 @@ struct PlannedTask {
     layout: Arc<Layout>,
     trim_point: TrimPoint,
     task: Task,
-}
-
-impl PlannedTask {
-    /// Returns whether `positions` include every key run that has records, and all later ones.
-    fn covers_runs_with_records(&self, positions: &Range<usize>) -> bool {
-        let runs = &self.layout.runs;
-        positions.end == runs.len() && runs[..positions.start].iter().all(|run| !run.may_have_records)
-    }
 }
 
 #[derive(Default)]
@@ -57,16 +48,17 @@ pub(super) struct CompactionState {
     dead_row_trim_points: BTreeMap<GroupId, TrimPoint>,
     /// The groups whose lookups are slow until their key runs are merged, as after a snapshot.
     fragmented_group_ids: BTreeSet<GroupId>,
-    sparse_files: SparseFiles,
+    pub sparse_files: SparseFiles,
     batch: Vec<PlannedTask>,
     batch_bytes: u64,
     /// Set while a job runs.
-    first_file_id: Option<u64>,
+    pub first_file_id: Option<u64>,
+    pub retry_timer: Timer,
 }
 
 impl CompactionState {
-    pub fn get_sparse_files_mut(&mut self) -> &mut SparseFiles {
-        &mut self.sparse_files
+    pub fn add_candidates(&mut self, group_ids: impl IntoIterator<Item = GroupId>) {
+        self.candidates.extend(group_ids);
     }
 
     pub fn cancel_pass(&mut self, group_id: GroupId) {
@@ -95,23 +87,12 @@ impl CompactionState {
         self.next_group_id = GroupId(group_id.0.wrapping_add(1));
         self.candidates.take(&group_id)
     }
-
-    pub fn get_first_file_id(&self) -> Option<u64> {
-        self.first_file_id
-    }
 }
 
 impl Storage {
-    /// Schedules the rewrites that `group_ids` may need.
-    pub(super) fn request_compaction(&mut self, group_ids: impl IntoIterator<Item = GroupId>) {
-        for group_id in group_ids {
-            self.needs_poll |= self.compaction.candidates.insert(group_id);
-        }
-    }
-
     pub(super) fn poll_compaction(&mut self) {
-        self.compaction.sparse_files.poll_timer(&mut self.timers[TimerId::SparseFileMove], self.now);
-        if !self.timers[TimerId::CompactionRetry].poll_ready(self.now) || self.compaction.first_file_id.is_some() {
+        self.compaction.sparse_files.poll_timer(self.now);
+        if !self.compaction.retry_timer.poll_ready(self.now) || self.compaction.first_file_id.is_some() {
             return;
         }
         // The last of the space goes to one batch at a time, and first to the moves, which free whole files.
@@ -123,7 +104,7 @@ impl Storage {
         if self.space.is_full() {
             max_batch_bytes = max_batch_bytes.min(self.space.get_available_bytes() / 4).max(1);
         }
-        for _ in 0..self.groups_per_poll {
+        for _ in 0..GROUPS_PER_POLL {
             let state = &mut self.compaction;
             if state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= max_batch_bytes {
                 self.start_batch();
@@ -156,7 +137,7 @@ impl Storage {
         let Some(runs) = self.get_log(group_id).map(|log| &log.stored.layout.runs) else { return };
         if runs.len() > self.disk.config.small_run_merge_count && plan_run_merge(runs, &self.disk.config).is_some() {
             self.compaction.fragmented_group_ids.insert(group_id);
-            self.request_compaction([group_id]);
+            self.compaction.add_candidates([group_id]);
         }
     }
 
@@ -169,7 +150,7 @@ impl Storage {
     }
 
     /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
-    pub(super) fn is_compaction_held(&self, group_id: GroupId) -> bool {
+    fn is_compaction_held(&self, group_id: GroupId) -> bool {
         let lacks_space = self.space.is_full() || self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
         self.transfers.is_compaction_held(group_id) && !lacks_space
     }
@@ -194,7 +175,6 @@ impl Storage {
         }
         let was_fragmented = self.compaction.fragmented_group_ids.remove(&group_id);
         let damage_task = self.plan_damage_task(group_id);
-        let erasure_step = self.get_erasure_step(group_id);
         let Ok(log) = self.replicas.get_log(group_id) else { return self.compaction.cancel_pass(group_id) };
         if let Some(task) = damage_task {
             self.compaction.add_task(log, task);
@@ -204,23 +184,14 @@ impl Storage {
         let (trim_offset, max_trim_offset) = (self.get_compaction_offset(log), self.get_known_trim_offset(log));
         let (config, state) = (&self.disk.config, &mut self.compaction);
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
-        // A merge of large extents frees little space, so it must not use up what a compaction needs.
+        // A merge frees little space, so it must not use up what a compaction needs.
         let batch_bytes = state.batch_bytes;
-        let mut fits_on_disk = |task: &Task| {
-            task.merges_small_extents(layout)
-                || self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0)
-        };
+        let mut fits_on_disk =
+            |task: &Task| self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0);
         let trim_point = log.get_checkpoint_trim_point();
         let mut task = plan_run_merge(&layout.runs, config).filter(&mut fits_on_disk);
         if was_fragmented && task.is_some() {
             state.fragmented_group_ids.insert(group_id);
-        }
-        if task.is_none() && erasure_step == Some(GroupStep::KeyRuns) {
-            match plan_run_erasure(&layout.runs, config) {
-                None => self.erasure.groups.finish_step(group_id, GroupStep::KeyRuns),
-                Some(merge) if fits_on_disk(&merge) => task = Some(merge),
-                Some(_) => self.erasure.groups.forget_group(group_id),
-            }
         }
         if task.is_none() && !log.stored.layout.has_damaged_segments() {
             if !layout.is_indexed() {
@@ -234,8 +205,6 @@ impl Storage {
                 let is_current =
                     |pass: &CompactionPass| pass.incarnation == incarnation && pass.trim_offset <= max_trim_offset;
                 let pass = state.passes.remove(&group_id).filter(is_current);
-                let is_erasing = erasure_step == Some(GroupStep::Segments);
-                let pass = pass.or(is_erasing.then(|| CompactionPass::new_for_erasure(incarnation, trim_offset)));
                 let pass = pass.or_else(|| plan_pass(layout, trim_offset, incarnation));
                 let pass = pass.or_else(|| {
                     plan_refusal_pass(layout, TrimPoint { start_offset: trim_offset, ..trim_point }, incarnation)
@@ -246,8 +215,6 @@ impl Storage {
             if task.is_none() && !is_held {
                 task = plan_forgotten_key_drop(layout, trim_point, config);
             }
-            let obsolete_file_ids = self.erasure.get_obsolete_file_ids();
-            task = task.or_else(|| plan_move(layout, obsolete_file_ids, config).filter(&mut fits_on_disk));
             if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
                 task = plan_dead_row_drop(layout);
             }
@@ -266,12 +233,8 @@ impl Storage {
         let batch_bytes = std::mem::take(&mut self.compaction.batch_bytes);
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
-        let mut metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
+        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let is_disk_full = self.space.is_full();
-        if batch.iter().any(|planned| matches!(planned.task, Task::Compact { .. })) {
-            // Other jobs leave the space of two manifests, so they cannot take all that a trim needs.
-            metadata_bytes -= self.space.get_manifest_bytes();
-        }
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());
         let class = if has_repair || self.has_fragmented_key_index() { IoClass::Transfer } else { IoClass::Compaction };
         let run = move |disk: PacedDisk| async move {
@@ -281,14 +244,14 @@ impl Storage {
         self.start_paced_job(class, "rewrite segments", run, move |storage, (batch, result)| {
             storage.compaction.first_file_id = None;
             storage.space.request_check();
-            storage.request_compaction(batch.iter().map(|planned| planned.group_id));
-            storage.request_manifest();
+            storage.compaction.add_candidates(batch.iter().map(|planned| planned.group_id));
+            storage.publisher.is_dirty = true;
             match result {
                 Ok(outputs) => {
                     batch.iter().zip(outputs).for_each(|(planned, output)| storage.finish_task(planned, output))
                 }
                 Err(error) => {
-                    storage.timers[TimerId::CompactionRetry].ensure_started(4 * RETRY_DELAY);
+                    storage.compaction.retry_timer.ensure_started(4 * RETRY_DELAY);
                     if is_disk_full && is_disk_full_error(&error) {
                         // Damage stops compaction.
                         let freed_bytes = if has_repair { u64::MAX } else { storage.count_freeable_bytes() };
@@ -301,20 +264,12 @@ impl Storage {
         });
     }
 
-    /// Returns false if the layout has changed so that `output` no longer applies.
-    fn apply_task_output(&mut self, planned: &PlannedTask, output: TaskOutput) -> bool {
-        let is_applied =
-            self.update_layout(planned.group_id, |layout| output.apply(&planned.layout, layout)) == Some(true);
-        self.counters.rewrites += u64::from(is_applied);
-        is_applied
-    }
-
     fn finish_task(&mut self, planned: &PlannedTask, output: Result<TaskOutput, ReadError>) {
         let group_id = planned.group_id;
         let output = match output {
             Ok(output) => output,
             Err(error) => {
-                self.timers[TimerId::CompactionRetry].ensure_started(RETRY_DELAY);
+                self.compaction.retry_timer.ensure_started(RETRY_DELAY);
                 if matches!(planned.task, Task::Repair(_)) && self.get_replacement(group_id).is_some() {
                     self.refuse_repair(group_id);
                 }
@@ -323,19 +278,9 @@ impl Storage {
         };
         let is_held = self.is_compaction_held(group_id);
         let max_trim_offset = self.get_log(group_id).map_or(0, |log| self.get_known_trim_offset(log));
-        if self.replicas.get_incarnation(group_id, planned.incarnation).is_none() {
-            return;
-        }
+        let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
         if matches!(&planned.task, Task::MergeRuns(positions) if positions.len() == planned.layout.runs.len()) {
             self.compaction.dead_row_trim_points.insert(group_id, planned.trim_point);
-        }
-        if matches!(planned.task, Task::MergeRuns(_)) && planned.layout.runs.len() <= MAX_MERGED_RUN_COUNT {
-            // Any further merge is due to new checkpoints, and under load one may always be due.
-            self.compaction.fragmented_group_ids.remove(&group_id);
-        }
-        if matches!(planned.task, Task::Repair(_) | Task::FillLostRange(_)) {
-            // The peer may have sent records that this replica had erased.
-            self.erasure.groups.forget_group(group_id);
         }
         let output = match output {
             TaskOutput::Repaired(replacement, segments) => {
@@ -347,35 +292,29 @@ impl Storage {
         };
         let TaskOutput::Segments { compaction: Some(CompactedRange { last_index: compacted_index, .. }), .. } = output
         else {
-            let merges_all_records = matches!(&output, TaskOutput::MergedRuns { positions, .. } if planned.covers_runs_with_records(positions));
-            let is_applied = self.apply_task_output(planned, output);
-            if is_applied && merges_all_records {
-                self.erasure.groups.finish_step(group_id, GroupStep::KeyRuns);
-            }
+            self.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));
             return;
         };
         // A transfer that started meanwhile needs the compacted prefix as it was, and a forced recovery voids a trim
         // that only an offer has named.
         let pass =
             self.compaction.passes.remove(&group_id).filter(|pass| !is_held && pass.trim_offset <= max_trim_offset);
-        let Some(pass) = pass.filter(|_| self.apply_task_output(planned, output)) else {
+        let Some(pass) = pass.filter(|_| log.update_layout(|layout| output.apply(&planned.layout, layout))) else {
             return;
         };
-        let Some(layout) = self.get_log(group_id).map(|log| &log.stored.layout) else { return };
+        self.counters.rewrites += 1;
+        let layout = &log.stored.layout;
         let next_position = layout.find_segment_after(compacted_index);
         // Otherwise the task has cut a segment at the trim offset.
         let is_next_unchanged = |next: &Segment| planned.layout.segments.iter().any(|old| old.extent == next.extent);
         if compacted_index > pass.done_index
             && layout.segments.get(next_position).is_some_and(is_next_unchanged)
-            && pass.includes_segment(layout, next_position)
+            && is_worth_compacting(layout, next_position, pass.trim_offset)
         {
             self.compaction.passes.insert(group_id, CompactionPass { done_index: compacted_index, ..pass });
             return;
         }
-        if pass.is_erasure {
-            self.erasure.groups.finish_step(group_id, GroupStep::Segments);
-        }
-        self.update_layout(group_id, |layout| {
+        log.update_layout(|layout| {
             layout.compaction_offset = pass.trim_offset;
             if pass.tombstones == Tombstones::Drop {
                 layout.full_compaction_offset = pass.trim_offset;
@@ -394,10 +333,6 @@ async fn run_batch(
     let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached);
     let mut outputs = Vec::with_capacity(batch.len());
     for planned in &*batch {
-        // Merges alone keep up without these bursts of reads.
-        if planned.trim_point.start_offset > 0 {
-            planned.task.prefetch_inputs(disk, &planned.layout);
-        }
         outputs.push(match planned.task.clone().run(&planned.layout, planned.trim_point, &mut writer).await {
             Ok(output) => Ok(output),
             Err(JobError::Read(error)) => Err(error),

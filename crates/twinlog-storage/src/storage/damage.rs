@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+use twinlog_consensus::{GroupId, NodeId};
 use twinlog_state_machine::AppliedState;
 
 use super::Storage;
 use super::transfer::{LossSearch, SegmentRepair};
-use crate::disk::layout::losses::fill::Filled;
-use crate::disk::layout::losses::salvage::Salvaged;
+use crate::disk::losses::{fill::Filled, salvage::Salvaged};
 use crate::disk::{ReadError, layout::Layout, rewrite::Task};
 use crate::{Event, GroupLog};
 
@@ -24,9 +23,6 @@ const FORMER_REPLICA_TICK_COUNT: u32 = 6;
 pub(super) struct GroupDamage {
     pub repair: SegmentRepair,
     pub search: LossSearch,
-    /// Since when [`Storage::is_damaged`] holds.
-    found_at: Option<MonotonicTime>,
-    unpublished_repair: Option<UnpublishedRepair>,
     /// Lets another rewrite run between two updates of the lost rows, which every checkpoint makes due.
     has_updated_rows: bool,
     /// The replicas that have left the group and are not removed yet, with their remaining ticks.
@@ -34,6 +30,10 @@ pub(super) struct GroupDamage {
 }
 
 impl GroupDamage {
+    pub fn add_former_replica(&mut self, node_id: NodeId) {
+        self.former_replicas.insert(node_id, FORMER_REPLICA_TICK_COUNT);
+    }
+
     /// Returns `members`, followed by the former replicas.
     pub fn list_sources(&self, members: &[NodeId]) -> Vec<NodeId> {
         let former_replicas = self.former_replicas.keys().filter(|node_id| !members.contains(node_id));
@@ -41,17 +41,10 @@ impl GroupDamage {
     }
 }
 
-/// The replicas that are damaged or have losses.
+/// The replicas that have damaged segments, lost ranges or an incomplete key index.
 #[derive(Default)]
 pub(super) struct DamageTable {
     groups: BTreeMap<GroupId, GroupDamage>,
-}
-
-/// A repair that is in no durable manifest. A crash would undo it, so its source is still needed.
-struct UnpublishedRepair {
-    first_damaged_offset: u64,
-    /// True if the manifest that is being written has it.
-    is_in_next_manifest: bool,
 }
 
 impl DamageTable {
@@ -66,54 +59,27 @@ impl DamageTable {
     pub fn get_mut(&mut self, group_id: GroupId) -> Option<&mut GroupDamage> {
         self.groups.get_mut(&group_id)
     }
-
-    pub fn record_created_manifest(&mut self) {
-        let repairs = self.groups.values_mut().filter_map(|damage| damage.unpublished_repair.as_mut());
-        repairs.for_each(|repair| repair.is_in_next_manifest = true);
-    }
 }
 
 impl Storage {
-    /// Ends the repairs of the manifest that has become durable.
-    pub(super) fn finish_published_repairs(&mut self) {
-        let repaired = self.damage.groups.iter_mut().filter_map(|(group_id, damage)| {
-            damage.unpublished_repair.take_if(|repair| repair.is_in_next_manifest).map(|_| *group_id)
-        });
-        for group_id in repaired.collect::<Vec<_>>() {
-            self.watch_replica(group_id);
-        }
+    pub(super) fn has_damaged_segments(&self, group_id: GroupId) -> bool {
+        self.get_log(group_id).is_some_and(|log| log.stored.layout.has_damaged_segments())
     }
 
-    /// Returns whether the replica on `node_id` may have data that this one lacks, so that it must not be removed.
-    /// It becomes a source of repairs for the next seconds.
-    pub fn may_need_replica(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
-        let Some(damage) = self.damage.get_mut(group_id) else { return false };
-        damage.former_replicas.insert(node_id, FORMER_REPLICA_TICK_COUNT);
-        damage.unpublished_repair.is_some()
-            || self.get_log(group_id).is_some_and(|log| log.stored.layout.has_damaged_segments())
-            || self.needs_to_ask(group_id, node_id)
-    }
-
-    /// Returns since when the replica is damaged.
-    pub fn get_damage_time(&self, group_id: GroupId) -> Option<MonotonicTime> {
-        self.damage.get(group_id)?.found_at
-    }
-
-    /// Returns whether the replica has data that it cannot read, and that a repair may still restore. That lasts
-    /// until the repair is durable.
+    /// Returns whether the replica has data that it cannot read, and that a repair may still restore.
     pub fn is_damaged(&self, group_id: GroupId) -> bool {
         self.get_first_damaged_offset(group_id).is_some()
     }
 
     /// Returns an offset below which [`Self::is_damaged`] affects no record.
     pub fn get_first_damaged_offset(&self, group_id: GroupId) -> Option<u64> {
-        let damage = self.damage.get(group_id)?;
-        self.compute_damaged_offset(self.get_log(group_id)?, damage)
-    }
-
-    fn compute_damaged_offset(&self, log: &GroupLog, damage: &GroupDamage) -> Option<u64> {
+        let damage = self.damage.get(group_id);
+        if damage.is_none() && !self.is_wal_damaged() {
+            return None;
+        }
+        let log = self.get_log(group_id)?;
         let layout = &log.stored.layout;
-        let mut offsets: Vec<_> = damage.unpublished_repair.iter().map(|repair| repair.first_damaged_offset).collect();
+        let mut offsets = Vec::new();
         if self.is_wal_damaged() {
             offsets.push(log.get_end_offset_at(log.get_checkpoint_index()));
         }
@@ -122,15 +88,15 @@ impl Storage {
             offsets.push(u64::MAX);
         }
         offsets.extend(layout.find_damaged_segments().next().map(|position| layout.get_offset_before(position)));
-        if !damage.search.is_exhausted() {
-            offsets.extend(layout.get_lost_ranges().first().map(|range| range.offsets.start));
+        if damage.is_some_and(|damage| !damage.search.is_exhausted()) {
+            offsets.extend(layout.losses.get_ranges().first().map(|range| range.offsets.start));
         }
         offsets.into_iter().min()
     }
 
     /// Returns the offsets of the records that this replica has given up, in ascending order.
     pub fn list_lost_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
-        let ranges = self.get_log(group_id).map_or(&[][..], |log| log.stored.layout.get_lost_ranges());
+        let ranges = self.get_log(group_id).map_or(&[][..], |log| log.stored.layout.losses.get_ranges());
         ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
     }
 
@@ -164,7 +130,7 @@ impl Storage {
             }
             let is_first = !layout.has_damaged_segments();
             self.update_layout(group_id, |layout| layout.damaged_extents.insert(error.extent));
-            self.request_urgent_manifest();
+            self.publisher.has_new_repair = true;
             self.counters.detected_damage += 1;
             self.damage.groups.entry(group_id).or_default().repair.restart_rounds();
             if is_first {
@@ -182,23 +148,20 @@ impl Storage {
         }
     }
 
-    /// Brings the table up to date with the replica, and tells the owner unless the replica was and is intact.
+    /// Brings the table up to date with the replica's layout, and asks for a repair if one is needed.
     pub(super) fn watch_replica(&mut self, group_id: GroupId) {
-        let damage = self.damage.groups.remove(&group_id);
+        let mut damage = self.damage.groups.remove(&group_id).unwrap_or_default();
         let Ok(log) = self.replicas.get_log(group_id) else { return };
-        let is_intact = log.stored.layout.is_intact() && !self.is_wal_damaged();
-        if !is_intact || damage.is_some() {
-            self.events.push_back(Event::RepairNeeded { group_id });
-        }
-        let mut damage = damage.unwrap_or_default();
-        if !log.stored.layout.has_damaged_segments() {
+        let layout = &log.stored.layout;
+        if !layout.has_damaged_segments() {
             damage.repair = SegmentRepair::default();
         }
-        if !is_intact || damage.unpublished_repair.is_some() {
-            damage.found_at = self.compute_damaged_offset(log, &damage).map(|_| damage.found_at.unwrap_or(self.now));
+        if layout.has_damaged_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
             self.damage.groups.insert(group_id, damage);
+            self.events.push_back(Event::RepairNeeded { group_id });
         }
-        self.request_compaction([group_id]);
+        self.compaction.add_candidates([group_id]);
+        self.needs_poll = true;
     }
 
     /// Like [`Self::watch_replica`], for a replica that may have lost ranges for which nobody has been asked.
@@ -244,19 +207,16 @@ impl Storage {
         if let Some(found) = damage.search.get_found_entries() {
             return Some(Task::FillLostRange(found));
         }
-        damage.has_updated_rows = !damage.has_updated_rows && layout.needs_lost_row_update();
+        damage.has_updated_rows = !damage.has_updated_rows && layout.losses.needs_update(layout.last_index);
         damage.has_updated_rows.then_some(Task::UpdateLostRows)
     }
 
     /// Applies the result of a repair, salvage or fill. Returns false if `apply` does, because its inputs are gone.
     pub(super) fn apply_repair(&mut self, group_id: GroupId, apply: impl FnOnce(&mut Layout) -> bool) -> bool {
-        let first_damaged_offset = self.get_first_damaged_offset(group_id).unwrap_or(u64::MAX);
         let is_applied = self.update_layout(group_id, apply) == Some(true);
         if is_applied {
-            let repair = UnpublishedRepair { first_damaged_offset, is_in_next_manifest: false };
-            self.damage.groups.entry(group_id).or_default().unpublished_repair = Some(repair);
             self.replicas.clear_cache(group_id);
-            self.request_urgent_manifest();
+            self.publisher.has_new_repair = true;
             self.compaction.cancel_pass(group_id);
             self.watch_replica(group_id);
         }
@@ -296,7 +256,7 @@ impl Storage {
         self.counters.repairs += 1;
         self.finish_found_entries(group_id, true);
         let staged = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref());
-        if staged.is_some_and(|staged| staged.layout.has_losses()) {
+        if staged.is_some_and(|staged| !staged.layout.losses.is_empty()) {
             // Its installation would lose the entries again.
             self.discard_snapshot(group_id);
         }

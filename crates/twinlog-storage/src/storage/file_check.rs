@@ -8,11 +8,9 @@ use twinlog_consensus::GroupId;
 
 use super::Storage;
 use super::scheduler::IoClass;
-use crate::disk::layout::Layout;
-use crate::disk::{Disk, ReadError, atomic_file, manifest, orphans};
-use crate::file_names::{DATA_EXTENSION, WAL_EXTENSION, is_orphan, parse_file_number};
-use crate::timer::TimerId;
-use crate::wal::writer::WalFileInfo;
+use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
+use crate::timer::Timer;
+use crate::wal::{self, writer::WalFileInfo};
 use crate::{DecodeError, JobClass};
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,9 +19,9 @@ const INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct FileCheck {
+    /// Stopped while a check runs.
+    timer: Timer,
     has_orphans: bool,
-    /// The size of all files at the last check.
-    pub file_bytes: u64,
     /// Set if a WAL file that the running check expects is being created anew.
     has_outdated_wal_files: bool,
 }
@@ -37,7 +35,6 @@ struct ExpectedFiles {
 #[derive(Default)]
 struct CheckResult {
     file_count: u32,
-    file_bytes: u64,
     /// A file that a rewrite has replaced since the check started can be among them.
     unreadable_extents: Vec<(GroupId, ReadError)>,
     defective_wal_numbers: Vec<u64>,
@@ -46,6 +43,10 @@ struct CheckResult {
 }
 
 impl FileCheck {
+    pub fn get_timer(&self) -> &Timer {
+        &self.timer
+    }
+
     /// Leaves the WAL files to the next check.
     pub fn discard_wal_findings(&mut self) {
         self.has_outdated_wal_files = true;
@@ -61,7 +62,7 @@ impl Storage {
     }
 
     pub(super) fn poll_file_check(&mut self) {
-        if !self.timers[TimerId::FileCheck].poll_expiry(self.now) {
+        if !self.file_check.timer.poll_expiry(self.now) {
             return;
         }
         self.file_check.has_outdated_wal_files = false;
@@ -73,7 +74,7 @@ impl Storage {
                 storage.stop_after_failure("listing the data directory", &error);
             }
             Err(error) => {
-                storage.timers[TimerId::FileCheck].ensure_started(MIN_CHECK_INTERVAL);
+                storage.file_check.timer.ensure_started(MIN_CHECK_INTERVAL);
                 storage.report_write_error("the check of the data directory", &error);
             }
         });
@@ -107,9 +108,8 @@ impl Storage {
     }
 
     fn handle_findings(&mut self, findings: CheckResult) {
-        self.timers[TimerId::FileCheck].ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
+        self.file_check.timer.ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
         self.file_check.has_orphans = findings.has_orphans;
-        self.file_check.file_bytes = findings.file_bytes;
         for (group_id, error) in &findings.unreadable_extents {
             self.report_read_error(*group_id, error);
         }
@@ -118,7 +118,8 @@ impl Storage {
         }
         if findings.is_manifest_defective {
             tracing::error!("the manifest is missing or too short, and is written again");
-            self.request_urgent_manifest();
+            self.publisher.is_dirty = true;
+            self.publisher.has_new_repair = true;
         }
     }
 }
@@ -129,12 +130,11 @@ impl ExpectedFiles {
         let collect_sizes = |extension| -> BTreeMap<u64, u64> {
             files.iter().filter_map(|(name, size)| Some((parse_file_number(name, extension)?, *size))).collect()
         };
-        let data_sizes = collect_sizes(DATA_EXTENSION);
-        let wal_sizes = collect_sizes(WAL_EXTENSION);
+        let data_sizes = collect_sizes(data_file::FILE_EXTENSION);
+        let wal_sizes = collect_sizes(wal::FILE_EXTENSION);
         let mut findings = CheckResult {
             file_count: files.len() as u32,
-            file_bytes: files.iter().map(|(_, size)| size).sum(),
-            has_orphans: files.iter().any(|(name, _)| is_orphan(name)),
+            has_orphans: files.iter().any(|(name, _)| orphans::is_orphan(name)),
             ..CheckResult::default()
         };
         for (group_id, layout) in &self.layouts {

@@ -15,7 +15,6 @@ pub(super) struct Counters {
     pub last_flush_duration: Duration,
     pub checkpoints: u64,
     pub rewrites: u64,
-    pub erasure_cycles: u64,
     pub memory_key_reads: u64,
     pub disk_reads: u64,
     pub transfer_sent_bytes: u64,
@@ -38,7 +37,6 @@ pub struct LayoutTotals {
     needed_filter_bytes: u64,
     rebuild_count: u64,
     lost_offset_count: u64,
-    lost_row_count: u64,
 }
 
 impl LayoutTotals {
@@ -55,8 +53,7 @@ impl LayoutTotals {
             self.needed_filter_bytes += cost.partition_count * (cost.page_index_bytes + cost.filter_bytes);
         }
         self.rebuild_count += u64::from(!layout.is_indexed());
-        self.lost_row_count += layout.count_lost_rows();
-        for range in layout.get_lost_ranges() {
+        for range in layout.losses.get_ranges() {
             self.lost_offset_count += range.offsets.end - range.offsets.start;
         }
     }
@@ -104,7 +101,6 @@ impl Storage {
             (Counter, "storage_background_written_bytes", self.disk.written_bytes.load(Relaxed)),
             (Counter, "storage_checkpoints", counters.checkpoints),
             (Counter, "storage_rewrites", counters.rewrites),
-            (Counter, "storage_erasure_cycles", counters.erasure_cycles),
             (Counter, "storage_memory_key_reads", counters.memory_key_reads),
             (Counter, "storage_disk_reads", counters.disk_reads),
             (Counter, "storage_transfer_sent_bytes", counters.transfer_sent_bytes),
@@ -122,20 +118,16 @@ impl Storage {
             (Gauge, "storage_key_filter_bytes", totals.filter_bytes),
             (Gauge, "storage_key_filter_needed_bytes", totals.needed_filter_bytes),
             (Gauge, "storage_producer_bytes", self.replicas.get_producer_bytes()),
-            (Gauge, "storage_file_bytes", self.file_check.file_bytes),
             (Gauge, "storage_wal_file_bytes", self.wal.get_file_bytes()),
             (Gauge, "storage_segments", totals.segment_count),
             (Gauge, "storage_segment_bytes", totals.segment_bytes),
             (Gauge, "storage_key_index_bytes", totals.run_bytes),
-            (Gauge, "storage_erasure_lag_seconds", self.get_erasure_lag().as_secs()),
-            (Gauge, "storage_quarantined_replicas", self.replicas.quarantined.len() as u64),
             (Gauge, "storage_available_bytes", self.space.get_available_bytes()),
             (Gauge, "storage_disk_full", pressure.is_disk_full.into()),
             (Gauge, "storage_damaged_groups", self.count_damaged_groups()),
             (Gauge, "storage_lost_offsets", totals.lost_offset_count),
-            (Gauge, "storage_lost_index_rows", totals.lost_row_count),
             (Gauge, "storage_index_rebuilds", totals.rebuild_count),
-            (Gauge, "storage_incoming_transfers", self.transfers.count_downloads()),
+            (Gauge, "storage_incoming_transfers", self.transfers.receiver.count_downloads()),
         ];
         rows.into_iter().map(|(kind, name, value)| Metric { name, kind, value }).collect()
     }

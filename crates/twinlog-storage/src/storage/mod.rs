@@ -1,17 +1,16 @@
 //! The front of storage. Each submodule schedules one kind of job and applies its results.
 
-mod archive_reads;
 mod checkpoint;
 mod compaction;
 mod damage;
-mod erasure;
 mod file_check;
-pub(crate) mod job;
 mod key_filters;
+mod key_prefetch;
+mod key_reads;
+mod key_scan;
 mod metrics;
 mod open;
 mod paced_jobs;
-mod prefetch;
 mod publish;
 mod quarantine;
 mod reads;
@@ -20,8 +19,7 @@ mod scheduler;
 mod scrub;
 mod space;
 mod sparse_files;
-mod time_search;
-pub(crate) mod transfer;
+mod transfer;
 mod wal_queue;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
@@ -36,15 +34,11 @@ use crate::memory::ReplicaTable;
 use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::{Event, FormatVersion, GroupLog, Job, JobClass, JobResult, Pressure, StorageError, WriteSequence};
 
-use crate::timer::Timers;
-pub use erasure::ErasureStatus;
+pub use key_scan::{ScanPage, ScanPosition, ScanQuery};
 pub use metrics::LayoutTotals;
 
 /// The pause after a failed job, before the same work is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Work that visits all groups takes one more in a poll for each such interval since the last poll. A visit takes about
-/// 4 µs, so short iterations stay short, and long ones do not starve it (journal/commit-path-prototypes.md).
-const GROUP_VISIT_INTERVAL: Duration = Duration::from_micros(60);
 
 /// The storage of one node. It does no I/O itself: it hands out [`Job`]s and takes back their results.
 ///
@@ -63,7 +57,6 @@ pub struct Storage {
     reads: reads::ReadQueue,
     key_filters: key_filters::FilterResidency,
     compaction: compaction::CompactionState,
-    erasure: erasure::Erasure,
     scrub: scrub::ScrubState,
     damage: damage::DamageTable,
     file_check: file_check::FileCheck,
@@ -72,11 +65,8 @@ pub struct Storage {
     counters: metrics::Counters,
     events: VecDeque<Event>,
     jobs: Vec<Job>,
-    timers: Timers,
     /// The time of the latest `poll_jobs`.
     now: MonotonicTime,
-    /// The groups that a checkpoint or compaction visits in that poll.
-    groups_per_poll: usize,
     /// True if something has happened that `poll_jobs` has not seen.
     needs_poll: bool,
     has_failed: bool,
@@ -95,8 +85,9 @@ impl Storage {
             self.format_version = version;
             self.disk.node_file.raise_format_version(version);
             // From version 2 on, the manifest can restore the node file.
-            self.request_manifest();
-            self.request_compaction(self.replicas.list_group_ids());
+            self.publisher.is_dirty = true;
+            self.compaction.add_candidates(self.replicas.list_group_ids());
+            self.needs_poll = true;
         }
     }
 
@@ -134,9 +125,8 @@ impl Storage {
         self.cancel_transfer(group_id);
         self.discard_snapshot(group_id);
         self.transfers.forget_group(group_id);
-        self.erasure.record_removal(group_id, self.wal.get_next_sequence());
         self.watch_replica(group_id);
-        self.request_manifest();
+        self.publisher.is_dirty = true;
         self.write_record(group_id, record)
     }
 
@@ -190,15 +180,12 @@ impl Storage {
     }
 
     /// Returns a view of a replica's log and applied state.
-    #[inline]
     pub fn get_log(&self, group_id: GroupId) -> Option<&GroupLog> {
         self.replicas.get_log(group_id).ok()
     }
 
     /// Appends the jobs that are due to `jobs`. Every job must be run, and its result passed to `complete_job`.
     pub fn poll_jobs(&mut self, now: MonotonicTime, jobs: &mut Vec<Job>) {
-        self.groups_per_poll =
-            (now.duration_since(self.now).div_duration_f32(GROUP_VISIT_INTERVAL) as usize).clamp(4, 64);
         (self.now, self.needs_poll) = (now, false);
         if !self.has_failed {
             self.poll_wal();
@@ -207,7 +194,6 @@ impl Storage {
             self.poll_checkpoint();
             self.poll_transfers();
             self.poll_compaction();
-            self.poll_erasure();
             self.poll_scrub();
             self.poll_file_check();
             self.poll_quarantine();
@@ -238,8 +224,26 @@ impl Storage {
         if self.needs_poll || !self.events.is_empty() || self.reads.has_results() {
             return Some(self.now);
         }
-        let timers = self.timers.values().chain([self.scheduler.get_timer()]);
-        timers.filter_map(|timer| timer.get_deadline(self.now)).min().filter(|_| !self.has_failed)
+        let timers = [
+            &self.wal.retry_timer,
+            &self.wal.idle_timer,
+            &self.wal.prepare_retry_timer,
+            &self.reads.retry_timer,
+            &self.checkpoint.delay_timer,
+            &self.checkpoint.retry_timer,
+            &self.compaction.retry_timer,
+            &self.compaction.sparse_files.timer,
+            &self.scrub.timer,
+            self.file_check.get_timer(),
+            &self.publisher.rewrite_timer,
+            &self.publisher.interval_timer,
+            &self.quarantine.retry_timer,
+            &self.space.timer,
+            &self.transfers.tick_timer,
+            &self.transfers.receiver.staging_timer,
+            self.scheduler.get_timer(),
+        ];
+        timers.into_iter().filter_map(|timer| timer.get_deadline(self.now)).min().filter(|_| !self.has_failed)
     }
 
     /// Returns the state that admission control needs.
@@ -247,15 +251,16 @@ impl Storage {
         Pressure {
             unflushed_bytes: self.wal.get_unflushed_bytes(),
             is_memory_full: self.is_memtable_full() || self.has_too_many_uncommitted_entries(),
-            is_disk_full: self.space.is_exhausted() || self.wal.is_waiting_for_space(),
+            is_disk_full: self.space.is_exhausted() || self.wal.is_waiting_for_space,
         }
     }
 
     /// Changes a replica's layout, and schedules the manifest and the rewrites that follow from that.
     fn update_layout<T>(&mut self, group_id: GroupId, update: impl FnOnce(&mut Layout) -> T) -> Option<T> {
         let result = self.replicas.get_log_mut(group_id).ok()?.update_layout(update);
-        self.request_manifest();
-        self.request_compaction([group_id]);
+        self.publisher.is_dirty = true;
+        self.compaction.add_candidates([group_id]);
+        self.needs_poll = true;
         Some(result)
     }
 

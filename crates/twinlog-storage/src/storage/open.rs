@@ -1,7 +1,6 @@
 //! Opens a data directory for writing.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
 
@@ -13,7 +12,6 @@ use crate::disk::{
     pacing::{PacedDisk, run_unpaced},
 };
 use crate::recovery::{RecoveredDirectory, recover_directory};
-use crate::timer::{TimerId, Timers};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::start_history::StartHistory;
@@ -63,18 +61,12 @@ impl Storage {
             file_system.write_restart_marker(&marker.encode())?;
         }
 
-        let mut timers = Timers::default();
-        if directory.has_damage {
-            // The checkpoint takes the damaged part of the WAL out of use.
-            timers[TimerId::CheckpointDelay].ensure_started(Duration::ZERO);
-        }
         let mut storage = Self {
             wal: WalQueue::new(writer, &directory),
             checkpoint: CheckpointState::new(&directory, options.boot_id),
             publisher: Publisher::new(directory.wal_start),
             space: SpaceMonitor::measure(&*file_system, &directory.disk.config, directory.replicas.memtable_bytes)?,
-            scrub: ScrubState::new(&directory.disk.config, options.boot_id, &mut timers),
-            erasure: super::erasure::Erasure::new(&directory.disk.config, options.boot_id, &mut timers),
+            scrub: ScrubState::new(&directory.disk.config, options.boot_id),
             transfers: super::transfer::Transfers::new(options.boot_id),
             scheduler: super::scheduler::IoScheduler::new(&directory.disk.config),
             disk: directory.disk,
@@ -90,8 +82,6 @@ impl Storage {
             compaction: Default::default(),
             counters: Default::default(),
             events: VecDeque::new(),
-            timers,
-            groups_per_poll: 0,
             jobs: Vec::new(),
             now: MonotonicTime(0),
             needs_poll: true,
@@ -141,10 +131,10 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
         None => (directory.wal_start.file_number, 0, Vec::new()),
     };
     let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
-        Some(info) => run_unpaced(WalFile::inherit(&PacedDisk::new(disk.clone()), *info))?,
+        Some(info) => WalFile::open(&*disk.file_system, *info)?,
         None => {
             run_unpaced(WalFile::create(&PacedDisk::new(disk.clone()), file_number, disk.config.min_wal_file_bytes))?
         }
     };
-    Ok(WalWriter::resume(file, position, &tail, identity, boot_id, disk)?)
+    Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
 }

@@ -37,9 +37,9 @@ impl Storage {
 
     pub(super) fn poll_paced_jobs(&mut self) {
         while let Some((mut job, permit)) = self.scheduler.poll_step(self.now) {
-            let (name, max_bytes) = (job.name, permit.max_bytes);
+            let name = job.name;
             let run_step = move |_: &_| {
-                let (result, byte_count) = job.meter.run_step(job.future.as_mut(), max_bytes);
+                let (result, byte_count) = job.meter.run_step(job.future.as_mut());
                 (job, result, byte_count)
             };
             self.start_job(JobClass::Background, name, run_step, move |storage, (job, result, byte_count)| {

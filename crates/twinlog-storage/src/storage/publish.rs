@@ -8,7 +8,7 @@ use super::{Storage, is_disk_full_error};
 use crate::disk::data_file;
 use crate::disk::manifest::{Manifest, WalStart};
 use crate::disk::pacing::PacedDisk;
-use crate::timer::{Timer, TimerId};
+use crate::timer::Timer;
 
 /// Changes within this time share one manifest.
 const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -16,15 +16,18 @@ const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Publisher {
     /// True if the next manifest would differ from the last.
-    is_dirty: bool,
+    pub is_dirty: bool,
     /// True if a repair is in no manifest yet. A crash would undo it, and only a read or the scrub would notice.
-    has_new_repair: bool,
+    pub has_new_repair: bool,
     wal_start: WalStart,
     durable_wal_start: WalStart,
     /// A manifest that waits for the WAL, and its first protected file ID. It reflects writes that
     /// are not durable yet, and after a crash their sequences would be used again.
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
+    pub interval_timer: Timer,
+    /// A longer interval, for a manifest that frees no WAL file and holds no repair, while the disk has room.
+    pub rewrite_timer: Timer,
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
@@ -58,42 +61,25 @@ impl Publisher {
 }
 
 impl Storage {
-    /// Schedules a manifest, because the next one would differ from the last.
-    pub(super) fn request_manifest(&mut self) {
-        self.publisher.is_dirty = true;
-        self.needs_poll = true;
-    }
-
-    /// Like [`Self::request_manifest`], without the longer interval.
-    pub(super) fn request_urgent_manifest(&mut self) {
-        self.publisher.has_new_repair = true;
-        self.request_manifest();
-    }
-
     pub(super) fn poll_publisher(&mut self) {
         let publisher = &mut self.publisher;
         let is_idle = !publisher.is_writing && publisher.waiting.is_none() && !self.quarantine.is_writing();
         let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
             || self.space.is_full()
             || publisher.has_new_repair;
-        let is_due = self.timers[TimerId::ManifestRewrite].poll_ready(self.now) || is_urgent;
-        if self.timers[TimerId::ManifestInterval].poll_ready(self.now)
-            && is_due
-            && is_idle
-            && std::mem::take(&mut publisher.is_dirty)
+        let is_due = publisher.rewrite_timer.poll_ready(self.now) || is_urgent;
+        if publisher.interval_timer.poll_ready(self.now) && is_due && is_idle && std::mem::take(&mut publisher.is_dirty)
         {
             // If this manifest fails, its successor must not wait for the longer interval either.
-            publisher.has_new_repair = false;
-            self.timers[TimerId::ManifestRewrite] = Timer::Stopped;
+            (publisher.has_new_repair, publisher.rewrite_timer) = (false, Timer::Stopped);
             let writers = [
-                self.checkpoint.get_first_file_id(),
-                self.compaction.get_first_file_id(),
-                self.transfers.staging.get_first_file_id(),
+                self.checkpoint.first_file_id,
+                self.compaction.first_file_id,
+                self.transfers.receiver.get_first_file_id(),
             ];
             let first_protected_file_id = writers.into_iter().flatten().fold(self.disk.get_next_file_id(), u64::min);
             let manifest = self.replicas.create_manifest(self.publisher.wal_start, self.get_last_sequence());
             self.publisher.waiting = Some((manifest, first_protected_file_id));
-            self.damage.record_created_manifest();
         }
         let durable_sequence = self.get_durable_sequence();
         if let Some((manifest, first_protected_file_id)) =
@@ -130,26 +116,18 @@ impl Storage {
                 let publisher = &mut storage.publisher;
                 publisher.reclaimable_bytes = reclaimable_bytes;
                 publisher.is_writing = false;
-                storage.timers[TimerId::ManifestInterval].ensure_started(MIN_MANIFEST_INTERVAL);
+                publisher.interval_timer.ensure_started(MIN_MANIFEST_INTERVAL);
                 match result {
                     Ok((usage, data_bytes)) => {
                         storage.space.record_manifest(data_bytes, usage.manifest_bytes);
                         // The manifest of many thousand groups is large, and must not take much of the disk's time.
                         let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
-                        storage.timers[TimerId::ManifestInterval]
-                            .charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
-                        storage.timers[TimerId::ManifestRewrite]
-                            .charge_bytes(usage.manifest_bytes, bytes_per_second / 128);
+                        publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
+                        publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 128);
                         (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
                         let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
-                        let timer = &mut storage.timers[TimerId::SparseFileMove];
-                        storage.compaction.get_sparse_files_mut().set_files(
-                            timer,
-                            usage.sparse_file_ids,
-                            usage.sparse_group_ids,
-                            move_delay,
-                        );
-                        storage.finish_published_repairs();
+                        let sparse_files = &mut storage.compaction.sparse_files;
+                        sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
                     }
                     Err(error) => {
                         publisher.is_dirty = true;
@@ -172,7 +150,7 @@ impl Storage {
             storage.publisher.is_deleting = false;
             storage.space.request_check();
             if let Err(error) = result {
-                storage.request_manifest();
+                storage.publisher.is_dirty = true;
                 storage.report_write_error("the deletion of a data file", &error);
             }
         });

@@ -3,23 +3,14 @@
 //! A read whose job has ended is evaluated again when its event is taken, so that it reflects what
 //! was applied meanwhile.
 
-mod history_reads;
-mod key_reads;
-mod key_scan;
-
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
 
-use self::history_reads::HistoryRead;
-use self::key_reads::KeyRead;
-use self::key_scan::ScanRead;
-use super::Storage;
+use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::disk::layout::Layout;
-use crate::disk::layout::losses::LostOffsets;
-use crate::disk::{Disk, ReadFailure};
-use crate::timer::TimerId;
+use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
+use crate::timer::Timer;
 use crate::{
     Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, StorageError,
     WriteSequence,
@@ -39,7 +30,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) enum Request {
     Keys(KeyRead),
     Scan(ScanRead),
-    History(HistoryRead),
     Records { from_offset: u64, limits: RecordLimits, result: Option<RecordCollector> },
     Entries { first_index: LogIndex, max_bytes: usize, result: Option<Vec<Entry>> },
 }
@@ -86,16 +76,12 @@ pub(super) struct ReadQueue {
     /// Pages of scans that have not started. They hold no data.
     waiting_scans: VecDeque<PendingRead>,
     active_scan_count: usize,
+    pub retry_timer: Timer,
 }
 
 impl ReadQueue {
     pub fn has_results(&self) -> bool {
         !self.ready.is_empty()
-    }
-
-    pub fn allocate_read_id(&mut self) -> ReadId {
-        self.last_read_id += 1;
-        ReadId(self.last_read_id)
     }
 
     fn get_job_queue(&mut self, class: JobClass) -> &mut JobQueue {
@@ -139,12 +125,7 @@ impl Storage {
         let limits = limits.into();
         match self.read_memory_records(group_id, from_offset, limits)? {
             Some(records) => Ok(Lookup::Ready(records)),
-            None => {
-                // A trim of the skipped segments must not fail the read.
-                let from_offset =
-                    self.replicas.get_log(group_id)?.skip_older_records(from_offset, limits.min_timestamp_ms);
-                self.defer_read(group_id, Request::Records { from_offset, limits, result: None })
-            }
+            None => self.defer_read(group_id, Request::Records { from_offset, limits, result: None }),
         }
     }
 
@@ -186,8 +167,7 @@ impl Storage {
         Ok(is_in_memory)
     }
 
-    /// Like [`Self::read_records`], but returns `None` if `offset` is on disk.
-    pub fn read_memory_records(
+    fn read_memory_records(
         &self,
         group_id: GroupId,
         offset: u64,
@@ -198,7 +178,7 @@ impl Storage {
         if !(start_offset..=end_offset).contains(&offset) {
             return Err(StorageError::OffsetOutOfRange { group_id, offset, start_offset, end_offset });
         }
-        let mut collector = RecordCollector::new(log.skip_older_records(offset, limits.min_timestamp_ms), limits);
+        let mut collector = RecordCollector::new(offset, limits);
         Ok(log.collect_records(&mut collector).then_some(collector.records))
     }
 
@@ -229,8 +209,9 @@ impl Storage {
             return Err(StorageError::SlowLookups(MAX_LOOKUP_DELAY));
         }
         self.reads.pending_count += 1;
+        self.reads.last_read_id += 1;
         Ok(PendingRead {
-            read_id: self.reads.allocate_read_id(),
+            read_id: ReadId(self.reads.last_read_id),
             group_id,
             request,
             started_at: self.now,
@@ -269,12 +250,12 @@ impl Storage {
             self.reads.ready.push_back(read);
         } else {
             self.reads.delayed.push(read);
-            self.timers[TimerId::ReadRetry].ensure_started(RETRY_DELAY);
+            self.reads.retry_timer.ensure_started(RETRY_DELAY);
         }
     }
 
     pub(super) fn poll_reads(&mut self) {
-        if self.timers[TimerId::ReadRetry].poll_expiry(self.now) {
+        if self.reads.retry_timer.poll_expiry(self.now) {
             let reads = self.reads.delayed.drain(..);
             self.reads.ready.extend(reads.map(|read| PendingRead { started_at: self.now, ..read }));
         }
@@ -345,10 +326,6 @@ impl Storage {
                 self.reads.activate_scans();
                 Some(Event::KeysScanned { read_id, result })
             }
-            Request::History(history) => {
-                let result = status.and_then(|()| self.read_memory_history(group_id, history)).transpose()?;
-                Some(Event::HistoryRead { read_id, result })
-            }
             Request::Records { from_offset, limits, result } => {
                 let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {
                     Some(mut collector) => {
@@ -396,7 +373,7 @@ impl Request {
         match self {
             Self::Keys(_) => true,
             Self::Scan(read) => read.needs_key_index(),
-            Self::History(_) | Self::Records { .. } | Self::Entries { .. } => false,
+            Self::Records { .. } | Self::Entries { .. } => false,
         }
     }
 
@@ -404,10 +381,8 @@ impl Request {
         match self {
             Self::Keys(read) => read.read_disk(disk, layout)?,
             Self::Scan(read) => read.read_disk(disk, layout)?,
-            Self::History(read) => read.read_disk(disk, layout)?,
             Self::Records { from_offset, limits, result } => {
-                let first_offset = layout.find_offset_at_time(disk, *from_offset, limits.min_timestamp_ms)?;
-                let mut collector = RecordCollector::new(first_offset, *limits);
+                let mut collector = RecordCollector::new(*from_offset, *limits);
                 layout.read_records(disk, &mut collector)?;
                 *result = Some(collector);
             }

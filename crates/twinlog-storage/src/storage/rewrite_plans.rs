@@ -12,7 +12,7 @@ use crate::disk::segment::Segment;
 use crate::{StorageConfig, WriteSequence};
 
 const MIN_MERGED_RUN_COUNT: usize = 4;
-pub(super) const MAX_MERGED_RUN_COUNT: usize = 64;
+const MAX_MERGED_RUN_COUNT: usize = 64;
 /// A record and an idempotency key.
 const MAX_ITEMS_PER_OFFSET: u64 = 2;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
@@ -28,33 +28,6 @@ pub(super) struct CompactionPass {
     pub trim_offset: u64,
     /// A pass from the start of the log also drops the older records of a deleted key, so it can drop the tombstone.
     pub tombstones: Tombstones,
-    /// True if the pass also rewrites a segment with few trimmed records.
-    pub is_erasure: bool,
-}
-
-impl CompactionPass {
-    /// Returns a pass that leaves no trimmed record besides the latest of each key.
-    pub fn new_for_erasure(incarnation: WriteSequence, trim_offset: u64) -> Self {
-        Self { incarnation, done_index: LogIndex(0), trim_offset, tombstones: Tombstones::Drop, is_erasure: true }
-    }
-
-    /// Returns whether the pass compacts the segment at `position`, if it comes that far.
-    pub fn includes_segment(&self, layout: &Layout, position: usize) -> bool {
-        let may_have_trimmed_records =
-            position < layout.segments.len() && layout.get_offset_before(position) < self.trim_offset;
-        is_worth_compacting(layout, position, self.trim_offset) || (self.is_erasure && may_have_trimmed_records)
-    }
-}
-
-/// Merges the runs from the first one with records, which drops every replaced record from the key index.
-pub(super) fn plan_run_erasure(runs: &[KeyRun], config: &StorageConfig) -> Option<Task> {
-    let positions = runs.iter().position(|run| run.may_have_records)?..runs.len();
-    let byte_count: u64 = runs[positions.clone()].iter().map(|run| run.extent.length).sum();
-    match positions.len() {
-        1 => None,
-        _ if byte_count < config.get_large_segment_bytes() => Some(Task::MergeRuns(positions)),
-        _ => Some(Task::SplitRuns(positions)),
-    }
 }
 
 /// Merges the newest runs once they outweigh an older one, which keeps the number of runs logarithmic.
@@ -111,7 +84,6 @@ pub(super) fn plan_refusal_pass(
         done_index: layout.compacted_index,
         trim_offset: trim_point.start_offset,
         tombstones: Tombstones::Keep,
-        is_erasure: false,
     })
 }
 
@@ -131,7 +103,7 @@ pub(super) fn select_step(
 }
 
 /// Returns whether the segment at `position` holds only retained records, or is at least half trimmed.
-fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bool {
+pub(super) fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bool {
     layout.segments.get(position).is_some_and(|segment| {
         segment.last_index <= layout.compacted_index || segment.end_offset <= trim_offset + segment.record_count / 2
     })
@@ -143,8 +115,7 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
     let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0);
     let has_trimmed_records = trim_offset > layout.compaction_offset
         && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
-    let create_pass =
-        |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones, is_erasure: false };
+    let create_pass = |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones };
     if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_items(0) > 0) {
         return Some(create_pass(LogIndex(0), Tombstones::Drop));
     }
@@ -167,7 +138,8 @@ fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
 
 pub(super) fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
     let start = layout.find_segment_after(pass.done_index);
-    let positions = select_step(layout, start, config, |position| pass.includes_segment(layout, position));
+    let positions =
+        select_step(layout, start, config, |position| is_worth_compacting(layout, position, pass.trim_offset));
     Task::Compact { positions, trim_offset: pass.trim_offset, tombstones: pass.tombstones }
 }
 

@@ -10,9 +10,11 @@ use crate::StorageConfig;
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::{ReadError, layout::Layout, segment::scan_paced};
-use crate::timer::{TimerId, Timers};
+use crate::timer::Timer;
 
 pub(super) struct ScrubState {
+    /// Runs between passes.
+    pub timer: Timer,
     /// The groups that this pass has not finished, the current one last.
     group_ids: Vec<GroupId>,
     /// The number of the current group's extents that are verified.
@@ -23,17 +25,16 @@ pub(super) struct ScrubState {
 }
 
 impl ScrubState {
-    pub fn new(config: &StorageConfig, boot_id: BootId, timers: &mut Timers) -> Self {
-        if config.scrub_bytes_per_second > 0 {
-            timers[TimerId::ScrubInterval].ensure_started(config.scrub_interval);
-        }
-        Self { group_ids: Vec::new(), verified_count: 0, is_running: false, rotation: boot_id.0 }
+    pub fn new(config: &StorageConfig, boot_id: BootId) -> Self {
+        let timer =
+            if config.scrub_bytes_per_second > 0 { Timer::Starting(config.scrub_interval) } else { Timer::Stopped };
+        Self { timer, group_ids: Vec::new(), verified_count: 0, is_running: false, rotation: boot_id.0 }
     }
 }
 
 impl Storage {
     pub(super) fn poll_scrub(&mut self) {
-        if self.timers[TimerId::ScrubInterval].poll_expiry(self.now) {
+        if self.scrub.timer.poll_expiry(self.now) {
             let has_data = |group_id: &GroupId| {
                 self.get_log(*group_id).is_some_and(|log| log.stored.layout.get_extents().next().is_some())
             };
@@ -42,15 +43,11 @@ impl Storage {
             group_ids.rotate_left(start as usize);
             self.scrub.group_ids = group_ids;
         }
-        if self.scrub.is_running
-            || !self.timers[TimerId::ScrubInterval].is_stopped()
-            || self.disk.config.scrub_bytes_per_second == 0
-        {
+        if self.scrub.is_running || !self.scrub.timer.is_stopped() || self.disk.config.scrub_bytes_per_second == 0 {
             return;
         }
         let Some(&group_id) = self.scrub.group_ids.last() else {
-            return self.timers[TimerId::ScrubInterval]
-                .ensure_started(self.disk.config.scrub_interval.max(super::RETRY_DELAY));
+            return self.scrub.timer.ensure_started(self.disk.config.scrub_interval.max(super::RETRY_DELAY));
         };
         let layout = self.get_log(group_id).map_or_else(Arc::default, |log| log.stored.layout.clone());
         let first_position = self.scrub.verified_count;

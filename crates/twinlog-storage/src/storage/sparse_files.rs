@@ -14,31 +14,26 @@ pub(super) struct SparseFiles {
     /// The sparse files of the last manifest, and the groups that have extents in them.
     file_ids: BTreeSet<u64>,
     group_ids: Vec<GroupId>,
-    /// The files that were sparse when the timer started.
+    /// The files that were sparse when `timer` started.
     waiting_file_ids: BTreeSet<u64>,
     move_delay: Duration,
+    pub timer: Timer,
     due_file_ids: BTreeSet<u64>,
     due_group_ids: Vec<GroupId>,
 }
 
 impl SparseFiles {
     /// Takes the sparse files of a new manifest.
-    pub fn set_files(
-        &mut self,
-        timer: &mut Timer,
-        file_ids: BTreeSet<u64>,
-        group_ids: Vec<GroupId>,
-        move_delay: Duration,
-    ) {
+    pub fn set_files(&mut self, file_ids: BTreeSet<u64>, group_ids: Vec<GroupId>, move_delay: Duration) {
         self.due_file_ids.retain(|file_id| file_ids.contains(file_id));
         (self.file_ids, self.group_ids, self.move_delay) = (file_ids, group_ids, move_delay);
-        self.schedule_moves(timer);
+        self.schedule_moves();
     }
 
-    pub fn poll_timer(&mut self, timer: &mut Timer, now: MonotonicTime) {
-        if timer.poll_expiry(now) {
+    pub fn poll_timer(&mut self, now: MonotonicTime) {
+        if self.timer.poll_expiry(now) {
             self.due_file_ids = &mem::take(&mut self.waiting_file_ids) & &self.file_ids;
-            self.schedule_moves(timer);
+            self.schedule_moves();
         }
     }
 
@@ -52,11 +47,11 @@ impl SparseFiles {
         self.due_group_ids.pop()
     }
 
-    fn schedule_moves(&mut self, timer: &mut Timer) {
+    fn schedule_moves(&mut self) {
         self.due_group_ids = if self.due_file_ids.is_empty() { Vec::new() } else { self.group_ids.clone() };
-        if timer.is_stopped() && self.file_ids != self.due_file_ids {
+        if self.timer.is_stopped() && self.file_ids != self.due_file_ids {
             self.waiting_file_ids = self.file_ids.clone();
-            timer.ensure_started(self.move_delay);
+            self.timer.ensure_started(self.move_delay);
         }
     }
 }
@@ -69,18 +64,18 @@ mod tests {
 
     #[test]
     fn only_files_that_stay_sparse_become_due() {
-        let (mut files, timer, start) = (SparseFiles::default(), &mut Timer::Stopped, MonotonicTime(0));
-        files.set_files(timer, [1, 2].into(), vec![GroupId(7)], MOVE_DELAY);
-        files.poll_timer(timer, start);
-        files.set_files(timer, [2, 3].into(), vec![GroupId(8)], MOVE_DELAY);
+        let (mut files, start) = (SparseFiles::default(), MonotonicTime(0));
+        files.set_files([1, 2].into(), vec![GroupId(7)], MOVE_DELAY);
+        files.poll_timer(start);
+        files.set_files([2, 3].into(), vec![GroupId(8)], MOVE_DELAY);
         assert_eq!(files.take_due_group(), None);
 
-        files.poll_timer(timer, start + MOVE_DELAY);
+        files.poll_timer(start + MOVE_DELAY);
         assert_eq!((files.get_due_file_ids().clone(), files.take_due_group()), ([2].into(), Some(GroupId(8))));
 
-        files.poll_timer(timer, start + MOVE_DELAY);
-        files.poll_timer(timer, start + MOVE_DELAY * 2);
+        files.poll_timer(start + MOVE_DELAY);
+        files.poll_timer(start + MOVE_DELAY * 2);
         assert_eq!(files.get_due_file_ids(), &[2, 3].into());
-        assert!(timer.is_stopped());
+        assert!(files.timer.is_stopped());
     }
 }

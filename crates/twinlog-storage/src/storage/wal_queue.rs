@@ -6,13 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use twinlog_consensus::{Entry, GroupId, MonotonicTime, prefetch_next_append};
+use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 
 use super::scheduler::IoClass;
 use super::{RETRY_DELAY, Storage};
 use crate::disk::{Disk, pacing::PacedDisk};
 use crate::recovery::RecoveredDirectory;
-use crate::timer::{Timer, TimerId};
+use crate::timer::Timer;
 use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
@@ -39,7 +39,9 @@ pub(super) struct WalQueue {
     /// The start time of a flush that has ended since the last poll.
     finished_flush_start_time: Option<MonotonicTime>,
     /// True from a write that found the disk full until that write succeeds.
-    is_waiting_for_space: bool,
+    pub is_waiting_for_space: bool,
+    pub retry_timer: Timer,
+    pub idle_timer: Timer,
     last_empty_sequence: WriteSequence,
 
     current_file: WalFileInfo,
@@ -52,8 +54,7 @@ pub(super) struct WalQueue {
     is_preparing: bool,
     /// The highest number of a file that was found missing or too short while recovery needed it.
     lost_file_number: Option<u64>,
-    /// The files below this number may hold records that are to be erased, so they are left soon and never reused.
-    first_new_number: u64,
+    pub prepare_retry_timer: Timer,
 }
 
 impl WalQueue {
@@ -68,6 +69,8 @@ impl WalQueue {
             flush: None,
             finished_flush_start_time: None,
             is_waiting_for_space: false,
+            retry_timer: Timer::Stopped,
+            idle_timer: Timer::Stopped,
             last_empty_sequence: directory.last_sequence,
             current_file,
 
@@ -77,7 +80,7 @@ impl WalQueue {
             prepared_file: None,
             is_preparing: false,
             lost_file_number: None,
-            first_new_number: 0,
+            prepare_retry_timer: Timer::Stopped,
         }
     }
 
@@ -111,29 +114,8 @@ impl WalQueue {
         files.copied()
     }
 
-    /// Stops using every existing file, and the one that is being prepared. A recycled file still has its old frames.
-    pub fn retire_existing_files(&mut self) {
-        let last_number = self.iterate_files().map(|file| file.number).fold(self.current_file.number + 1, u64::max);
-        self.first_new_number = last_number + 1;
-    }
-
-    /// Returns whether the file `number` was created after the last [`Self::retire_existing_files`].
-    pub fn is_file_new(&self, number: u64) -> bool {
-        number >= self.first_new_number
-    }
-
-    /// Leaves the retired files, which recovery no longer needs, to the caller. Returns the number after them.
-    pub fn forget_retired_files(&mut self) -> u64 {
-        self.full_files.retain(|file| file.number >= self.first_new_number);
-        self.first_new_number
-    }
-
     fn is_current_file_lost(&self) -> bool {
         self.lost_file_number == Some(self.current_file.number)
-    }
-
-    pub fn is_waiting_for_space(&self) -> bool {
-        self.is_waiting_for_space
     }
 }
 
@@ -157,8 +139,7 @@ impl Storage {
         let previous_length = self.wal.records.len();
         record.encode(group_id, &mut self.wal.records);
         let byte_count = (self.wal.records.len() - previous_length) as u64;
-        prefetch_next_append(self.wal.records.spare_capacity_mut(), byte_count as usize);
-        self.checkpoint.record_logged_bytes(byte_count);
+        self.checkpoint.logged_bytes += byte_count;
         // The record takes space in the WAL, and again in a segment.
         self.space.record_consumption(2 * byte_count);
         self.needs_poll = true;
@@ -190,12 +171,12 @@ impl Storage {
             wal.lost_file_number = Some(number);
             if wal.is_current_file_lost() {
                 // A process prepares no file before its first flush.
-                self.write_empty_record();
+                self.write_record(GroupId(0), &WalRecord::Empty);
             } else {
                 self.request_checkpoint();
             }
             for group_id in self.replicas.list_group_ids() {
-                self.watch_replica(group_id);
+                self.events.push_back(Event::RepairNeeded { group_id });
             }
         }
     }
@@ -204,19 +185,19 @@ impl Storage {
         if let Some(start_time) = self.wal.finished_flush_start_time.take() {
             self.scheduler.record_flush(self.now.duration_since(start_time));
         }
-        if self.timers[TimerId::WalIdleFrame].poll_expiry(self.now) && self.wal.records.is_empty() {
-            self.wal.last_empty_sequence = self.write_empty_record();
+        if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
+            self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
         }
-        if self.wal.is_current_file_lost() || !self.wal.is_file_new(self.wal.current_file.number) {
+        if self.wal.is_current_file_lost() {
             self.request_file_switch();
         }
         let has_work = self.wal.is_waiting_for_space || !self.wal.records.is_empty();
-        if self.timers[TimerId::WalRetry].poll_ready(self.now)
+        if self.wal.retry_timer.poll_ready(self.now)
             && let Some(writer) = self.wal.writer.take_if(|_| has_work)
         {
             self.start_flush(writer);
         }
-        if self.timers[TimerId::WalPreparationRetry].poll_ready(self.now)
+        if self.wal.prepare_retry_timer.poll_ready(self.now)
             && self.counters.wal_flushes > 0
             && self.wal.prepared_file.is_none()
             && !self.wal.is_preparing
@@ -230,7 +211,7 @@ impl Storage {
 
     fn start_flush(&mut self, mut writer: WalWriter) {
         let wal = &mut self.wal;
-        self.timers[TimerId::WalIdleFrame] = Timer::Stopped;
+        wal.idle_timer = Timer::Stopped;
         // While the disk is full, the writer still has its frame.
         let mut batch = (!wal.is_waiting_for_space).then(|| Batch {
             records: std::mem::replace(&mut wal.records, std::mem::take(&mut wal.spare_records)),
@@ -243,7 +224,7 @@ impl Storage {
             wal.flush = Some((self.now, batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = wal.is_current_file_lost();
-            if (is_lost || !writer.has_space(batch) || !wal.is_file_new(wal.current_file.number))
+            if (is_lost || !writer.has_space(batch))
                 && let Some(file) = wal.prepared_file.take()
             {
                 if !is_lost {
@@ -288,10 +269,10 @@ impl Storage {
                 self.counters.wal_written_bytes += byte_count;
                 self.events.push_back(Event::Durable(wal.durable_sequence));
                 if wal.last_empty_sequence != wal.durable_sequence {
-                    self.timers[TimerId::WalIdleFrame].ensure_started(IDLE_FRAME_DELAY);
+                    wal.idle_timer.ensure_started(IDLE_FRAME_DELAY);
                 }
             }
-            Err(FlushError::DiskFull) => self.timers[TimerId::WalRetry].ensure_started(RETRY_DELAY),
+            Err(FlushError::DiskFull) => wal.retry_timer.ensure_started(RETRY_DELAY),
             // Dropping the writer guarantees that nothing is flushed again.
             Err(FlushError::Fatal(error)) => return self.stop_after_failure("a flush of the WAL", &error),
         }
@@ -307,15 +288,10 @@ impl Storage {
         }
     }
 
-    /// Causes a flush.
-    pub(super) fn write_empty_record(&mut self) -> WriteSequence {
-        self.write_record(GroupId(0), &WalRecord::Empty)
-    }
-
     /// Causes a flush, which leaves the current file if that is lost or has no space.
     fn request_file_switch(&mut self) {
         if self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
-            self.write_empty_record();
+            self.write_record(GroupId(0), &WalRecord::Empty);
         }
     }
 
@@ -372,16 +348,14 @@ impl Storage {
         // Small files are kept too: deleting a file delays flushes.
         let unused_count =
             wal.full_files.partition_point(|file| file.number < self.publisher.get_first_needed_wal_file());
-        let position = wal
-            .full_files
-            .range(..unused_count)
-            .position(|file| file.size >= size / 2 && inherited.is_none() && wal.is_file_new(file.number));
+        let position =
+            wal.full_files.range(..unused_count).position(|file| file.size >= size / 2 && inherited.is_none());
         let recycled = position.and_then(|position| wal.full_files.remove(position));
         wal.is_preparing = true;
         let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
             match (inherited, recycled) {
-                (Some(file), _) => WalFile::inherit(&disk, file).await,
+                (Some(file), _) => WalFile::open(file_system, file),
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
                 (None, None) => WalFile::create(&disk, number, size).await,
             }
@@ -396,7 +370,7 @@ impl Storage {
                     Ok(file) => storage.wal.prepared_file = Some(file),
                     Err(error) => {
                         inherited.into_iter().for_each(|file| storage.wal.inherited_files.push_front(file));
-                        storage.timers[TimerId::WalPreparationRetry].ensure_started(RETRY_DELAY);
+                        storage.wal.prepare_retry_timer.ensure_started(RETRY_DELAY);
                         storage.report_write_error("the preparation of a WAL file", &error);
                     }
                 }

@@ -3,21 +3,15 @@
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 use twinlog_consensus::BootId;
-use twinlog_format::FormatVersion;
 
 use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, seal_records};
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
 use crate::codec::compute_checksum;
-use crate::disk::Disk;
-use crate::disk::node_file::Identity;
-use crate::disk::pacing::{PacedDisk, WRITE_BYTES};
+use crate::disk::pacing::PacedDisk;
+use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
 use crate::file_system::{AlignedBuffer, is_disk_full_error};
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
-
-/// After a write of at least this size, the next frame starts a new page, and so does not write the last one again.
-/// Smaller frames stay packed, because at a low rate the padding would take most of the WAL.
-const MIN_PADDED_WRITE_BYTES: usize = PAGE_BYTES * 3 / 2;
 
 /// The number and the allocated size of a WAL file.
 #[derive(Clone, Copy, Debug)]
@@ -33,18 +27,8 @@ pub(crate) struct WalFile {
 }
 
 impl WalFile {
-    fn open(file_system: &dyn FileSystem, info: WalFileInfo) -> io::Result<Self> {
+    pub fn open(file_system: &dyn FileSystem, info: WalFileInfo) -> io::Result<Self> {
         Ok(Self { info, handle: file_system.open_file(&format_file_name(info.number), OpenMode::Write)? })
-    }
-
-    /// Opens a file of an earlier process, and completes its creation if that was interrupted. Otherwise a power loss
-    /// could leave it empty before a later file, which recovery takes for a loss.
-    pub async fn inherit(disk: &PacedDisk, info: WalFileInfo) -> io::Result<Self> {
-        if info.size == 0 {
-            return Self::create(disk, info.number, disk.config.min_wal_file_bytes).await;
-        }
-        let file = Self::open(&*disk.file_system, info)?;
-        file.handle.sync_data().map(|()| file)
     }
 
     /// Creates a file of zeros.
@@ -112,11 +96,10 @@ impl WalWriter {
         tail: &[u8],
         identity: Identity,
         boot_id: BootId,
-        disk: &Disk,
     ) -> io::Result<Self> {
         let mut buffer = AlignedBuffer::new_at(tail_position);
         buffer.append_bytes(tail);
-        write_frames(&mut buffer, &file, disk)?;
+        buffer.write_padded(&*file.handle)?;
         file.handle.sync_data()?;
         Ok(Self { file, buffer, identity, boot_id, last_sequence: WriteSequence(0) })
     }
@@ -163,7 +146,7 @@ impl WalWriter {
             |error| if is_disk_full_error(&error) { FlushError::DiskFull } else { FlushError::Fatal(error) };
         disk.node_file.persist_format_version().map_err(convert_error)?;
         let byte_count = self.buffer.get_length().next_multiple_of(PAGE_BYTES) as u64;
-        write_frames(&mut self.buffer, &self.file, disk).map_err(convert_error)?;
+        self.buffer.write_padded(&*self.file.handle).map_err(convert_error)?;
         self.file.handle.sync_data().map_err(FlushError::Fatal)?;
         let marker = RestartMarker {
             storage_id: self.identity.storage_id,
@@ -174,19 +157,4 @@ impl WalWriter {
         disk.file_system.write_restart_marker(&marker.encode()).map_err(FlushError::Fatal)?;
         Ok(byte_count)
     }
-}
-
-/// Writes `buffer`, and moves it to the start of the next frame. Recovery finds the same position, so its first frame
-/// replaces a torn one.
-fn write_frames(buffer: &mut AlignedBuffer, file: &WalFile, disk: &Disk) -> io::Result<()> {
-    // A disk that lacks space gets small files, whose padding would take its reserve.
-    let is_large_file = file.info.size >= disk.config.max_wal_file_bytes;
-    let starts_new_page = disk.node_file.get_format_version() >= FormatVersion::V3
-        && is_large_file
-        && buffer.get_length() >= MIN_PADDED_WRITE_BYTES;
-    buffer.write_padded(&*file.handle)?;
-    if starts_new_page {
-        buffer.skip_to_next_page();
-    }
-    Ok(())
 }

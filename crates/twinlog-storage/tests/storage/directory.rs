@@ -4,12 +4,12 @@ use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
-use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_state_machine::{
     CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
 use twinlog_storage::{
-    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, RealFileSystem, StorageConfig, compute_checksum,
+    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
+    compute_checksum,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
@@ -37,7 +37,7 @@ fn write_sample_data(node: &mut TestNode) -> [ModelLog; 3] {
     node.put_keys(ARCHIVED_GROUP, &mut quarantined_log, 0..3);
     node.put_keys(GROUP, &mut log, (0..40).map(|number| number % 7));
     node.commit_entry(GROUP, log.push_records(&[(format_key(1), None), (format_key(9), Some(vec![9]))], Some(tag)));
-    node.commit_entry(GROUP, log.push_command(encoder.encode_producer_expiry(&[producer_id], None)));
+    node.commit_entry(GROUP, log.push_command(encoder.encode_producer_expiry(&[producer_id])));
     node.put_keys(GROUP, &mut log, 10..20);
     node.trim_group(GROUP, &mut log, 45);
     node.put_keys(ARCHIVED_GROUP, &mut quarantined_log, 0..3);

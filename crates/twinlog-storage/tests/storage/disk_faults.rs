@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_storage::DiskStatus::{Intact, RolledBack, Unverified};
-use twinlog_storage::{DiskFaults, Event, FaultyFileSystem, FileSystem, StorageConfig, StorageError};
+use twinlog_storage::{
+    DiskFaults, Event, FaultyFileSystem, FileSystem, SimulatedFileSystem, StorageConfig, StorageError,
+};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
@@ -26,24 +27,6 @@ fn create_wal_disk() -> (SimulatedFileSystem, [ModelLog; 2]) {
         node.put_keys(OTHER_GROUP, &mut logs[1], [key_number]);
     }
     (disk, logs)
-}
-
-#[test]
-fn frame_after_a_large_one_starts_a_page_also_after_a_restart() {
-    let (disk, [mut log, _]) = create_wal_disk();
-    let config =
-        StorageConfig { min_wal_file_bytes: 16 << 10, max_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
-    for key_numbers in [1..3, 3..4, 4..6] {
-        let mut node = TestNode::open_with_config(&disk, config.clone(), 0);
-        for key_number in key_numbers {
-            let value = vec![0xf0 + key_number; 6500];
-            node.commit_entry(GROUP, log.push_records(&[(format_key(key_number.into()), Some(value.clone()))], None));
-            let (_, position) = find_bytes(&disk, "wal", &value);
-            assert_eq!(position % 4096 < 200, key_number > 1, "value {key_number} is at {position}");
-        }
-        node.verify_group(GROUP, &log);
-        disk.lose_power(0);
-    }
 }
 
 #[test]

@@ -3,8 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{BootId, MonotonicTime, NodeId};
-use twinlog_simulated_disk::{DiskImage, SimulatedFileSystem};
-use twinlog_storage::{NodeFile, OpenOptions, ReadLimits, Storage, StorageConfig};
+use twinlog_storage::{DiskImage, NodeFile, OpenOptions, ReadLimits, SimulatedFileSystem, Storage, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};

@@ -4,12 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_state_machine::{
-    CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef, TimeMarkCommand, TrimPoint,
-};
+use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef, TimeMarkCommand};
 use twinlog_storage::{
-    Event, FileSystem, KeyDetail, ReadLimits, RecordLimits, RetentionLimits, StorageConfig, StorageError,
-    TransferOutcome,
+    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, StorageConfig, StorageError, TransferOutcome,
 };
 
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
@@ -28,7 +25,7 @@ fn create_config_with_one_segment() -> StorageConfig {
 }
 
 impl NodePair {
-    pub fn commit_on_both(&mut self, entry: twinlog_consensus::Entry) {
+    fn commit_on_both(&mut self, entry: twinlog_consensus::Entry) {
         self.nodes.iter_mut().for_each(|node| node.commit_entry(GROUP, entry.clone()));
     }
 
@@ -60,7 +57,7 @@ impl NodePair {
     }
 
     /// Deletes a key on node 0, trims everything, and lets compaction drop the tombstone.
-    pub fn delete_key_and_compact(&mut self, key_number: u64) {
+    fn delete_key_and_compact(&mut self, key_number: u64) {
         let node = &mut self.nodes[0];
         node.commit_entry(GROUP, self.log.push_records(&[(format_key(key_number), None)], None));
         // That many trimmed records make the pass a full one.
@@ -183,10 +180,10 @@ fn lost_tombstone_does_not_revive_its_key_although_the_index_has_forgotten_it() 
 
 #[test]
 fn lost_expiry_of_a_producer_and_lost_idempotency_key_are_never_absent() {
-    for (is_index_lost, timestamp_ms) in [(false, None), (true, None), (false, Some(1)), (true, Some(1))] {
+    for is_index_lost in [false, true] {
         let mut pair = create_pair(50);
         let producer_id = ProducerId(u128::from_le_bytes(*b"expired producer"));
-        let expiry = CommandEncoder::default().encode_producer_expiry(&[producer_id], timestamp_ms);
+        let expiry = CommandEncoder::default().encode_producer_expiry(&[producer_id]);
         pair.nodes[0].commit_entry(GROUP, pair.log.push_command(expiry));
         let request_id = RequestId::IdempotencyKey(b"payment");
         let result = ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(1)), outcome: b"" };
@@ -314,12 +311,10 @@ fn replica_that_has_lost_unknown_keys_is_damaged_until_its_peer_has_refilled_it(
         let mut pair = create_compacted_pair();
         pair.salvage_without_index(0, 50);
         pair.nodes[0].put_keys(GROUP, &mut pair.log, 200..200 + new_record_count);
-        pair.nodes[0].storage.start_repair(GROUP, &[NodeId(1)]);
         for _ in 0..500 {
             pair.run_rounds(1);
             let storage = &mut pair.nodes[0].storage;
-            assert_eq!(storage.may_need_replica(GROUP, NodeId(1)), storage.is_damaged(GROUP));
-            assert!(storage.is_damaged(GROUP) || storage.list_lost_offsets(GROUP).is_empty());
+            assert_eq!(storage.may_need_replica(GROUP, NodeId(1)), !storage.list_lost_offsets(GROUP).is_empty());
         }
         assert!(!pair.nodes[0].storage.is_damaged(GROUP));
         pair.nodes[0].verify_group(GROUP, &pair.log);
@@ -448,15 +443,12 @@ fn replicas_whose_missing_files_overlap_give_up_only_the_overlap() {
     });
 }
 
-/// Returns a pair whose node 1 has only a row left of a lost range: that of the expiry of producer 7.
-fn create_pair_with_lost_expiry() -> NodePair {
+#[test]
+fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
     let mut pair = NodePair::new(20, create_config_with_one_segment());
     let node = &mut pair.nodes[0];
     node.put_keys(GROUP, &mut pair.log, [99; 10]);
-    node.commit_entry(
-        GROUP,
-        pair.log.push_command(CommandEncoder::default().encode_producer_expiry(&[ProducerId(7)], None)),
-    );
+    node.commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_producer_expiry(&[ProducerId(7)])));
     node.put_keys(GROUP, &mut pair.log, [99; 100]);
     node.run_checkpoint();
     pair.transfer_snapshot();
@@ -467,24 +459,7 @@ fn create_pair_with_lost_expiry() -> NodePair {
     pair.commit_on_both(trim);
     pair.nodes.iter_mut().for_each(TestNode::run_checkpoint);
     assert_eq!((pair.nodes[1].get_metric("salvages"), pair.nodes[1].get_metric("lost_offsets")), (1, 0));
-    assert_eq!(pair.nodes[1].get_metric("lost_index_rows"), 1);
-    pair
-}
 
-#[test]
-fn peer_whose_only_losses_are_rows_refills_a_replica_and_passes_them_on() {
-    let mut pair = create_pair_with_lost_expiry();
-    pair.salvage_without_index(0, 5);
-    pair.run_rounds(SALVAGE_ROUND_COUNT);
-    let node = &mut pair.nodes[0];
-    assert!(!node.storage.is_damaged(GROUP));
-    assert_eq!(node.get_metric("lost_index_rows"), 1);
-    node.verify_group(GROUP, &pair.log);
-}
-
-#[test]
-fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
-    let mut pair = create_pair_with_lost_expiry();
     pair.damage_record(0, 5);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     pair.delete_index_files(0);
@@ -516,22 +491,6 @@ fn restart_does_not_forget_a_damaged_block() {
     pair.nodes[0].run_for(Duration::from_secs(10));
     pair.disks[0].lose_power(0);
     assert!(TestNode::open(&pair.disks[0]).storage.is_damaged(GROUP));
-}
-
-#[test]
-fn replica_needs_its_peer_until_the_repair_survives_a_power_loss() {
-    let mut pair = create_pair(100);
-    pair.transfer_snapshot();
-    pair.damage_record(0, 50);
-    let is_repaired = (0..SALVAGE_ROUND_COUNT).any(|_| {
-        pair.run_rounds(1);
-        let node = &mut pair.nodes[0];
-        assert_eq!(node.storage.may_need_replica(GROUP, NodeId(1)), node.storage.is_damaged(GROUP));
-        node.get_metric("repairs") == 1 && !node.storage.is_damaged(GROUP)
-    });
-    assert!(is_repaired);
-    pair.disks[0].lose_power(0);
-    TestNode::open(&pair.disks[0]).verify_group(GROUP, &pair.log);
 }
 
 #[test]
@@ -569,62 +528,5 @@ fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
     let entry = pair.log.push_command(CommandEncoder::default().encode_time_mark(mark));
     pair.commit_on_both(entry);
     assert_eq!(get_offsets(&pair, 1000), [None; 2]);
-    pair.nodes.iter_mut().for_each(TestNode::run_checkpoint);
-    assert_eq!(get_offsets(&pair, 1000), [None; 2], "a segment without records proves no age");
     assert_eq!(get_offsets(&pair, 1001), [Some(100); 2]);
-}
-
-#[test]
-fn read_from_a_time_never_skips_a_lost_record_of_that_time() {
-    let mut pair = create_pair(200);
-    [0, 50, 199].into_iter().for_each(|offset| pair.damage_record(0, offset));
-    pair.salvage_and_transfer();
-    let node = &mut pair.nodes[0];
-    node.put_keys(GROUP, &mut pair.log, 0..10);
-    let lost_ranges = node.storage.list_lost_offsets(GROUP);
-    assert_eq!(lost_ranges.len(), 3);
-    for record in pair.log.compute_state(pair.log.get_last_index()).records {
-        let limits = ReadLimits { max_records: 1, max_bytes: usize::MAX };
-        let limits = RecordLimits { min_timestamp_ms: record.attributes.timestamp_ms, ..limits.into() };
-        // The time of a lost record is unknown, so the record after a range cannot be proven to be the first either.
-        let lost_range = lost_ranges.iter().find(|lost| (lost.start..=lost.end).contains(&record.offset));
-        let expected = match lost_range {
-            Some(offsets) => Err(StorageError::Lost { group_id: GROUP, offsets: offsets.clone() }),
-            None => Ok(vec![record]),
-        };
-        assert_eq!(node.read_records(GROUP, 0, limits), expected);
-    }
-}
-
-#[test]
-fn idempotency_key_of_a_lost_entry_does_not_expire_with_the_intact_part_of_its_segment() {
-    for is_damaged in [false, true] {
-        let mut pair = NodePair::new(0, create_config_with_one_segment());
-        for idempotency_key in [&b"intact payment"[..], b"lost payment"] {
-            pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..10);
-            let request_id = RequestId::IdempotencyKey(idempotency_key);
-            let result = ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(1)), outcome: b"" };
-            pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(0), None)], Some(result)));
-        }
-        let payment_index = pair.log.get_last_index();
-        // The segment continues with blocks that have no record.
-        for _ in 0..100 {
-            pair.nodes[0].commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_trim(0)));
-        }
-        pair.nodes[0].run_checkpoint();
-        if is_damaged {
-            pair.flip_bit_in(0, b"lost payment");
-            pair.run_rounds(SALVAGE_ROUND_COUNT);
-        }
-        let (storage, end_offset) = (&pair.nodes[0].storage, pair.log.get_next_offset());
-        let lost_offsets = storage.list_lost_offsets(GROUP).pop();
-        assert_eq!(lost_offsets.as_ref().map(|offsets| offsets.end), is_damaged.then_some(end_offset));
-
-        // Every intact record is trimmed and older than the idempotency window.
-        let log = storage.get_log(GROUP).unwrap();
-        let start_offset = lost_offsets.map_or(end_offset, |offsets| offsets.start);
-        let trim_point = TrimPoint { start_offset, ..log.get_state().get_trim_point() };
-        let expiry_index = log.find_idempotency_expiry_index(trim_point, u64::MAX);
-        assert_eq!(expiry_index > Some(payment_index), !is_damaged, "{expiry_index:?}");
-    }
 }

@@ -3,7 +3,6 @@
 mod catch_up;
 mod directory;
 mod disk_faults;
-mod erasure;
 mod key_index;
 mod lost_ranges;
 mod manifest_edits;
@@ -16,6 +15,4 @@ mod random_faults;
 mod reads;
 mod scans;
 mod space;
-mod space_for_downloads;
-mod space_for_manifests;
 mod trim;

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{FileSystem, StorageConfig};
+use twinlog_storage::{FileSystem, SimulatedFileSystem, StorageConfig};
 
 use crate::key_index::open_node;
 use crate::model::ModelLog;

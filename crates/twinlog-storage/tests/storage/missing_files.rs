@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{DiskStatus, FileSystem, OpenMode};
+use twinlog_storage::{DiskStatus, FileSystem, OpenMode, SimulatedFileSystem};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode};

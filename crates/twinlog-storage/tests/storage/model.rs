@@ -107,7 +107,7 @@ impl ModelLog {
             if let Some(key) = command.get_header().and_then(CommandHeader::get_idempotency_key) {
                 model.results.insert(key.to_vec(), RequestResult::from_command(entry.index, &command));
             }
-            if let Command::ExpireProducers { producer_ids, timestamp_ms: None } = command {
+            if let Command::ExpireProducers(producer_ids) = command {
                 model.expired_producers.extend(producer_ids);
             }
             for record in iterate_records(entry, 0) {

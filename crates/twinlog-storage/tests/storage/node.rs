@@ -11,11 +11,10 @@ use std::{
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
-use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
     Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery, ScanPage,
-    ScanQuery, SharedFileSystem, Storage, StorageConfig, StorageError,
+    ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
 };
 
 use crate::model::ModelLog;
@@ -162,7 +161,7 @@ impl TestNode {
         &mut self,
         group_id: GroupId,
         from_offset: u64,
-        limits: impl Into<twinlog_storage::RecordLimits>,
+        limits: ReadLimits,
     ) -> Result<Vec<Record>, StorageError> {
         let lookup = self.storage.read_records(group_id, from_offset, limits)?;
         let page = self.wait_for_read(lookup, |event| {

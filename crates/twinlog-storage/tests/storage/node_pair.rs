@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{Event, StorageConfig, TransferOutcome};
+use twinlog_storage::{Event, SimulatedFileSystem, StorageConfig, TransferOutcome};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_bytes, format_value};

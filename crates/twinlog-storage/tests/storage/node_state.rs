@@ -1,8 +1,7 @@
 //! The state of the node as a whole, which holds the stamps of its record (R17).
 
 use bytes::Bytes;
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::DiskStatus;
+use twinlog_storage::{DiskStatus, SimulatedFileSystem};
 
 use crate::node::{GROUP, TestNode};
 

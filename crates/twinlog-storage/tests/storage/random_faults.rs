@@ -9,13 +9,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
-use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_state_machine::{
     CommandEncoder, Fingerprint, ProducerId, ProducerTag, RecordAttributes, RecordRef, RequestId,
 };
 use twinlog_storage::{
-    DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ReadId, ReadLimits, StorageConfig, StorageError,
-    WriteSequence,
+    DiskStatus, Event, FileSystem, JobResult, KeyDetail, Lookup, ReadId, ReadLimits, SimulatedFileSystem,
+    StorageConfig, StorageError, WriteSequence,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
@@ -183,7 +182,7 @@ impl Simulation {
             1 | 2 => {
                 log.push_command(encoder.encode_trim(log.get_next_offset().saturating_sub(random.random_range(0..60))))
             }
-            3 => log.push_command(encoder.encode_producer_expiry(&[producer_id], None)),
+            3 => log.push_command(encoder.encode_producer_expiry(&[producer_id])),
             4 | 5 => log.push_command(encoder.encode_refusal(create_header(number, Some(result)))),
             6 => {
                 let before_index = LogIndex(log.get_last_index().0.saturating_sub(random.random_range(0..200)));
@@ -468,7 +467,6 @@ impl Simulation {
             Event::KeysRead { read_id, .. }
             | Event::RecordsRead { read_id, .. }
             | Event::EntriesRead { read_id, .. }
-            | Event::HistoryRead { read_id, .. }
             | Event::KeysScanned { read_id, .. } => {
                 if let Some((group, read)) = member.reads.remove(&read_id) {
                     self.check_read(member_index, group, read, event);
@@ -646,7 +644,7 @@ fn run_seed(seed: u64, has_losses: bool) -> BTreeMap<&'static str, u64> {
     simulation.coverage
 }
 
-fn run_seeds(seeds: impl IntoIterator<Item = u64>, has_losses: bool) {
+fn run_seeds(seeds: std::ops::Range<u64>, has_losses: bool) {
     let mut coverage = BTreeMap::<_, u64>::new();
     for seed in seeds {
         let counts =
@@ -665,7 +663,7 @@ fn random_faults_lose_nothing() {
 
 #[test]
 fn damage_to_every_copy_gives_no_wrong_answer() {
-    run_seeds((0..30).chain([61465, 62251, 62738]), true);
+    run_seeds(0..30, true);
 }
 
 /// `SEEDS=1000..2000 cargo test --release -p twinlog-storage many_seeds -- --ignored --nocapture`

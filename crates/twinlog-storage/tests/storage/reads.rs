@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, EntryPayload, LogIndex};
-use twinlog_simulated_disk::SimulatedFileSystem;
 use twinlog_state_machine::{ProducerId, ProducerTag};
-use twinlog_storage::{Event, JobClass, KeyDetail, Lookup, ReadLimits, StorageConfig, StorageError};
+use twinlog_storage::{
+    Event, JobClass, KeyDetail, Lookup, ReadLimits, SimulatedFileSystem, StorageConfig, StorageError,
+};
 
 use crate::model::{ModelLog, create_result};
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key, format_value};

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use twinlog_consensus::GroupId;
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, StorageError};
+use twinlog_storage::{
+    Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageError,
+};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, format_key};

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::GroupId;
-use twinlog_simulated_disk::SimulatedFileSystem;
-use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, StorageConfig, StorageError};
+use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError};
 
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key};
 

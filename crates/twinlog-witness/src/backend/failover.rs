@@ -68,7 +68,6 @@ struct Supervisor<C: Connector> {
     /// The current link, or why there is none. Each call that waits for a link holds a receiver.
     current: watch::Sender<Result<SharedLink<C>, StoreError>>,
     link_needed: Notify,
-    min_silence_interval: watch::Sender<Duration>,
     /// By endpoint, the cause of its last failure since there was a link.
     failure_reasons: Mutex<BTreeMap<usize, String>>,
 }
@@ -122,7 +121,6 @@ impl<C: Connector> Failover<C> {
             endpoints,
             current,
             link_needed: Notify::new(),
-            min_silence_interval: watch::Sender::default(),
             failure_reasons: Mutex::default(),
         });
         Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
@@ -143,11 +141,6 @@ impl<C: Connector> Failover<C> {
         });
         link.answer_count.fetch_add(u64::from(!matches!(result, Err(StoreError::Unavailable(_)))), Ordering::Relaxed);
         result
-    }
-
-    /// Prolongs [`Connector::SILENCE_INTERVAL`] to `interval`.
-    pub fn set_min_silence_interval(&self, interval: Duration) {
-        self.supervisor.min_silence_interval.send_replace(interval);
     }
 
     /// Starts to connect unless a connection is open, so that a later call need not wait for one.
@@ -187,40 +180,36 @@ impl<C: Connector> Supervisor<C> {
                     let (from, to) =
                         (&self.endpoints[link.endpoint_index], &self.endpoints[replacement.endpoint_index]);
                     tracing::info!(from, to, "replaced a connection to the witness store");
-                    tokio::spawn(Self::close_after_draining(link.closed.clone(), self.get_silence_interval() * 8));
+                    tokio::spawn(Self::close_after_draining(link.closed.clone()));
                 }
             }
         }
     }
 
-    fn get_silence_interval(&self) -> Duration {
-        C::SILENCE_INTERVAL.max(*self.min_silence_interval.borrow())
-    }
-
     /// Lets the pending calls of a replaced link finish, in case its process was only slow.
-    async fn close_after_draining(closed: CancellationToken, drain_timeout: Duration) {
-        sleep(drain_timeout).await;
+    async fn close_after_draining(closed: CancellationToken) {
+        sleep(C::SILENCE_INTERVAL * 8).await;
         closed.cancel();
     }
 
     /// Returns once `link` has stopped working and another one works.
     async fn wait_for_replacement(&self, link: &SharedLink<C>) -> SharedLink<C> {
+        let silence_interval = C::SILENCE_INTERVAL + link.round_trip;
         // A process that is slow but healthy is checked less and less often.
-        let mut backoff_factor = 1;
+        let mut check_interval = silence_interval;
         loop {
             if !link.has_pending_calls() {
                 link.call_started.notified().await;
             }
             let answer_count = link.answer_count.load(Ordering::Relaxed);
-            let silence_interval = self.get_silence_interval() + link.round_trip;
-            sleep(silence_interval * backoff_factor).await;
+            sleep(check_interval).await;
             // Calls that fail at once are never pending for long, but `call_started` shows them.
             let is_in_use = link.has_pending_calls() || link.call_started.notified().now_or_never().is_some();
             if link.answer_count.load(Ordering::Relaxed) != answer_count || !is_in_use {
-                backoff_factor = 1;
+                check_interval = silence_interval;
                 continue;
             }
-            backoff_factor = (backoff_factor * 2).min(4);
+            check_interval = (check_interval * 2).min(silence_interval * 4);
             let wait_until_healthy = self.wait_until_healthy(link.endpoint_index, &link.connection, None);
             let find_replacement = async {
                 sleep(silence_interval).await;

@@ -3,7 +3,7 @@
 use std::{io::Write, ops::ControlFlow, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
-use base64_simd::STANDARD as BASE64;
+use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::json;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex};
 use twinlog_state_machine::Command;
@@ -75,10 +75,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::Append { records, .. }) => ("append", Some(records)),
         Some(Command::Refusal { .. }) => ("refusal", None),
         Some(Command::Trim { .. }) => ("trim", None),
-        Some(Command::ForgetProducers) => ("forget_producers", None),
-        Some(Command::ExpireProducers { .. }) => ("expire_producers", None),
-        Some(Command::SetCursor { .. }) => ("set_cursor", None),
-        Some(Command::Restore(_)) => ("restore", None),
+        Some(Command::ExpireProducers(_)) => ("expire_producers", None),
         Some(Command::TimeMark(_)) => ("time_mark", None),
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
     };
@@ -95,7 +92,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
     }
     let mut object = json!({ "index": index, "term": term, "subterm": subterm, "checksum": checksum, "kind": kind });
     if let Some(key) = command.and_then(|command| command.get_header()?.get_idempotency_key()) {
-        object["idempotency_key_base64"] = BASE64.encode_to_string(key).into();
+        object["idempotency_key_base64"] = BASE64_STANDARD.encode(key).into();
     }
     if let Some(offsets) = offsets {
         object["first_offset"] = offsets.start.into();
@@ -104,7 +101,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
     if let Some(records) = records.filter(|_| arguments.records) {
         object["records"] = records
             .map(|(offset, record)| {
-                let (key, value) = (BASE64.encode_to_string(record.key), BASE64.encode_to_string(record.value));
+                let (key, value) = (BASE64_STANDARD.encode(record.key), BASE64_STANDARD.encode(record.value));
                 json!({ "offset": offset, "key_base64": key, "value_base64": value, "tombstone": record.is_tombstone })
             })
             .collect();

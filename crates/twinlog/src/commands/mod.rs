@@ -1,11 +1,9 @@
 //! The subcommands. Each module exports `Arguments` and `run(Arguments) -> anyhow::Result<()>`, and
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
-mod archive;
 mod cluster;
 mod data;
 mod dump;
-mod log;
 mod migrate;
 mod node;
 mod tls;
@@ -24,11 +22,8 @@ pub enum Command {
     Read(data::read::Arguments),
     Tail(data::tail::Arguments),
     Scan(data::scan::Arguments),
-    History(data::history::Arguments),
     Trim(data::trim::Arguments),
-    Cursor(data::cursor::Arguments),
     Export(data::export::Arguments),
-    Import(data::import::Arguments),
     Locate(data::locate::Arguments),
 
     // Servers.
@@ -38,8 +33,6 @@ pub enum Command {
 
     // Operator commands.
     Cluster(cluster::Arguments),
-    Archive(archive::Arguments),
-    Log(log::Arguments),
     Tls(tls::Arguments),
     Dump(dump::Arguments),
     Migrate(migrate::Arguments),
@@ -59,11 +52,8 @@ impl Command {
             Self::Read(arguments) => data::read::run(arguments),
             Self::Tail(arguments) => data::tail::run(arguments),
             Self::Scan(arguments) => data::scan::run(arguments),
-            Self::History(arguments) => data::history::run(arguments),
             Self::Trim(arguments) => data::trim::run(arguments),
-            Self::Cursor(arguments) => data::cursor::run(arguments),
             Self::Export(arguments) => data::export::run(arguments),
-            Self::Import(arguments) => data::import::run(arguments),
             Self::Locate(arguments) => data::locate::run(arguments),
 
             // Servers.
@@ -73,8 +63,6 @@ impl Command {
 
             // Operator commands.
             Self::Cluster(arguments) => cluster::run(arguments),
-            Self::Archive(arguments) => archive::run(arguments),
-            Self::Log(arguments) => log::run(arguments),
             Self::Tls(arguments) => tls::run(arguments),
             Self::Dump(arguments) => dump::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),

@@ -43,7 +43,7 @@ async fn generated_client_works_through_every_node() {
                 .start_offset,
             offset
         );
-        assert_eq!(stub.get_metadata(GetMetadataRequest::default()).await.unwrap().get_ref().groups.len(), 4);
+        assert_eq!(stub.get_metadata(GetMetadataRequest {}).await.unwrap().get_ref().groups.len(), 4);
 
         if node_id != leader_node_id {
             let status = stub.append(AppendRequest { no_forward: true, ..create_put("key", "") }).await.unwrap_err();
@@ -141,7 +141,7 @@ async fn read_obeys_its_limits_and_waits_at_the_end() {
         (create_read(1499), 1),
         (ReadRequest { wait_ms: 20, ..create_read(1500) }, 0),
     ] {
-        let reply = client.read(request.clone()).await.unwrap();
+        let reply = client.read(request).await.unwrap();
         assert!(reply.records.iter().map(|record| record.offset).eq((request.from_offset..).take(expected_count)));
         assert_eq!((reply.start_offset, reply.end_offset), (0, 1500));
     }

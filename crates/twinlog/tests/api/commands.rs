@@ -127,23 +127,3 @@ async fn bad_input_gets_an_error_that_names_the_cause() {
     shell.cluster.inject("kill --target nodes").await;
     shell.assert_fails("append --group 0 value", "not applied: no endpoint returned the cluster metadata");
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn move_that_has_started_and_copies_nothing_ends_the_command() {
-    let cluster = TestCluster::start(4, 1).await;
-    let placement = cluster.connect_client().await.get_metadata().groups[0];
-    let free_node_id = (0..4).find(|node_id| !placement.list_node_ids().any(|id| id == *node_id)).unwrap();
-    for node_id in placement.list_node_ids() {
-        cluster.inject(&format!("cut --from node:{node_id} --to node:{free_node_id}")).await;
-    }
-    let output = cluster.run_command(&[
-        "cluster",
-        "move-group",
-        "0",
-        "--to",
-        &free_node_id.to_string(),
-        "--stall-timeout",
-        "1s",
-    ]);
-    crate::shell::assert_failure(&output, "1 started moves have copied nothing");
-}

@@ -10,23 +10,23 @@ use twinlog_harness::wait::wait_until;
 
 use crate::*;
 
-pub(crate) const RECORD_COUNT: u64 = 60;
+const RECORD_COUNT: u64 = 60;
 /// The latest record of the key "damaged".
-pub(crate) const DAMAGED_OFFSET: u64 = 10;
+const DAMAGED_OFFSET: u64 = 10;
 
 /// Returns a value that is larger than a block, so that each record has a block of its own.
 fn format_value(offset: u64) -> String {
     format!("value-{offset:04}-").repeat(1000)
 }
 
-pub(crate) async fn start_cluster() -> (TestCluster, Client) {
+async fn start_cluster() -> (TestCluster, Client) {
     let cluster =
         start_with_settings(&["storage.small_files=true", "storage.scrub_interval=1s"], ClusterSetup::default()).await;
     let client = cluster.connect_client().await;
     (cluster, client)
 }
 
-pub(crate) async fn append_records(client: &Client) {
+async fn append_records(client: &Client) {
     for offset in 0..RECORD_COUNT {
         let key = match offset {
             0 => "intact",
@@ -88,7 +88,7 @@ fn flip_value_bit(cluster: &TestCluster, node_id: u32, offset: u64) {
 }
 
 /// Flips a bit in the record at `offset` on a node whose peer is down, and waits until the node knows.
-pub(crate) async fn damage_record(cluster: &TestCluster, node_id: u32, offset: u64) {
+async fn damage_record(cluster: &TestCluster, node_id: u32, offset: u64) {
     // A merge can replace the file, so the bit is flipped in every copy until the node reports it.
     let is_damaged = async || {
         flip_value_bit(cluster, node_id, offset);

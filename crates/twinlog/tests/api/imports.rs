@@ -151,23 +151,6 @@ async fn applied_batch_is_found_in_the_log_after_its_producer_has_expired() {
 }
 
 #[tokio::test]
-async fn applied_batch_is_found_in_the_log_after_its_producer_is_forgotten() {
-    let shell = Shell::start().await;
-    let client = shell.cluster.connect_client().await;
-    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
-    // To the group, a forgotten producer is one that it has never seen.
-    let mut entries = fs::read_dir(shell.cluster.get_directory().join("state/twinlog/imports")).unwrap();
-    let path = entries.next().unwrap().unwrap().path();
-    let progress = fs::read_to_string(&path).unwrap();
-    assert!(progress.contains("import-"), "{progress}");
-    fs::write(&path, progress.replace("import-", "forgot-")).unwrap();
-    fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    write_records_file(&shell, &format_lines(0..20));
-    shell.get_text(APPEND_FILE);
-    assert_log_values(&client, 0..20).await;
-}
-
-#[tokio::test]
 async fn lost_batch_is_appended_after_its_producer_has_expired() {
     let shell = start_with_short_producer_timeout().await;
     let client = shell.cluster.connect_client().await;

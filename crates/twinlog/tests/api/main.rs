@@ -1,29 +1,21 @@
 //! The public API and the data commands, on clusters of real processes. docs/api.md is the specification.
 
-mod archive;
 mod calls;
 mod clocks;
 mod commands;
-mod consumers;
-mod cursors;
 mod damage;
-mod erasure;
 mod exports;
 mod forwarding;
 mod imported_appends;
 mod imports;
 mod ledger;
-mod log_imports;
-mod logs;
 mod overload;
 mod request_limits;
 mod retention;
 mod retention_changes;
 mod retries;
-mod revocation;
 mod scans;
 mod shell;
-mod statements;
 mod subscriptions;
 #[path = "../support/mod.rs"]
 mod support;

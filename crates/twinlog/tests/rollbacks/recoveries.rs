@@ -19,22 +19,11 @@ async fn survivor_that_was_attested_to_be_gone_stops() {
     cluster.wait_for_node(kept_address, |status| !status.replicas.is_empty()).await;
 
     // The command refuses to attest for a node that it reaches, so the test sends its request.
-    let recover_log = async |address: &str, minimum_generation| {
-        let channel = cluster.get_network().create_channel(address, twinlog_net::ServerIdentity::Node).unwrap();
-        let request = RecoverReplicaRequest { group: 0, minimum_generation, requires_log: true };
-        AdminClient::new(channel).recover_replica(request).await
-    };
-    recover_log(kept_address, 2).await.unwrap();
+    let channel = cluster.get_network().create_channel(kept_address, twinlog_net::ServerIdentity::Node).unwrap();
+    AdminClient::new(channel).recover_replica(RecoverReplicaRequest { group: 0, minimum_generation: 2 }).await.unwrap();
     let address = &cluster.get_node(0).address;
     cluster.wait_for_node(address, |status| status.replicas[0].superseding_generation == 2).await;
     assert_no_service(address).await;
-
-    // A plan that was to keep this log before it was superseded must not restart the group empty.
-    let error = recover_log(address, 3).await.unwrap_err();
-    assert!(error.message().contains("started generation 2 without this replica"), "{error}");
-    cluster
-        .wait_for_node(address, |status| status.replicas[0].generation == 1 && status.replicas[0].last_index > 0)
-        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,7 +28,7 @@ static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(8)
 pub struct TestCluster {
     cluster: LocalCluster,
     _directory: TempDir,
-    _permit: Option<SemaphorePermit<'static>>,
+    _permit: SemaphorePermit<'static>,
 }
 
 /// Returns the options of a loopback cluster.
@@ -83,15 +83,7 @@ impl TestCluster {
     }
 
     pub async fn start_with_options(options: &ClusterOptions) -> Self {
-        Self::start_with_permit(options, Some(CLUSTER_PERMITS.acquire().await.unwrap())).await
-    }
-
-    /// Starts a further cluster of a test that has one. If it waited for a permit, such tests could deadlock.
-    pub async fn start_additional(options: &ClusterOptions) -> Self {
-        Self::start_with_permit(options, None).await
-    }
-
-    async fn start_with_permit(options: &ClusterOptions, permit: Option<SemaphorePermit<'static>>) -> Self {
+        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
         let directory = create_temporary_directory().unwrap();
         let cluster = LocalCluster::start_cluster(directory.path(), options, Ownership::Owned).await.unwrap();
         Self { cluster, _directory: directory, _permit: permit }
@@ -127,18 +119,12 @@ impl TestCluster {
 
     /// Returns whether `/readyz` of a node succeeds.
     pub async fn is_node_ready(&self, node_id: usize) -> bool {
-        self.fetch_page(node_id, "/readyz").await.starts_with("HTTP/1.1 200")
-    }
-
-    /// Returns the HTTP response of a node's metrics listener for `path`.
-    pub async fn fetch_page(&self, node_id: usize, path: &str) -> String {
         let address = self.get_layout().processes[node_id].metrics_address.clone().unwrap();
         let mut socket = TcpStream::connect(address).await.unwrap();
-        let request = format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.write_all(b"GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").await.unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).await.unwrap();
-        response
+        response.starts_with("HTTP/1.1 200")
     }
 
     /// Runs the binary with `arguments` and this cluster's `--dir`.

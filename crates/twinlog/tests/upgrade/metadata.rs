@@ -39,26 +39,3 @@ async fn command_of_an_earlier_release_does_not_shorten_the_idempotency_window()
     }
     wait_for_policy(&cluster, 90, 30).await;
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the binaries of the earlier releases"]
-async fn log_needs_the_finalization_and_no_earlier_release_sees_or_drops_it() {
-    let (mut cluster, _) = start_cluster(2, Previous, Previous, &[]).await;
-    for command in ["log create orders --groups 3", "log revoke default --from *"] {
-        assert!(cluster.require_failure(command).await.contains("finalize-upgrade"), "{command}");
-    }
-    for node_id in 0..2 {
-        cluster.restart_node(node_id, Current).await;
-    }
-    cluster.require_success(Current, FINALIZE_COMMAND).await;
-    cluster.require_success(Current, "log create orders --groups 3").await;
-    cluster.require_success(Current, "append --log orders --key alice --add 5").await;
-    cluster.require_success(Previous, "append --key alice --add 70").await;
-    assert_eq!(cluster.require_success(Previous, "scan").await.matches("alice").count(), 1);
-    for release in [First, Previous] {
-        for command in ["cluster rebalance", "cluster rebuild-store --restored-from-backup"] {
-            assert!(!cluster.run_command(release, command).await.status.success(), "{release:?} {command}");
-        }
-    }
-    assert_eq!(cluster.require_success(Current, "get --log orders alice").await.trim(), "5");
-}

@@ -33,7 +33,6 @@ impl Load {
                 generation: hints.generation,
                 wait_ms: *[0, 0, 0, 20].choose(rng).unwrap(),
                 no_forward: false,
-                ..Default::default()
             }
         };
         let (route, source) = if rng.random_bool(0.15) {
@@ -50,7 +49,7 @@ impl Load {
         let request = {
             let hints = group.lock_hints();
             let before_offset = hints.recorded_offset.saturating_sub(rng.random_range(0..200));
-            TrimRequest { group: group.id, before_offset, generation: hints.generation, ..Default::default() }
+            TrimRequest { group: group.id, before_offset, generation: hints.generation, no_forward: false }
         };
         group.update_hints(&self.client.send_trim(self.choose_route(group, rng), request, choose_timeout(rng)).await);
     }

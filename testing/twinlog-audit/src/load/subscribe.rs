@@ -39,7 +39,7 @@ impl Load {
         let request = SubscribeRequest { no_forward: route.no_forward, ..request };
         let start_us = self.client.recorder.get_time_us();
         let read_reply = async {
-            let mut stream = self.client.create_log_stub(route.node_id).subscribe(request.clone()).await?.into_inner();
+            let mut stream = self.client.create_log_stub(route.node_id).subscribe(request).await?.into_inner();
             stream.message().await?.ok_or_else(|| Status::unavailable("the Subscribe stream ended"))
         };
         let result = limit_duration(SILENCE_TIMEOUT, read_reply).await;
@@ -55,7 +55,7 @@ impl Load {
         start_us: u64,
     ) -> Result<std::convert::Infallible, Status> {
         let mut log = self.client.create_log_stub(route.node_id);
-        let mut stream = limit_duration(SILENCE_TIMEOUT, log.subscribe(request.clone())).await?.into_inner();
+        let mut stream = limit_duration(SILENCE_TIMEOUT, log.subscribe(*request)).await?.into_inner();
         let mut is_first_reply = true;
         loop {
             let reply = limit_duration(SILENCE_TIMEOUT, stream.message()).await?;

@@ -32,8 +32,8 @@ pub async fn evict_until_end(context: &LoadContext, data_directories: &[PathBuf]
     Ok(())
 }
 
-/// Evicts the files of one node. It never reads its WAL, so that stays as it is.
-pub fn evict_directory(directory: &Path) -> io::Result<()> {
+/// A node never reads its WAL, so that stays as it is.
+fn evict_directory(directory: &Path) -> io::Result<()> {
     for entry in std::fs::read_dir(directory)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "wal") {

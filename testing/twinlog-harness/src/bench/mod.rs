@@ -1,6 +1,6 @@
 //! One benchmark run: the load and the faults, then the collection of the logs, the check and the report.
 
-pub mod cold_cache;
+mod cold_cache;
 mod collector;
 pub(crate) mod monitor;
 mod progress;

@@ -17,8 +17,6 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(900);
 /// The node counter with its user and system time.
 pub const CPU_COUNTER: &str = "process_cpu_us";
 const PEAK_RSS_GAUGE: &str = "process_peak_rss_bytes";
-const RSS_GAUGE: &str = "process_rss_bytes";
-const FILE_GAUGE: &str = "storage_file_bytes";
 /// The names of the counters of the witness. Nodes count their own calls under the same names.
 pub const WITNESS_COUNTERS: [&str; 3] = ["witness_reads", "witness_cas", "witness_probes"];
 
@@ -31,25 +29,6 @@ pub struct CounterSeries {
     samples: Vec<(u64, Counters)>,
     last_values: Counters,
     pub peak_rss_bytes: u64,
-    /// By the time of the sample.
-    resource_use: BTreeMap<u64, ResourceUse>,
-}
-
-/// The size of the data directory and the resident memory.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ResourceUse {
-    pub file_bytes: u64,
-    pub rss_bytes: u64,
-}
-
-/// Returns the sum of the last samples of `nodes` at or before `time_us`.
-pub fn sum_resource_use(nodes: &[CounterSeries], time_us: u64) -> ResourceUse {
-    let mut total = ResourceUse::default();
-    for (_, sample) in nodes.iter().filter_map(|node| node.resource_use.range(..=time_us).next_back()) {
-        total.file_bytes += sample.file_bytes;
-        total.rss_bytes += sample.rss_bytes;
-    }
-    total
 }
 
 /// The samples of all processes.
@@ -136,10 +115,8 @@ impl Monitor {
                 Result::<_>::Ok(status)
             };
             if let Ok(Ok(status)) = tokio::time::timeout(CALL_TIMEOUT, fetch_status).await {
-                let get_gauge = |name| status.gauges.get(name).copied().unwrap_or(0);
-                series.peak_rss_bytes = series.peak_rss_bytes.max(get_gauge(PEAK_RSS_GAUGE));
-                let resource_use = ResourceUse { file_bytes: get_gauge(FILE_GAUGE), rss_bytes: get_gauge(RSS_GAUGE) };
-                series.resource_use.insert(time_us, resource_use);
+                series.peak_rss_bytes =
+                    series.peak_rss_bytes.max(status.gauges.get(PEAK_RSS_GAUGE).copied().unwrap_or(0));
                 series.add_sample(time_us, status.counters);
             }
         }

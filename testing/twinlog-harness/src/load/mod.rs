@@ -1,6 +1,5 @@
 //! The open-loop load generator. Each thread has its own runtime, connections and stream.
 
-mod call_limit;
 mod context;
 mod generator;
 mod key_space;

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 use tonic::{Code, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::{
@@ -21,9 +21,11 @@ use twinlog_proto::{
     },
 };
 
-use super::{Submitter, call_limit::CallLimit};
+use super::Submitter;
 use crate::lock_mutex;
 
+/// A further call waits for up to half of its timeout, and is then refused.
+const MAX_CALLS_IN_PROGRESS: usize = 128;
 /// The timeout of an attempt doubles from the first value to the second.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,7 +40,7 @@ pub struct UnaryClient {
     /// Modulo the address count, the node that gets the first attempts. A failure without a hint advances it.
     rotation: AtomicUsize,
     channels: Mutex<HashMap<String, Channel>>,
-    call_limit: CallLimit,
+    call_permits: Semaphore,
 }
 
 impl UnaryClient {
@@ -50,24 +52,17 @@ impl UnaryClient {
             addresses,
             rotation: first_rotation.into(),
             channels: Mutex::default(),
-            call_limit: CallLimit::default(),
+            call_permits: Semaphore::new(MAX_CALLS_IN_PROGRESS),
         })
-    }
-
-    /// Refuses a call that waits for half of its timeout behind the limit.
-    async fn execute_call(&self, request: Request, deadline: Instant) -> CallResult {
-        let max_wait = (deadline - Instant::now()) / 2;
-        if !self.call_limit.acquire_permit(max_wait).await {
-            let message = format!("the call waited for {max_wait:?} behind the calls in progress");
-            return CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message));
-        }
-        let result = self.execute_with_retries(request, deadline).await;
-        self.call_limit.release_permit();
-        result
     }
 
     /// Returns a result whose outcome covers all attempts.
     async fn execute_with_retries(&self, request: Request, deadline: Instant) -> CallResult {
+        let max_wait = (deadline - Instant::now()) / 2;
+        let Ok(_permit) = tokio::time::timeout(max_wait, self.call_permits.acquire()).await else {
+            let message = format!("the call waited for {max_wait:?} behind {MAX_CALLS_IN_PROGRESS} calls in progress");
+            return CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message));
+        };
         let mut leader_address = String::new();
         let mut has_unknown_attempt = false;
         let mut attempt_index: u32 = 0;
@@ -77,10 +72,7 @@ impl UnaryClient {
             let address = if leader_address.is_empty() { own_address } else { &leader_address };
             let timeout = MIN_ATTEMPT_TIMEOUT.saturating_mul(2u32.saturating_pow(attempt_index));
             let timeout = timeout.min(MAX_ATTEMPT_TIMEOUT).min(deadline - Instant::now());
-            let start_time = Instant::now();
-            let result = self.send_attempt(address, request.clone(), timeout).await;
-            self.call_limit.record_attempt(start_time.elapsed());
-            let mut error = match result {
+            let mut error = match self.send_attempt(address, request.clone(), timeout).await {
                 Ok(result) => return result,
                 Err(error) => error,
             };
@@ -148,7 +140,7 @@ impl Submitter for Arc<UnaryClient> {
             append.idempotency_key = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
         }
         let (client, deadline) = (self.clone(), Instant::now() + timeout);
-        tokio::spawn(async move { callback(client.execute_call(request, deadline).await) });
+        tokio::spawn(async move { callback(client.execute_with_retries(request, deadline).await) });
     }
 }
 

@@ -26,9 +26,6 @@ pub struct ClusterSetup {
     /// Trim the oldest records of a group that is larger than this
     #[arg(long, value_name = "BYTES")]
     pub retention_bytes: Option<u64>,
-    /// Forget an idempotency key once its append is trimmed and older than this [default: 7d]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub idempotency_window: Option<Duration>,
     /// The number of relays through which the nodes probe the witness
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_RELAY_COUNT)))]
     pub witness_relays: u32,
@@ -75,7 +72,7 @@ impl ClusterSetup {
 
     pub(super) fn get_retention_policy(&self) -> RetentionPolicy {
         RetentionPolicy {
-            idempotency_window_ms: self.idempotency_window.map_or(0, |window| window.as_millis() as u64),
+            idempotency_window_ms: 0,
             max_age_ms: self.retention_age.map_or(0, |age| age.as_millis() as u64),
             max_bytes: self.retention_bytes.unwrap_or(0),
         }

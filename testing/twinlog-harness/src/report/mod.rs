@@ -14,7 +14,7 @@ use serde::Serialize;
 pub use self::latency::{LatencyRecorder, LatencySummary};
 use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
 use crate::{
-    bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth, sum_resource_use},
+    bench::monitor::{CPU_COUNTER, Samples, WITNESS_COUNTERS, sum_growth},
     checker::CheckResult,
     comparison::ComparisonReport,
     history::{FaultRecord, History, StreamRole},
@@ -85,8 +85,6 @@ pub struct TimelineEntry {
     pub single_copy_acks: u64,
     pub witness_operations: u64,
     pub witness_probes: u64,
-    pub disk_mb: u64,
-    pub rss_mb: u64,
 }
 
 /// The figures of one fault.
@@ -169,7 +167,6 @@ impl Report {
         let scanned_ranges = get_operations(StreamRole::Scanner).filter_map(|operation| operation.get_range());
         let describe_second = |(at_s, second): (usize, &SecondTotals)| {
             let interval_us = workload.get_time_us(at_s as f64)..workload.get_time_us(at_s as f64 + 1.0);
-            let resource_use = sum_resource_use(nodes, interval_us.end);
             let [witness_reads, witness_cas, witness_probes] = measurements.count_witness_calls(interval_us);
             TimelineEntry {
                 at_s,
@@ -180,8 +177,6 @@ impl Report {
                 single_copy_acks: second.single_copy_acks,
                 witness_operations: witness_reads + witness_cas,
                 witness_probes,
-                disk_mb: resource_use.file_bytes / 1_000_000,
-                rss_mb: resource_use.rss_bytes / 1_000_000,
             }
         };
         let describe_machine = |(machine, latency): (&u32, &LatencyRecorder)| {

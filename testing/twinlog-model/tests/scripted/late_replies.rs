@@ -158,7 +158,7 @@ fn earlier_witness_vote_is_not_taken_for_the_success_of_a_timed_out_one() {
     group.hold(Hold::Requests(B));
     group.campaign_alone(B);
     group.run(Action::ExecuteCall(B));
-    assert_eq!((group.get_term(A), group.get_term(B)), (3, 3));
+    assert_eq!((group.get_term(A), group.get_term(B)), (3, 4));
 
     group.replace_peer(A, C);
     group.run(Action::Transfer(A));

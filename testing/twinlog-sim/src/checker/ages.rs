@@ -1,10 +1,9 @@
-//! Checks by the true time that no committed entry deletes anything before its age, whatever the clocks showed, or
-//! passes a holding cursor without force.
+//! Checks by the true time that no committed entry deletes anything before its age, whatever the clocks showed.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use twinlog_consensus::LogIndex;
-use twinlog_proto::v1::{TrimRequest, call::Request};
+use twinlog_proto::v1::call::Request;
 use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, get_command};
 
 use super::{Checker, Proposal, history::History};
@@ -13,13 +12,11 @@ use crate::{SimulationConfig, Statistics, Violation, violation::require};
 /// No simulated node within its budget has a smaller share of memory for the producers of a group.
 const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
 
-const MIN_EXPIRY_AGE: Duration = Duration::from_secs(60);
-
 /// Replays one history.
 struct AgeChecker<'a> {
     config: &'a SimulationConfig,
-    /// The trims that clients have asked for.
-    requested_trims: &'a [&'a TrimRequest],
+    /// The offsets to which clients have asked to trim.
+    requested_trims: &'a [u64],
     /// An earlier generation has trimmed the same records up to this offset, and the kept replica may log that again.
     lost_trim_offset: u64,
     state: AppliedState,
@@ -27,7 +24,6 @@ struct AgeChecker<'a> {
     appends: BTreeMap<u64, Duration>,
     producers: BTreeMap<ProducerId, Duration>,
     idempotency_keys: BTreeMap<LogIndex, Duration>,
-    expiries: BTreeMap<LogIndex, Duration>,
 }
 
 impl Checker {
@@ -36,7 +32,7 @@ impl Checker {
         let mut requested_trims = vec![Vec::new(); self.groups.len()];
         for operation in &self.operations {
             if let Request::Trim(trim) = &operation.request {
-                requested_trims[operation.group].push(trim);
+                requested_trims[operation.group].push(trim.before_offset);
             }
         }
         for (group_index, (group, requested_trims)) in self.groups.iter().zip(&requested_trims).enumerate() {
@@ -54,7 +50,6 @@ impl Checker {
                     appends,
                     producers,
                     idempotency_keys,
-                    expiries: BTreeMap::new(),
                 };
                 for entry_id in &history.entry_ids {
                     checker.check_entry(&group.proposals[entry_id], statistics).map_err(|violation| Violation {
@@ -72,9 +67,6 @@ impl AgeChecker<'_> {
     fn check_entry(&mut self, proposal: &Proposal, statistics: &mut Statistics) -> Result<(), Violation> {
         let (index, append_time) = (proposal.entry.index, proposal.append_time);
         let Some(command) = get_command(&proposal.entry) else { return Ok(()) };
-        if let Command::Trim { before_offset } = command {
-            self.check_holds(before_offset, statistics)?;
-        }
         match command {
             Command::Append { header, .. } | Command::Refusal { header } => {
                 self.record_request(index, &header, append_time)
@@ -86,7 +78,7 @@ impl AgeChecker<'_> {
                 let max_age = Duration::from_millis(self.config.retention.max_age_ms);
                 require_age("a record", trimmed_appends.map(|(_, time)| time), append_time, max_age)?;
             }
-            Command::ExpireProducers { producer_ids, .. } if !self.may_evict_producers() => {
+            Command::ExpireProducers(producer_ids) if !self.may_evict_producers() => {
                 statistics.add_count("expiries_of_idle_producers", 1);
                 let times = producer_ids.filter_map(|producer_id| self.producers.get(&producer_id));
                 require_age("a producer's last request", times, append_time, self.config.shard.producer_idle_timeout)?;
@@ -99,29 +91,6 @@ impl AgeChecker<'_> {
             _ => {}
         }
         self.state.apply(index, &command);
-        if let Command::ExpireProducers { timestamp_ms: Some(_), .. } = command {
-            self.expiries.insert(index, append_time);
-        }
-        if let Command::ForgetProducers = command {
-            statistics.add_count("forgotten_expiry_batches", 1);
-            let times = self.expiries.range(..self.state.get_trim_point().expiry_start_index).map(|(_, time)| time);
-            let age = self.config.retention.get_idempotency_window().max(MIN_EXPIRY_AGE);
-            require_age("the expiry of a producer", times, append_time, age)?;
-        }
-        Ok(())
-    }
-
-    fn check_holds(&self, before_offset: u64, statistics: &mut Statistics) -> Result<(), Violation> {
-        let is_forced = self.requested_trims.iter().any(|trim| trim.force && trim.before_offset == before_offset);
-        for (name, cursor) in self.state.get_cursors().iterate_cursors().filter(|(_, cursor)| cursor.is_holding) {
-            statistics.add_count("trims_up_to_a_hold", u64::from(before_offset == cursor.offset));
-            require!(
-                before_offset <= cursor.offset.max(self.lost_trim_offset) || is_forced,
-                Retention,
-                "a trim before offset {before_offset} passes the holding cursor {name} at {}",
-                cursor.offset
-            );
-        }
         Ok(())
     }
 
@@ -135,7 +104,7 @@ impl AgeChecker<'_> {
     fn is_trim_by_age(&self, before_offset: u64) -> bool {
         self.config.retention.max_bytes == 0
             && before_offset > self.lost_trim_offset
-            && !self.requested_trims.iter().any(|trim| trim.before_offset == before_offset)
+            && !self.requested_trims.contains(&before_offset)
     }
 
     fn may_evict_producers(&self) -> bool {

@@ -19,13 +19,7 @@ impl Checker {
             Request::Get(get) => get.group,
             Request::Read(read) => Some(read.group),
             Request::Scan(scan) => Some(scan.group),
-            Request::History(history) => history.group,
             Request::Trim(trim) => Some(trim.group),
-            Request::CommitCursor(commit) => Some(commit.group),
-            Request::ListCursors(list) => Some(list.group),
-            Request::DeleteCursor(deletion) => Some(deletion.group),
-            Request::ReadEntries(read) => Some(read.group),
-            Request::Restore(restore) => Some(restore.group),
         };
         let group =
             group.ok_or_else(|| violation!(RequestOutcome, "a dispatcher sends {request:?} without a group"))?;
@@ -65,10 +59,6 @@ impl Checker {
             (Request::Get(_), CallResult::Get(_))
             | (Request::Read(_), CallResult::Read(_))
             | (Request::Scan(_), CallResult::Scan(_))
-            | (Request::History(_), CallResult::History(_))
-            | (Request::ListCursors(_), CallResult::ListCursors(_))
-            | (Request::CommitCursor(_), CallResult::CommitCursor(_) | CallResult::Error(_))
-            | (Request::DeleteCursor(_), CallResult::DeleteCursor(_) | CallResult::Error(_))
             | (Request::Trim(_), CallResult::Trim(_) | CallResult::Error(_)) => Ok(()),
             (_, CallResult::Error(error)) if error.is_not_applied() => Ok(()),
             _ => Err(violation!(RequestOutcome, "no such result is possible for the request")),

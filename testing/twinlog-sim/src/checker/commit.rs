@@ -232,8 +232,7 @@ fn check_append(
     let earlier_offset = operation.find_committed_offset(history);
     operation.commits.push((entry_id, offset));
     // The history checks that the earlier outcome has expired.
-    let is_key_reused = history.idempotency_keys.count_bindings(&request.idempotency_key) > 0
-        || history.is_forgotten(ProducerId::from_name(&request.producer_id));
+    let is_key_reused = history.idempotency_keys.count_bindings(&request.idempotency_key) > 0;
     require!(
         earlier_offset.is_none() || is_key_reused,
         RequestOutcome,

@@ -7,7 +7,6 @@ use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
 use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
 use twinlog_state_machine::{Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, iterate_records};
 
-use super::cursors::CursorHistory;
 use super::idempotency::KeyBindings;
 use crate::{Violation, violation::require};
 
@@ -39,7 +38,6 @@ pub(crate) struct History {
     /// The ascending offsets of each key's records.
     offsets_by_key: BTreeMap<Bytes, Vec<u64>>,
     pub idempotency_keys: KeyBindings,
-    pub cursors: CursorHistory,
     /// The state after each trim.
     trims: Vec<LogState>,
     /// The timestamp of the last request of format version 2.
@@ -47,11 +45,6 @@ pub(crate) struct History {
     logged_outcomes: BTreeMap<(ProducerId, u64), Option<Fingerprint>>,
     confirmed_sequences: BTreeMap<ProducerId, u64>,
     expired_producers: BTreeSet<ProducerId>,
-    /// The two batches of expiries that the group is going to forget, and those that it has forgotten.
-    expiry_batches: [Vec<ProducerId>; 2],
-    forgotten_producers: BTreeSet<ProducerId>,
-    /// The producers that have logged an outcome after they were forgotten.
-    reused_producers: BTreeSet<ProducerId>,
 }
 
 /// What decides the latest records of keys at one point of a history.
@@ -134,14 +127,6 @@ impl History {
         self.expired_producers.len()
     }
 
-    pub fn is_forgotten(&self, producer_id: ProducerId) -> bool {
-        self.forgotten_producers.contains(&producer_id)
-    }
-
-    pub fn is_reused(&self, producer_id: ProducerId) -> bool {
-        self.reused_producers.contains(&producer_id)
-    }
-
     pub fn is_expired(&self, producer_id: ProducerId) -> bool {
         self.expired_producers.contains(&producer_id)
     }
@@ -211,36 +196,14 @@ impl History {
             Command::ExpireIdempotencyKeys { before_index } => {
                 self.idempotency_keys.expire_keys(before_index, self.start_offset)?;
             }
-            Command::Restore(_) => {
-                require!(false, RequestOutcome, "entry {index} belongs to a restore, which no client has sent");
-            }
-            Command::ForgetProducers => {
-                self.forgotten_producers.extend(self.expiry_batches[0].drain(..));
-                self.expiry_batches.swap(0, 1);
-                self.logged_outcomes.retain(|(producer_id, _), _| !self.forgotten_producers.contains(producer_id));
-                self.confirmed_sequences.retain(|producer_id, _| !self.forgotten_producers.contains(producer_id));
-            }
             Command::TimeMark(_) => {}
-            Command::SetCursor { name, cursor } => {
-                let is_in_log = cursor.is_none_or(|cursor| cursor.offset <= state.end_offset);
-                require!(is_in_log, RequestOutcome, "entry {index} sets a cursor beyond offset {}", state.end_offset);
-                self.cursors.apply_change(name, cursor);
-            }
             Command::Trim { before_offset } => {
                 let end_offset = state.end_offset;
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");
                 self.start_offset = self.start_offset.max(before_offset);
                 self.trims.push(LogState { start_offset: self.start_offset, end_offset });
             }
-            Command::ExpireProducers { producer_ids, timestamp_ms } => {
-                self.expired_producers.extend(producer_ids);
-                for producer_id in producer_ids {
-                    self.forgotten_producers.remove(&producer_id);
-                }
-                if timestamp_ms.is_some() {
-                    self.expiry_batches[usize::from(!self.expiry_batches[0].is_empty())].extend(producer_ids);
-                }
-            }
+            Command::ExpireProducers(producer_ids) => self.expired_producers.extend(producer_ids),
         }
         Ok(())
     }
@@ -253,13 +216,8 @@ impl History {
         let Some(ProducerTag { producer_id, sequence, confirmed_sequence }) = header.get_producer() else {
             return Ok(());
         };
-        // `check_ages` checks that the entry which has forgotten a producer was not early.
-        if self.forgotten_producers.contains(&producer_id) {
-            self.reused_producers.insert(producer_id);
-        }
-        let is_refused = self.is_expired(producer_id) && !self.forgotten_producers.contains(&producer_id);
         require!(
-            !self.has_outcome(producer_id, sequence) && !is_refused,
+            !self.has_outcome(producer_id, sequence) && !self.is_expired(producer_id),
             RequestOutcome,
             "entry {index} logs sequence {sequence} of {producer_id:?}, which is logged, confirmed or expired"
         );

@@ -7,12 +7,10 @@
 mod ages;
 mod claims;
 mod commit;
-mod cursors;
 mod history;
 mod idempotency;
 mod reply;
 mod scan;
-mod statements;
 
 use std::collections::BTreeMap;
 
@@ -43,7 +41,6 @@ struct GroupModel {
     fences: Vec<(NodeId, Generation, Epoch)>,
     /// The generations that an operator has requested (R12) are those up to this one.
     max_allowed_generation: Generation,
-    is_deleted: bool,
 }
 
 struct Proposal {
@@ -93,34 +90,24 @@ impl Operation {
     }
 }
 
-/// Returns the generation whose log decides a refusal that is logged or a mismatch, and `u64::MAX` for any other.
+/// Returns the generation of a logged refusal, and `u64::MAX` for any other.
 fn get_refused_generation(refusal: &Error) -> u64 {
-    let is_decided_by_log = refusal.logged || refusal.code() == twinlog_proto::v1::ErrorCode::IdempotencyMismatch;
-    refusal.header.filter(|_| is_decided_by_log).map_or(u64::MAX, |header| header.generation)
+    refusal.header.filter(|_| refusal.logged).map_or(u64::MAX, |header| header.generation)
 }
 
 impl Checker {
     pub fn new(group_count: usize) -> Self {
-        let mut checker = Self { groups: Vec::new(), operations: Vec::new(), acknowledged_offsets: BTreeMap::new() };
-        checker.add_groups(group_count);
-        checker
-    }
-
-    /// Adds empty groups with the next `group_count` IDs.
-    pub fn add_groups(&mut self, group_count: usize) {
         let create_group = |_| GroupModel {
             histories: BTreeMap::from([(Generation(1), History::default())]),
             proposals: BTreeMap::new(),
             fences: Vec::new(),
             max_allowed_generation: Generation(1),
-            is_deleted: false,
         };
-        self.groups.extend((0..group_count).map(create_group));
-    }
-
-    /// Allows `UNKNOWN_LOG` for the calls of `group`.
-    pub fn record_deletion(&mut self, group: usize) {
-        self.groups[group].is_deleted = true;
+        Self {
+            groups: (0..group_count).map(create_group).collect(),
+            operations: Vec::new(),
+            acknowledged_offsets: BTreeMap::new(),
+        }
     }
 
     /// Returns the newest generation in which the group has committed, and its history.
@@ -175,13 +162,10 @@ fn read_operation_id(value: &[u8]) -> Option<OperationId> {
 }
 
 impl GroupModel {
-    /// Returns whether `request` may have had two outcomes, because its idempotency key or producer was forgotten in between.
+    /// Returns whether `request` may have had two outcomes, because its idempotency key has expired in between.
     fn is_key_reused(&self, request: &Request) -> bool {
         let Request::Append(append) = request else { return false };
-        self.histories.values().any(|history| {
-            history.idempotency_keys.count_bindings(&append.idempotency_key) > 1
-                || history.is_reused(twinlog_state_machine::ProducerId::from_name(&append.producer_id))
-        })
+        self.histories.values().any(|history| history.idempotency_keys.count_bindings(&append.idempotency_key) > 1)
     }
 
     fn get_newest_history(&self) -> (Generation, &History) {

@@ -11,7 +11,6 @@ use twinlog_state_machine::ProducerId;
 
 use super::idempotency::KeyBounds;
 use super::scan::{check_scan, is_cursor_out_of_range};
-use super::statements::{check_history_page, find_first_offset};
 use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
 use crate::{
     Violation,
@@ -26,7 +25,6 @@ pub(crate) struct Attempt {
     start_offset: u64,
     end_offset: u64,
     key_bounds: KeyBounds,
-    cursor_version: usize,
 }
 
 /// A process's latest evidence that it is not isolated.
@@ -58,7 +56,6 @@ impl Checker {
             start_offset,
             end_offset,
             key_bounds: history.get_key_bounds(),
-            cursor_version: history.cursors.get_version(),
         }
     }
 
@@ -79,7 +76,6 @@ impl Checker {
             }
             _ => check_success(group, operation, attempt, result, contact),
         };
-        let verdict = verdict.and_then(|()| check_cursors(group, &operation.request, attempt, result));
         verdict.and_then(|()| check_idempotency_key(group, &operation.request, attempt, result)).map_err(
             |Violation { property, message }| {
                 let mut context = format!("{result:?} answers {:?}", operation.request);
@@ -103,21 +99,6 @@ fn check_idempotency_key(
         }
         _ => Ok(()),
     }
-}
-
-fn check_cursors(
-    group: &GroupModel,
-    request: &Request,
-    attempt: &Attempt,
-    result: &CallResult,
-) -> Result<(), Violation> {
-    let (generation, history) = group.get_newest_history();
-    require!(
-        generation != attempt.generation || history.cursors.justifies_result(attempt.cursor_version, request, result),
-        Linearizability,
-        "no state of the cursors since the call arrived justifies the result"
-    );
-    Ok(())
 }
 
 fn check_success(
@@ -155,18 +136,9 @@ fn check_success(
             );
             Ok(())
         }
-        (Request::CommitCursor(_), CallResult::CommitCursor(_))
-        | (Request::DeleteCursor(_), CallResult::DeleteCursor(_)) => {
-            require!(has_contact, Isolation, "the node had no contact since the change of the cursor arrived");
-            Ok(())
-        }
-        (Request::ListCursors(_), CallResult::ListCursors(reply)) => check_end_offset(reply.end_offset),
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
             check_get(history, request, reply, min_start_offset)
-        }
-        (Request::History(request), CallResult::History(reply)) => {
-            check_history_page(history, request, reply, min_end_offset)
         }
         (Request::Scan(request), CallResult::Scan(reply)) => {
             check_scan(history, request, reply, min_end_offset..=history.get_end_offset())
@@ -179,8 +151,7 @@ fn check_success(
                 Linearizability,
                 "start_offset is outside {valid_range:?}"
             );
-            let from_offset = find_first_offset(history, request, reply);
-            check_read(group, history, &ReadRequest { from_offset, ..request.clone() }, reply)
+            check_read(group, history, request, reply)
         }
         _ => Err(violation!(Linearizability, "the reply is of another kind than the request")),
     }
@@ -297,7 +268,6 @@ fn check_error(
     let is_justified = match (error.code(), request) {
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
-        (ErrorCode::UnknownLog, _) => group.is_deleted,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),
         // A forced recovery during the call invalidates the bounds of the attempt.
         _ if generation != attempt.generation => true,
@@ -324,7 +294,6 @@ fn check_error(
         (ErrorCode::OffsetOutOfRange, Request::Scan(request)) => {
             request.cursor.is_some_and(|cursor| is_cursor_out_of_range(history, cursor, attempt.end_offset))
         }
-        (ErrorCode::OffsetOutOfRange, Request::CommitCursor(request)) => request.offset > attempt.end_offset,
         (ErrorCode::OffsetOutOfRange, Request::Trim(request)) => request.before_offset > attempt.end_offset,
         _ => true,
     };

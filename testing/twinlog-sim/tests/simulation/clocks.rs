@@ -97,29 +97,3 @@ fn records_with_future_timestamps_still_age() -> TestResult {
     assert!(simulation.get_start_offset(0) > 0);
     simulation.finish()
 }
-
-#[test]
-fn trim_period_does_not_delay_future_timestamps_in_a_segment_with_new_time_marks() -> TestResult {
-    let mut config = SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(1, 2, 2) };
-    config.storage.checkpoint_bytes = 64 << 10;
-    config.storage.erasure_interval = MAX_AGE * 100;
-    config.retention.max_age_ms = MAX_AGE.as_millis() as u64;
-    config.shard.maintenance_interval = SECOND;
-    let mut simulation = start_cluster(config)?;
-    let faults =
-        [NODE_A, NODE_B].map(|node_id| simulation.start_fault(Fault::WrongClock { node_id, error_ms: YEAR_MS }));
-    simulation.run_for(SECOND * 3)?;
-    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(2));
-    for fault in faults {
-        simulation.end_fault(fault);
-        simulation.run_for(SECOND * 3)?;
-    }
-    simulation.run_for(MAX_AGE - SECOND * 10)?;
-    assert_eq!(simulation.sum_metric("storage_segment_bytes")?, 0);
-    // The other group causes a checkpoint, which puts the record into one segment with the later marks.
-    let append = AppendRequest::new([NewRecord::put("", vec![0; 100_000])]);
-    simulation.execute_request(1, Request::Append(AppendRequest { group: Some(1), generation: 1, ..append }))?;
-    simulation.run_for(SECOND * 15)?;
-    assert_eq!(simulation.get_start_offset(0), 1);
-    simulation.finish()
-}

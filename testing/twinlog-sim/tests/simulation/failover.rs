@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, Replica};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation};
 
 use crate::support::*;
@@ -119,22 +118,12 @@ fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
     assert_no_suspicion(&mut start_cluster(create_config(0))?, &faults, 1000)
 }
 
-/// Asserts that each of a series of growing pauses prolongs the timeouts enough for the next.
-fn run_growing_pauses(seed: u64) -> Result<Simulation, Violation> {
-    // A node can observe the first pause only through a request in its first half. At 1,000 requests/s, one node in
-    // ten has none.
-    let mut simulation = start_cluster(SimulationConfig { request_rate: 4000.0, ..create_config(seed) })?;
+#[test]
+fn link_with_jitter_gets_longer_timeouts_until_it_is_stable_again() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 1000.0, ..create_config(0) })?;
     for duration_ms in [40, 65, 90, 300] {
         assert_no_suspicion(&mut simulation, &RACK_PAUSE, duration_ms)?;
     }
-    Ok(simulation)
-}
-
-#[test]
-fn link_with_jitter_gets_longer_timeouts_until_it_is_stable_again() -> TestResult {
-    (1..3).try_for_each(|seed| run_growing_pauses(seed).map(drop))?;
-    let mut simulation = run_growing_pauses(0)?;
-    simulation.set_request_rate(1000.0);
     simulation.run_for(SECOND * 10)?;
     let statistics = run_faults(&mut simulation, &[RACK_CUT], 1000)?;
     assert!(statistics.max_append_latency < Duration::from_millis(200), "{statistics:?}");
@@ -148,25 +137,6 @@ fn peer_that_returns_during_the_fence_causes_no_single_copy_append() -> TestResu
     let statistics = run_faults(&mut simulation, &RACK_PAUSE, 80)?;
     assert!(statistics.get_count("witness_cas") > 0, "{statistics:?}");
     assert_eq!(statistics.get_count("single_copy_appends"), 0, "{statistics:?}");
-    Ok(())
-}
-
-#[test]
-fn idle_groups_join_a_fence_only_after_a_call_has_arrived_during_the_failure() -> TestResult {
-    let mut simulation = start_cluster(SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(0, 2, 8) })?;
-    let count_solo_groups = |simulation: &Simulation| {
-        let modes = (0..8).map(|group| simulation.get_replica(NODE_A, group).and_then(Replica::get_commit_mode));
-        modes.filter(|mode| *mode == Some(CommitMode::Solo)).count()
-    };
-    simulation.start_fault(RACK_CUT);
-    let cut_time = simulation.get_time();
-    // The first call could have been in flight when the clients lost this rack too.
-    for expected_count in [1, 4] {
-        assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
-        simulation.run_for(SECOND / 10)?;
-        assert_eq!(count_solo_groups(&simulation), expected_count);
-    }
-    assert!(simulation.get_time() - cut_time < SECOND / 2, "the timeout of idle groups has passed");
     Ok(())
 }
 

@@ -74,8 +74,6 @@ fn unconfirmed_results_stay_within_the_budget_of_a_follower_and_lock_nobody_out(
             assert_eq!(append_as_producer(&mut simulation, group, "careful", (sequence, sequence - 1))?, None);
         }
     }
-    // An empty node has room, so a delayed duplicate of a refused request would be applied, and use up its sequence.
-    simulation.run_for(SECOND * 3)?;
     simulation.inject_fault(Fault::Wipe { node_id: 1 }, Duration::ZERO);
     simulation.run_for(SECOND)?;
     wait_until_paired(&mut simulation)?;
@@ -128,26 +126,5 @@ fn keys_are_repeated_mismatched_and_expired_across_failovers_and_rebuilds() -> T
     ] {
         assert!(statistics.get_count(name) > 0, "the run has no {name}");
     }
-    Ok(())
-}
-
-#[test]
-fn expired_producers_are_refused_for_the_idempotency_window_and_then_forgotten() -> TestResult {
-    let mut config = SimulationConfig::new(0, 2, 1);
-    config.request_rate = 0.0;
-    config.shard.producer_idle_timeout = SECOND;
-    config.retention.idempotency_window_ms = 90_000;
-    let mut simulation = start_cluster(config)?;
-    for (producer_id, node_id) in [("first", NODE_A), ("second", NODE_B)] {
-        assert_eq!(append_as_producer(&mut simulation, 0, producer_id, (1, 0))?, None);
-        simulation.run_for(SECOND * 15)?;
-        simulation.inject_fault(Fault::Wipe { node_id }, SECOND);
-        simulation.run_for(SECOND * 25)?;
-        assert_eq!(append_as_producer(&mut simulation, 0, "first", (1, 0))?, Some(ErrorCode::ProducerExpired));
-    }
-    simulation.run_for(SECOND * 80)?;
-    assert_eq!(append_as_producer(&mut simulation, 0, "first", (1, 0))?, None);
-    simulation.finish()?;
-    assert_eq!(simulation.take_statistics().get_count("forgotten_expiry_batches"), 2);
     Ok(())
 }

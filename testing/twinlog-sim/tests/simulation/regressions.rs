@@ -225,39 +225,3 @@ fn backlog_of_a_rack_cut_bypasses_the_wal_of_the_followers() -> TestResult {
     assert!(transfer_bytes > 5 * entry_bytes, "transfer_bytes is {transfer_bytes}, entry_bytes is {entry_bytes}");
     simulation.finish()
 }
-
-#[test]
-fn rebuild_of_a_register_backs_off_if_the_new_store_is_lost_too() {
-    run_script(|simulation| {
-        let get_subterm = |simulation: &Simulation| simulation.get_replica(NODE_A, 0).unwrap().get_epoch().subterm.0;
-        let initial_subterm = get_subterm(simulation);
-        simulation.start_fault(Fault::EmptyStore);
-        simulation.rebuild_store();
-        // The first entry of the rebuild is not committed before the second loss.
-        let slow_disk = simulation.start_fault(Fault::SlowDisk { node_id: NODE_B, delay: SECOND / 10 });
-        simulation.run_until("the rebuild starts", SETTLE_TIMEOUT, |simulation| {
-            Ok(get_subterm(simulation) > initial_subterm)
-        })?;
-        simulation.start_fault(Fault::EmptyStore);
-        simulation.end_fault(slow_disk);
-        simulation.run_for(SECOND * 5)?;
-        let attempt_count = get_subterm(simulation) - initial_subterm;
-        assert!((2..=3).contains(&attempt_count), "attempt_count is {attempt_count}");
-        Ok(())
-    });
-}
-
-#[test]
-fn catch_up_ends_on_a_disk_that_is_always_slow() -> TestResult {
-    let mut config = SimulationConfig { request_rate: 150.0, max_value_bytes: 600, ..SimulationConfig::new(1, 2, 1) };
-    (config.disk_latency, config.has_client_trims) = (SECOND / 100, false);
-    config.storage.transfer_bytes_per_second = 128 << 10;
-    let mut simulation = start_cluster(config)?;
-    simulation.inject_fault(RACK_CUT, SECOND * 10);
-    simulation.run_for(SECOND * 10)?;
-    wait_until_paired(&mut simulation)?;
-    let transfer_bytes = simulation.sum_metric("storage_transfer_received_bytes")?;
-    // An eighth of the rate limit would not have sufficed.
-    assert!(transfer_bytes > SETTLE_TIMEOUT.as_secs() * (16 << 10), "transfer_bytes is {transfer_bytes}");
-    simulation.finish()
-}

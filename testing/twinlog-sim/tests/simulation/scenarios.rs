@@ -135,19 +135,6 @@ fn old_disk_is_refilled_and_never_replaces_the_survivor() {
 }
 
 #[test]
-fn rebooted_replica_of_a_pair_does_not_lead_without_its_peer() {
-    run_script(|simulation| {
-        let power_loss = simulation.start_fault(Fault::PowerLoss { node_id: NODE_B });
-        simulation.start_fault(Fault::Kill { node_id: NODE_A });
-        simulation.end_fault(power_loss);
-        simulation.run_for(SECOND * 15)?;
-        assert_eq!(simulation.sum_metric("inactive")?, 0, "the node's record has shown no fault");
-        assert_eq!(simulation.get_replica(NODE_B, 0).unwrap().get_status().verification, Verification::Unverified);
-        assert_refuses_service(simulation, NODE_B)
-    });
-}
-
-#[test]
 fn rack_that_was_down_for_ten_minutes_catches_up_without_an_election() -> TestResult {
     let mut config = SimulationConfig { request_rate: 30.0, ..SimulationConfig::new(1, 4, 4) };
     // Every leader stays in the surviving rack, so that any later election is one that catch-up caused.

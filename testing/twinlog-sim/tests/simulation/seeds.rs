@@ -39,11 +39,31 @@ fn one_seed_reproduces_a_run() {
     assert_ne!(run_seed(0).unwrap().digest, run_seed(1).unwrap().digest);
 }
 
-/// Each of these seeds failed on an earlier build. Any change shifts a schedule, so they need not reproduce those
-/// failures. `journal/simulation.md` names the scripted test of each.
 #[test]
-fn formerly_failing_seeds_keep_every_promise() {
-    for seed in [26030, 27088, 36625, 62545, 63604, 75003, 83455, 86477, 136396, 810674, 1202016] {
+fn catch_up_ends_on_a_disk_that_is_always_slow() {
+    for seed in [26030, 36625, 62545, 63604] {
         run_seeds(seed..seed + 1);
     }
+}
+
+#[test]
+fn operator_repeats_a_recovery_that_met_a_stopped_node_or_a_used_generation() {
+    for seed in [75003, 83455] {
+        run_seeds(seed..seed + 1);
+    }
+}
+
+#[test]
+fn unapplied_entries_of_a_checkpoint_do_not_block_the_manifest_of_a_full_disk() {
+    run_seeds(86477..86478);
+}
+
+#[test]
+fn idempotency_key_of_a_lost_entry_does_not_expire_with_the_intact_part_of_its_segment() {
+    run_seeds(136396..136397);
+}
+
+#[test]
+fn recovery_is_repeated_while_its_rolled_back_node_is_inactive() {
+    run_seeds(810674..810675);
 }

@@ -40,7 +40,7 @@ fn create_append(group: u32) -> AppendRequest {
 }
 
 fn create_header(leader_node_id: u32, term: u64) -> ReplyHeader {
-    ReplyHeader { group: 0, generation: 1, term, subterm: 0, leader_node_id, leader_time_us: 0, ..Default::default() }
+    ReplyHeader { group: 0, generation: 1, term, subterm: 0, leader_node_id, leader_time_us: 0 }
 }
 
 fn create_success(leader_node_id: u32, term: u64) -> CallResult {

@@ -19,7 +19,7 @@ pub(crate) use self::format::Geometry;
 pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
 pub(crate) use self::search::{find_rows, find_versions, find_versions_paced};
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
-pub(crate) use self::writer::{RowSelection, RunWriter, Tombstones};
+pub(crate) use self::writer::{RunWriter, Tombstones};
 use super::ReadError;
 use super::data_file::{Extent, ExtentReader};
 use super::pacing::PacedDisk;
@@ -37,8 +37,6 @@ pub(crate) struct KeyRun {
     pub summaries: ResidentSummaries,
     /// True if a stored summary could not be read. The pages are enough to write the run again.
     pub has_damaged_summary: bool,
-    /// False if no row holds a record, so that erasure never needs to rewrite the run.
-    pub may_have_records: bool,
 }
 
 impl PartialEq for KeyRun {
@@ -57,14 +55,7 @@ impl fmt::Debug for KeyRun {
 
 impl KeyRun {
     pub fn new(extent: Extent, row_count: u64, geometry: Geometry) -> Self {
-        Self {
-            extent,
-            row_count,
-            geometry,
-            summaries: ResidentSummaries::default(),
-            has_damaged_summary: false,
-            may_have_records: true,
-        }
+        Self { extent, row_count, geometry, summaries: ResidentSummaries::default(), has_damaged_summary: false }
     }
 
     /// Returns whether a copy of the run would have stored summaries that this one lacks.

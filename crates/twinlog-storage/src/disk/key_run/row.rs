@@ -46,10 +46,9 @@ impl Version {
     const FLAG_BITS: u32 = Self::KIND_BITS + 1;
     const EXPIRING_RECORD: u64 = 1;
     const RESULT: u64 = 2;
-    const EXPIRY_WITH_INDEX: u64 = 3;
     const TOMBSTONE: u64 = 4;
 
-    /// The version in the row of a producer that expired before format version 3. It equals that of a record at offset 0.
+    /// The version in the row of an expired producer. It equals that of a record at offset 0.
     pub const PRODUCER_EXPIRY: Self = Self::new(RowTarget::PRODUCER_EXPIRY);
 
     pub const fn new(target: RowTarget) -> Self {
@@ -58,7 +57,6 @@ impl Version {
             RowTarget::ExpiringRecord { offset } => (offset, Self::EXPIRING_RECORD),
             RowTarget::Tombstone { offset } => (offset, Self::TOMBSTONE),
             RowTarget::Result { index } => (index.0, Self::RESULT),
-            RowTarget::ProducerExpiry { index } => (index.0, Self::EXPIRY_WITH_INDEX),
         };
         Self(position << Self::FLAG_BITS | flags)
     }
@@ -69,7 +67,6 @@ impl Version {
             0 => RowTarget::Record { offset: position },
             Self::EXPIRING_RECORD => RowTarget::ExpiringRecord { offset: position },
             Self::RESULT => RowTarget::Result { index: LogIndex(position) },
-            Self::EXPIRY_WITH_INDEX => RowTarget::ProducerExpiry { index: LogIndex(position) },
             _ => RowTarget::Tombstone { offset: position },
         }
     }

@@ -21,20 +21,6 @@ pub(crate) enum Tombstones {
     Drop,
 }
 
-/// Which of the latest rows a merge writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RowSelection {
-    All,
-    WithoutRecords,
-    WithRecords,
-}
-
-impl RowSelection {
-    fn includes_row(self, row: &RowRef<'_>) -> bool {
-        self == Self::All || (self == Self::WithoutRecords) == row.command.is_empty()
-    }
-}
-
 /// Writes runs in the encoding of version 2.
 pub(crate) struct RunWriter<'a> {
     pub file: DataWriter<'a>,
@@ -57,7 +43,6 @@ impl<'a> RunWriter<'a> {
         runs: &[KeyRun],
         tombstones: Tombstones,
         trim_point: TrimPoint,
-        selection: RowSelection,
     ) -> Result<Option<KeyRun>, JobError> {
         let disk = self.file.disk;
         let mut cursors: Vec<_> = runs.iter().map(RunCursor::new).collect();
@@ -73,9 +58,8 @@ impl<'a> RunWriter<'a> {
             let target = version.get_target();
             // A deleted or expired key must hide its rows in older runs. Those of a forgotten idempotency key are dead too.
             let hides_older_rows = tombstones == Tombstones::Keep && target.get_offset().is_some();
-            let row = RowRef { hash, version, command: cursors[input].get_command() };
-            if is_latest && (hides_older_rows || target.is_live(trim_point)) && selection.includes_row(&row) {
-                builder.push_row(row)?;
+            if is_latest && (hides_older_rows || target.is_live(trim_point)) {
+                builder.push_row(RowRef { hash, version, command: cursors[input].get_command() })?;
             }
             match cursors[input].read_next_row(disk)? {
                 Some((hash, version)) => *first = (Reverse(hash), version, input),
@@ -92,7 +76,6 @@ struct RunBuilder<'a, 'b> {
     geometry: Geometry,
     page: Vec<u8>,
     row_count: u64,
-    has_records: bool,
     summary: SummaryBuilder,
     partitions: Vec<PartitionSummary>,
     /// The memory that the filters of further partitions may keep until the node next divides its memory among runs.
@@ -115,7 +98,6 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
             geometry,
             page: Vec::with_capacity(2 * geometry.page_bytes as usize),
             row_count: 0,
-            has_records: false,
             summary: SummaryBuilder::default(),
             partitions: Vec::new(),
         }
@@ -131,7 +113,6 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
         }
         self.summary.push_hash(row.hash);
         self.row_count += 1;
-        self.has_records |= !row.command.is_empty();
         Ok(())
     }
 
@@ -168,8 +149,7 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
         }
         let summaries = ResidentSummaries::new(self.partitions, &self.geometry);
         let run = self.file.finish_extent().map(|extent| KeyRun::new(extent, self.row_count, self.geometry));
-        let may_have_records = self.has_records || self.file.disk.node_file.get_format_version() < FormatVersion::V3;
-        Ok(run.map(|run| KeyRun { summaries, may_have_records, ..run }))
+        Ok(run.map(|run| KeyRun { summaries, ..run }))
     }
 }
 

@@ -4,11 +4,13 @@ use bytes::Bytes;
 use prost::Message;
 use twinlog_consensus::LogIndex;
 
-use crate::disk::data_file::Extent;
-use crate::disk::key_run::{Geometry, KeyRun};
-use crate::disk::layout::Layout;
-use crate::disk::layout::losses::Losses;
-use crate::disk::segment::{IdempotencyKeys, Segment};
+use crate::disk::{
+    data_file::Extent,
+    key_run::{Geometry, KeyRun},
+    layout::Layout,
+    losses::Losses,
+    segment::{IdempotencyKeys, Segment},
+};
 use crate::{DecodeError, FormatVersion};
 
 #[derive(Message)]
@@ -53,7 +55,7 @@ impl From<&Layout> for LayoutV2 {
             dropped_tombstone_index: layout.dropped_tombstone_index.0,
             compaction_offset: layout.compaction_offset,
             full_compaction_offset: layout.full_compaction_offset,
-            losses: layout.encode_losses(),
+            losses: layout.losses.encode(),
             retired_runs: layout.retired_runs.iter().map(Into::into).collect(),
             retired_index: layout.retired_index.0,
             damaged_extents: layout.damaged_extents.iter().copied().map(Into::into).collect(),
@@ -156,9 +158,6 @@ struct KeyRunV2 {
     /// Absent for a run of version 1.
     #[prost(message, optional, tag = "3")]
     geometry: Option<GeometryV2>,
-    /// Set from format version 3 on.
-    #[prost(bool, tag = "4")]
-    has_no_records: bool,
 }
 
 #[derive(Message)]
@@ -178,7 +177,7 @@ impl From<&KeyRun> for KeyRunV2 {
             partition_page_count: run.geometry.partition_page_count as u32,
             total_page_bytes: run.geometry.total_page_bytes,
         });
-        Self { extent: run.extent.into(), row_count: run.row_count, geometry, has_no_records: !run.may_have_records }
+        Self { extent: run.extent.into(), row_count: run.row_count, geometry }
     }
 }
 
@@ -195,10 +194,7 @@ impl TryFrom<KeyRunV2> for KeyRun {
         if geometry.page_bytes == 0 || geometry.partition_page_count == 0 {
             return Err(DecodeError("page_bytes or partition_page_count of a key run is 0"));
         }
-        Ok(Self {
-            may_have_records: !stored.has_no_records,
-            ..Self::new(stored.extent.into(), stored.row_count, geometry)
-        })
+        Ok(Self::new(stored.extent.into(), stored.row_count, geometry))
     }
 }
 

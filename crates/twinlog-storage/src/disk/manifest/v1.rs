@@ -107,7 +107,7 @@ struct LayoutV1 {
     compaction_offset: u64,
     full_compaction_offset: u64,
     #[serde(skip)]
-    losses: crate::disk::layout::losses::Losses,
+    losses: crate::disk::losses::Losses,
     #[serde(skip)]
     damaged_extents: std::collections::BTreeSet<Extent>,
     #[serde(skip)]

@@ -3,7 +3,6 @@
 //! Each class has a guaranteed rate, with which it keeps up with the appends, and a limit. Between the two it draws on
 //! the disk's spare rate, which follows the latency of WAL flushes and goes to the classes in order of priority.
 
-mod deferral;
 mod spare_rate;
 #[cfg(test)]
 mod tests;
@@ -13,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use twinlog_consensus::MonotonicTime;
 
-use self::{deferral::CompactionDeferral, spare_rate::SpareRate, token_bucket::TokenBucket};
+use self::{spare_rate::SpareRate, token_bucket::TokenBucket};
 use crate::StorageConfig;
 use crate::timer::Timer;
 
@@ -28,24 +27,11 @@ pub(crate) enum IoClass {
     Transfer,
     /// Rewrites and deletions.
     Compaction,
-    /// Reads of an archiver, which retention waits for.
-    Archive,
     Scrub,
 }
 
-const IO_CLASSES: [IoClass; 6] = [
-    IoClass::Checkpoint,
-    IoClass::KeyFilters,
-    IoClass::Transfer,
-    IoClass::Compaction,
-    IoClass::Archive,
-    IoClass::Scrub,
-];
-
-/// Divides the rates of compaction while it is deferred.
-const DEFERRED_RATE_DIVISOR: u64 = 16;
-/// While transfers run, the steps of a class shrink until it takes this many.
-const MAX_STEPS_PER_SECOND: u64 = 1000;
+const IO_CLASSES: [IoClass; 5] =
+    [IoClass::Checkpoint, IoClass::KeyFilters, IoClass::Transfer, IoClass::Compaction, IoClass::Scrub];
 
 /// Bytes per second, reads and writes together.
 struct ClassRates {
@@ -63,7 +49,6 @@ impl IoClass {
             Self::Transfer => (transfer / 16 + 2 * demand, transfer),
             // A rewrite reads and writes each byte, and can do so more than once.
             Self::Compaction => ((2 * demand).max(compaction), (4 * demand).max(compaction.saturating_mul(2))),
-            Self::Archive => (demand.max(compaction / 2), demand.max(transfer / 2)),
             Self::Scrub => (config.scrub_bytes_per_second / 4, config.scrub_bytes_per_second),
         };
         ClassRates { guaranteed, limit }
@@ -75,8 +60,6 @@ pub(crate) struct StepPermit {
     class: IoClass,
     is_guaranteed: bool,
     estimated_bytes: u64,
-    /// The size at which the step ends.
-    pub max_bytes: u64,
 }
 
 struct ClassQueue<T> {
@@ -93,7 +76,6 @@ pub(crate) struct IoScheduler<T> {
     waiting_job_count: usize,
     spare_rate: SpareRate,
     spare: TokenBucket,
-    deferral: CompactionDeferral,
     max_spare_bytes_per_second: u64,
     timer: Timer,
 }
@@ -111,7 +93,6 @@ impl<T> IoScheduler<T> {
             waiting_job_count: 0,
             spare_rate: SpareRate::default(),
             spare: TokenBucket::default(),
-            deferral: CompactionDeferral::default(),
             max_spare_bytes_per_second: config.transfer_bytes_per_second,
             timer: Timer::Stopped,
         };
@@ -121,13 +102,8 @@ impl<T> IoScheduler<T> {
 
     /// Sets the rate at which checkpoints must write to keep up with the appends.
     pub fn set_demand(&mut self, now: MonotonicTime, config: &StorageConfig, bytes_per_second: u64) {
-        let is_compaction_deferred = self.deferral.advance_time(now);
         for (class, queue) in IO_CLASSES.into_iter().zip(&mut self.queues) {
-            let mut rates = class.compute_rates(config, bytes_per_second.min(u64::MAX / 4));
-            if class == IoClass::Compaction && is_compaction_deferred {
-                rates.guaranteed /= DEFERRED_RATE_DIVISOR;
-                rates.limit /= DEFERRED_RATE_DIVISOR;
-            }
+            let rates = class.compute_rates(config, bytes_per_second.min(u64::MAX / 4));
             queue.guaranteed.set_rate(now, rates.guaranteed);
             queue.limit.set_rate(now, rates.limit);
         }
@@ -144,10 +120,6 @@ impl<T> IoScheduler<T> {
     /// Returns the timer for the next call of [`Self::poll_step`], as of its last result of `None`.
     pub fn get_timer(&self) -> &Timer {
         &self.timer
-    }
-
-    pub fn count_waiting_jobs(&self, class: IoClass) -> usize {
-        self.queues[class as usize].jobs.len()
     }
 
     /// Queues `job` for its first or next step.
@@ -171,20 +143,11 @@ impl<T> IoScheduler<T> {
             let start_time = limit_time.max(guaranteed_time.min(self.spare.get_ready_time()));
             if start_time <= now {
                 self.waiting_job_count -= 1;
-                if class == IoClass::Transfer {
-                    self.deferral.record_transfer_step(now);
-                }
                 let (is_guaranteed, estimated_bytes) = (guaranteed_time <= now, queue.estimated_bytes);
                 let source = if is_guaranteed { &mut queue.guaranteed } else { &mut self.spare };
                 source.charge_bytes(now, estimated_bytes);
                 queue.limit.charge_bytes(now, estimated_bytes);
-                // Transfers bring the disk close to saturation, where a flush waits behind several steps.
-                let rate =
-                    queue.limit.get_rate().min(queue.guaranteed.get_rate().saturating_add(self.spare.get_rate()));
-                let max_bytes =
-                    if self.deferral.are_transfers_running(now) { rate / MAX_STEPS_PER_SECOND } else { u64::MAX };
-                let permit = StepPermit { class, is_guaranteed, estimated_bytes, max_bytes };
-                return queue.jobs.pop_front().map(|job| (job, permit));
+                return queue.jobs.pop_front().map(|job| (job, StepPermit { class, is_guaranteed, estimated_bytes }));
             }
             is_spare_rate_claimed |= limit_time < start_time;
             deadline = deadline.min(start_time);

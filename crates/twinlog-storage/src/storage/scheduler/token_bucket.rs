@@ -22,10 +22,6 @@ impl TokenBucket {
         subtract_duration(self.zero_time, MAX_BURST)
     }
 
-    pub fn get_rate(&self) -> u64 {
-        self.bytes_per_second
-    }
-
     /// Applies `bytes_per_second` from `now`, also to the debt.
     pub fn set_rate(&mut self, now: MonotonicTime, bytes_per_second: u64) {
         let previous_rate = std::mem::replace(&mut self.bytes_per_second, bytes_per_second.max(1));

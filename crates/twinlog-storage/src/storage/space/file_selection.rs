@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use crate::PAGE_BYTES;
-use crate::disk::Disk;
 use crate::disk::manifest::{FileUsage, Manifest};
-use crate::file_names::{DATA_EXTENSION, parse_file_number};
+use crate::disk::{Disk, data_file, parse_file_number};
 
 /// A file is worth moving if this fraction of it is unused.
 const UNUSED_DIVISOR: u64 = 8;
@@ -30,7 +29,7 @@ pub(in crate::storage) fn select_files_to_move(
     }
     let mut candidates = Vec::new();
     for (name, size) in disk.file_system.list_files()? {
-        if let Some(file_id) = parse_file_number(&name, DATA_EXTENSION)
+        if let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION)
             && let Some(&live_bytes) = live_bytes_by_file.get(&file_id)
             && live_bytes + size / UNUSED_DIVISOR + (PAGE_BYTES as u64) < size
         {
@@ -69,7 +68,7 @@ pub(in crate::storage) fn count_reclaimable_bytes(
     }
     let mut reclaimable_bytes = 0;
     for (name, size) in disk.file_system.list_files()? {
-        if let Some(file_id) = parse_file_number(&name, DATA_EXTENSION)
+        if let Some(file_id) = parse_file_number(&name, data_file::FILE_EXTENSION)
             && file_id < first_protected_file_id
         {
             let live_bytes = live_bytes_by_file.get(&file_id).copied().unwrap_or(0);

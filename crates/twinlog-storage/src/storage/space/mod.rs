@@ -3,8 +3,6 @@
 mod file_selection;
 mod monitor;
 
-use std::collections::BTreeSet;
-use std::time::Duration;
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 pub(super) use self::file_selection::{count_reclaimable_bytes, select_files_to_move};
@@ -12,14 +10,11 @@ use self::monitor::ReserveChange;
 pub(super) use self::monitor::{SpaceClass, SpaceMonitor};
 use super::Storage;
 use super::scheduler::IoClass;
+use super::transfer::count_exclusive_bytes;
 use crate::disk::data_file::Extent;
-use crate::disk::layout::{Layout, LayoutWriter};
+use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, pacing::PacedDisk, reserve_file};
-use crate::timer::TimerId;
 use crate::{GroupLog, JobClass};
-
-/// Another program can use up the space at any time, so an idle node measures it too.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Makes the files of `writer` durable, unless they leave less than `metadata_bytes` free. Then no manifest could
 /// list them and free the files that they replace, so they are deleted.
@@ -58,10 +53,7 @@ impl Storage {
         if let Some(change) = self.space.start_reserve_change() {
             self.change_reserve(change);
         }
-        if self.timers[TimerId::SpaceCheck].poll_expiry(self.now) {
-            self.space.request_check();
-        }
-        if self.space.start_check_if_due() {
+        if self.space.start_check_if_due(self.now) {
             self.start_space_check();
         }
     }
@@ -79,7 +71,7 @@ impl Storage {
             return;
         }
         // A full disk skips merges, ignores the holds of transfers, and moves less sparse files.
-        self.request_compaction(self.replicas.list_group_ids());
+        self.compaction.add_candidates(self.replicas.list_group_ids());
         let available_bytes = self.space.get_available_bytes();
         if !self.space.is_full() {
             tracing::info!(available_bytes, "the disk has free space again");
@@ -93,20 +85,19 @@ impl Storage {
         );
         // A checkpoint frees the WAL, and lets retention see every record.
         self.request_checkpoint();
-        self.request_manifest();
+        self.publisher.is_dirty = true;
     }
 
     fn start_space_check(&mut self) {
         // A checkpoint puts the entries that are not applied into both copies of the manifest.
         let memtable_bytes = 2 * self.replicas.memtable_bytes - self.replicas.get_applied_memtable_bytes();
-        let checkpointed_bytes = self.checkpoint.get_written_bytes();
+        let checkpointed_bytes = self.checkpoint.written_bytes.clone();
         let measure = move |disk: &Disk| {
             let unwritten_memtable_bytes = memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed));
             (unwritten_memtable_bytes, reserve_file::measure_space(disk))
         };
         self.start_job(JobClass::Background, "check free space", measure, |storage, (memtable_bytes, result)| {
             storage.space.update_reserve_target(&storage.disk.config, storage.wal.get_file_bytes());
-            storage.timers[TimerId::SpaceCheck].ensure_started(CHECK_INTERVAL);
             storage.space.finish_check(memtable_bytes, result);
             storage.update_full_state();
             storage.space.plan_reserve_size(storage.now);
@@ -130,11 +121,4 @@ impl Storage {
             }
         });
     }
-}
-
-/// Returns the size of the extents of `layout` that `other` does not have.
-pub(super) fn count_exclusive_bytes(layout: &Layout, other: &Layout) -> u64 {
-    let shared: BTreeSet<_> = other.get_extents().map(|extent| (extent.file_id, extent.position)).collect();
-    let extents = layout.get_extents().filter(|extent| !shared.contains(&(extent.file_id, extent.position)));
-    extents.map(|extent| extent.length).sum()
 }

@@ -4,23 +4,22 @@
 //! the leader's start offset, which is committed. The replica compacts its own segments up to that offset, and keeps the
 //! latest record of each of its keys, so it remains a complete copy of its part of the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_consensus::{Generation, GroupId, LogIndex};
 
-use super::downloads::{Download, Goal};
 use super::message::Offer;
+use super::receiver::{Download, Goal};
 use super::sender::get_generation;
 use crate::disk::layout::Layout;
-use crate::storage::space::{SpaceClass, count_exclusive_bytes};
+use crate::storage::space::SpaceClass;
 use crate::{GroupLog, Storage};
 
 /// A snapshot that has not fit on the disk.
 #[derive(Clone, Copy)]
 struct Shortage {
-    /// Once the replica's applied index differs from this one, it is catching up in another way. Its last index would
-    /// not show that, because a truncation lets it recur.
-    applied_index: LogIndex,
+    /// The end of the replica's log. Once that changes, the replica is catching up in another way.
+    last_index: LogIndex,
     prefix_id: u64,
     /// The space below which a download of a snapshot with `prefix_id` is not tried again.
     min_bytes: u64,
@@ -61,15 +60,22 @@ impl Admission {
 
     fn get_shortage(&self, log: &GroupLog) -> Option<Shortage> {
         let shortage = self.shortages.get(&log.get_group_id())?;
-        (shortage.applied_index == log.get_applied_index()).then_some(*shortage)
+        (shortage.last_index == log.get_last_index()).then_some(*shortage)
     }
+}
+
+/// Returns the size of the extents of `layout` that `other` does not have.
+pub(in crate::storage) fn count_exclusive_bytes(layout: &Layout, other: &Layout) -> u64 {
+    let shared: BTreeSet<_> = other.get_extents().map(|extent| (extent.file_id, extent.position)).collect();
+    let extents = layout.get_extents().filter(|extent| !shared.contains(&(extent.file_id, extent.position)));
+    extents.map(|extent| extent.length).sum()
 }
 
 impl Storage {
     /// Returns whether the last attempt to receive the group's snapshot has ended for lack of space.
     pub fn lacks_space_for_snapshot(&self, group_id: GroupId) -> bool {
         let has_shortage = self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
-        has_shortage && self.transfers.downloads.get(group_id).and_then(Download::get_transfer_id).is_none()
+        has_shortage && self.transfers.receiver.get_download(group_id).is_none()
     }
 
     /// Returns the number of groups for which [`Self::lacks_space_for_snapshot`] holds.
@@ -126,15 +132,9 @@ impl Storage {
             self.request_checkpoint();
         }
         if !is_admitted {
-            self.refuse_snapshot(group_id, offer.prefix.id, offer.summary.get_last_index(), min_bytes);
+            self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
         }
         is_admitted
-    }
-
-    /// Returns whether the buffered chunks and one more segment can be written and listed in a manifest.
-    pub(super) fn has_disk_space_for_chunks(&mut self) -> bool {
-        let needed_bytes = self.transfers.downloads.get_buffered_bytes() + self.disk.config.segment_bytes;
-        self.space.reserve_space(SpaceClass::Repair, needed_bytes + self.space.get_metadata_bytes(&self.disk.config), 0)
     }
 
     /// Returns whether a snapshot of `size` fits while all downloads add `added_bytes`.
@@ -144,42 +144,34 @@ impl Storage {
         self.has_disk_space_for_chunks() && self.space.reserve_space(class, added_bytes, size.replaced_bytes)
     }
 
-    /// Drops data that is staged for a later transfer to continue, if the disk is full or erasure must remove it.
+    /// Drops data that is staged for a later transfer to continue, if the disk is full.
     pub(in crate::storage) fn drop_idle_staged_data(&mut self, group_id: GroupId) {
-        let Some(staged) = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref()) else { return };
-        let needs_removal = self.space.is_full()
-            || self.erasure.groups.get_step(group_id).is_some()
-            || staged.layout.uses_any_file(self.erasure.get_obsolete_file_ids());
-        if needs_removal && self.transfers.downloads.get(group_id).is_none() {
+        let has_staged_data = self.get_log(group_id).is_some_and(|log| log.stored.staged.is_some());
+        if self.space.is_full() && has_staged_data && self.transfers.receiver.get_download(group_id).is_none() {
             self.discard_snapshot(group_id);
         }
     }
 
     /// Ends the download of the group's snapshot unless the disk has space for the chunks that it has received.
     pub(super) fn enforce_space_limit(&mut self, group_id: GroupId) {
-        let downloads = &self.transfers.downloads;
-        let Some(download @ Download { goal: Goal::Snapshot { offer, .. }, .. }) = downloads.get(group_id) else {
+        let receiver = &self.transfers.receiver;
+        let Some(download @ Download { goal: Goal::Snapshot { offer, .. }, .. }) = receiver.get_download(group_id)
+        else {
             return;
         };
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let Some(staged) = &log.stored.staged else { return };
         let size = SnapshotSize::new(log, &staged.layout, download.get_unstaged_bytes());
-        let (prefix_id, last_index) = (offer.prefix.id, offer.summary.get_last_index());
-        let previous_bytes = self.transfers.admission.get_min_bytes(log, offer);
-        if !self.can_stage_bytes(size, downloads.get_buffered_bytes()) {
+        let (prefix_id, previous_bytes) = (offer.prefix.id, self.transfers.admission.get_min_bytes(log, offer));
+        if !self.can_stage_bytes(size, receiver.get_buffered_bytes()) {
             // Files take more than their extents, so a retry that fails at the same point must raise the bound too.
-            let min_bytes = size.new_bytes.max(previous_bytes + previous_bytes / 4);
-            self.refuse_snapshot(group_id, prefix_id, last_index, min_bytes);
+            self.refuse_snapshot(group_id, prefix_id, size.new_bytes.max(previous_bytes + previous_bytes / 4));
         }
     }
 
     /// Drops what is staged of a snapshot that takes at least `min_bytes`, and starts to free the trimmed records.
-    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, last_index: LogIndex, min_bytes: u64) {
+    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, min_bytes: u64) {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
-        if last_index <= log.get_applied_index() {
-            // Entries have overtaken the offer, so no later offer or entry would end a shortage.
-            return self.discard_snapshot(group_id);
-        }
         if !self.has_shortage(log) {
             tracing::warn!(
                 %group_id,
@@ -188,15 +180,14 @@ impl Storage {
                 "a replica cannot catch up, because the disk has no space for its snapshot"
             );
         }
-        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes };
+        let shortage = Shortage { last_index: log.get_last_index(), prefix_id, min_bytes };
         self.transfers.admission.shortages.insert(group_id, shortage);
         if log.stored.staged.is_some() {
             self.discard_snapshot(group_id);
         }
-        self.request_compaction([group_id]);
+        self.compaction.add_candidates([group_id]);
         // The space may be that of another group's trimmed entries.
-        let holds = std::mem::take(&mut self.transfers.holds);
-        self.request_compaction(holds.into_keys());
+        self.compaction.add_candidates(std::mem::take(&mut self.transfers.holds).into_keys());
         self.delete_unused_wal_files();
     }
 }

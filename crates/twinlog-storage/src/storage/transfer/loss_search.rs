@@ -6,15 +6,18 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
-use super::chunk::Chunk;
-use super::downloads::{Download, Goal};
-use super::message::{ChunkRequest, Message};
-use crate::Storage;
-use crate::disk::layout::losses::fill::{FoundEntries, SourceCompaction};
+use super::message::{ChunkHeader, ChunkRequest, Message};
+use super::receiver::decode_chunk_entries;
+use super::sender::get_generation;
+use crate::disk::losses::fill::{FoundEntries, SourceCompaction};
 use crate::disk::splice::RepairMethod;
+use crate::{GroupLog, Storage};
 
+/// The ticks after which an unanswered request is repeated.
+const TIMEOUT_TICK_COUNT: u32 = 4;
 /// The ticks after which a node is asked again. It may have been repaired from a third one.
 const REPEAT_TICK_COUNT: u32 = 4;
 /// That interval doubles up to five minutes while refills from the node fail, because each holds its compaction.
@@ -36,8 +39,8 @@ pub(in crate::storage) struct LossSearch {
 struct Pass {
     peer: NodeId,
     next_index: LogIndex,
-    /// Stays the same when a request is repeated, so that the answers on a slow link still count.
-    download_id: Option<u64>,
+    /// The unanswered request, and the ticks since it was sent.
+    request: Option<(ChunkRequest, u32)>,
 }
 
 struct PassResult {
@@ -61,7 +64,7 @@ impl LossSearch {
     fn start_pass_if_due(&mut self, peer: NodeId) {
         let is_due = self.results.get(&peer).is_none_or(|result| result.age_tick_count >= result.repeat_tick_count);
         if is_due {
-            self.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), download_id: None });
+            self.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), request: None });
         }
     }
 
@@ -76,21 +79,40 @@ impl LossSearch {
 
     pub fn advance_tick(&mut self) {
         self.results.values_mut().for_each(|result| result.age_tick_count = result.age_tick_count.saturating_add(1));
+        if let Some(Pass { request: Some((_, tick_count)), .. }) = &mut self.pass {
+            *tick_count += 1;
+        }
     }
 
     pub fn get_found_entries(&self) -> Option<Arc<FoundEntries>> {
         self.found_entries.clone()
     }
+
+    /// Returns the pass if `request` from `peer` answers its request. The answer can be for a part of it.
+    fn get_answered_pass(&mut self, peer: NodeId, request: ChunkRequest) -> Option<(&mut Pass, ChunkRequest)> {
+        let pass = self.pass.as_mut()?;
+        let (sent, _) = pass.request?;
+        (pass.peer == peer && sent.download_id == request.download_id).then_some((pass, sent))
+    }
 }
 
 impl Storage {
+    /// Returns whether the replica on `node_id` may have data that this one lacks, so that it must not be removed.
+    /// It becomes a source of repairs for the next seconds.
+    pub fn may_need_replica(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
+        if let Some(damage) = self.damage.get_mut(group_id) {
+            damage.add_former_replica(node_id);
+        }
+        self.has_damaged_segments(group_id) || self.needs_to_ask(group_id, node_id)
+    }
+
     /// Returns whether this replica has lost entries that the one on `node_id` is not known to lack too.
     pub fn may_have_lost_entries(&self, group_id: GroupId, node_id: NodeId) -> bool {
-        let has_ranges = self.get_log(group_id).is_some_and(|log| !log.stored.layout.get_lost_ranges().is_empty());
+        let has_ranges = self.get_log(group_id).is_some_and(|log| !log.stored.layout.losses.get_ranges().is_empty());
         has_ranges && self.damage.get(group_id).is_none_or(|damage| damage.search.may_have_lost_entries(node_id))
     }
 
-    pub(in crate::storage) fn needs_to_ask(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
+    pub(super) fn needs_to_ask(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
         let needs_to_ask = self.may_have_lost_entries(group_id, node_id);
         if needs_to_ask && let Some(damage) = self.damage.get_mut(group_id) {
             damage.search.start_pass_if_due(node_id);
@@ -110,7 +132,7 @@ impl Storage {
             tracing::warn!(%group_id, %peer, "another replica has lost entries that only a refill of the log restores");
         }
         search.finish_pass(true);
-        if self.transfers.downloads.get(group_id).is_none() {
+        if self.transfers.receiver.get_download(group_id).is_none() {
             self.start_range_repair(group_id, peer, RepairMethod::WholePrefix, LogIndex(1), LogIndex(1));
         }
     }
@@ -118,7 +140,10 @@ impl Storage {
     pub(super) fn advance_loss_search(&mut self, group_id: GroupId, sources: &[NodeId]) {
         let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return };
         search.sources = sources.to_vec();
-        search.pass.take_if(|pass| !sources.is_empty() && !sources.contains(&pass.peer));
+        // A silent node must not keep the others from being asked.
+        search.pass.take_if(|pass| {
+            !sources.contains(&pass.peer) && pass.request.is_some_and(|(_, ticks)| ticks >= TIMEOUT_TICK_COUNT)
+        });
         // A node that returns may have other data than before.
         search.results.retain(|node_id, _| sources.contains(node_id));
         let mut node_ids = sources.to_vec();
@@ -132,13 +157,13 @@ impl Storage {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return };
         let Some(pass) = &mut search.pass else { return };
-        if search.found_entries.is_some() || self.transfers.downloads.get(group_id).is_some() {
+        if search.found_entries.is_some() || pass.request.is_some_and(|(_, ticks)| ticks < TIMEOUT_TICK_COUNT) {
             return;
         }
         let peer = pass.peer;
-        let Some(range) = log.stored.layout.find_lost_range(pass.next_index) else {
+        let Some(range) = log.stored.layout.losses.find_range_from_index(pass.next_index) else {
             search.finish_pass(false);
-            return self.watch_replica(group_id);
+            return;
         };
         let first_index = range.first_index.max(pass.next_index);
         // Within one epoch, the other replica can tell that its entries are these even if it has only the first few.
@@ -146,35 +171,42 @@ impl Storage {
         let next_epoch_index = summary.get_runs().iter().map(|run| run.first_index).find(|index| *index > first_index);
         let last_index = next_epoch_index.map_or(range.last_index, |index| index.get_previous().min(range.last_index));
         let last_epoch = summary.get_epoch(last_index).filter(|epoch| summary.get_epoch(first_index) == Some(*epoch));
-        let download_id = *pass.download_id.get_or_insert_with(|| self.transfers.allocate_id());
+        let download_id = pass.request.map_or_else(|| self.transfers.allocate_id(), |(sent, _)| sent.download_id);
         let request = ChunkRequest { download_id, first_index, last_index, last_epoch };
-        self.transfers.downloads.insert(group_id, Download::new(peer, Goal::LostRange, request), false);
+        pass.request = Some((request, 0));
         self.send_message(group_id, peer, &Message::RequestAvailableChunk(request));
         self.needs_poll = true;
     }
 
-    /// Continues the pass after the requested entries, of which its node has none.
-    pub(super) fn skip_lost_range(&mut self, group_id: GroupId) {
-        let Some(Download { request, .. }) = self.transfers.downloads.remove(group_id) else { return };
-        let pass = self.damage.get_mut(group_id).and_then(|damage| damage.search.pass.as_mut());
-        // New losses restart the pass.
-        if let Some(pass) = pass.filter(|pass| pass.download_id == Some(request.download_id)) {
-            pass.next_index = request.last_index.get_next();
-        }
+    /// Returns false if the refusal answers no request of the search.
+    pub(super) fn handle_search_refusal(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) -> bool {
+        let Some(damage) = self.damage.get_mut(group_id) else { return false };
+        let Some((pass, sent)) = damage.search.get_answered_pass(peer, request) else { return false };
+        (pass.next_index, pass.request) = (sent.last_index.get_next(), None);
         self.continue_pass(group_id);
+        true
     }
 
-    /// Lets a job store the entries of `chunk`. If they cannot be used, the request times out and is repeated.
-    pub(super) fn handle_lost_range_chunk(&mut self, group_id: GroupId, peer: NodeId, chunk: &Chunk) {
-        let Ok(log) = self.replicas.get_log(group_id) else { return };
-        let Some(damage) = self.damage.get_mut(group_id) else { return };
-        let (header, prefix) = (chunk.header, chunk.header.prefix);
-        let ChunkRequest { first_index, last_index, .. } = header.request;
+    /// Returns false if the chunk answers no request of the search. An invalid one is requested again.
+    pub(super) fn handle_search_chunk(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        header: ChunkHeader,
+        bytes: &Bytes,
+    ) -> bool {
+        let Ok(log) = self.replicas.get_log(group_id) else { return false };
+        let Some(damage) = self.damage.get_mut(group_id) else { return false };
+        let Some((pass, sent)) = damage.search.get_answered_pass(peer, header.request) else { return false };
+        let (first_index, prefix) = (header.request.first_index, header.prefix);
+        if header.generation != get_generation(log) {
+            return self.handle_search_refusal(group_id, peer, sent);
+        }
         let mut entries = Vec::new();
-        let is_in_request = (first_index..=last_index).contains(&header.last_index);
-        if !is_in_request || chunk.is_partial || chunk.decode_entries(&mut entries).is_err() {
+        let is_in_request = [sent.first_index, first_index, header.last_index, sent.last_index].is_sorted();
+        if !is_in_request || decode_chunk_entries(header, bytes, &mut entries).is_err() {
             tracing::warn!(%group_id, %peer, "a peer sent an invalid chunk of a lost range");
-            return;
+            return true;
         }
         let compaction = (header.last_index <= prefix.compacted_index).then_some(SourceCompaction {
             reference_index: prefix.reference_index,
@@ -182,13 +214,56 @@ impl Storage {
         });
         if compaction.is_some() && prefix.reference_index > log.get_checkpoint_index() {
             // The peer dropped records for later ones that are not in the segments here yet.
-            return self.request_checkpoint();
+            self.request_checkpoint();
+            return true;
         }
         // The next request repeats any entries that the peer has skipped.
-        self.transfers.downloads.remove(group_id);
+        pass.request = None;
         let found = FoundEntries { indexes: first_index..=header.last_index, entries, compaction };
         tracing::debug!(%group_id, %peer, indexes = ?found.indexes, "another replica has lost entries");
         damage.search.found_entries = Some(Arc::new(found));
-        self.request_compaction([group_id]);
+        self.compaction.add_candidates([group_id]);
+        true
     }
+}
+
+/// Returns the first part of `request` that `log` has and knows to be committed.
+pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<ChunkRequest> {
+    let summary = log.get_summary();
+    let mut last_index = request.last_index.min(log.get_applied_index());
+    if let Some(epoch) = request.last_epoch {
+        // Entries with the epoch and the index of committed ones are those.
+        let later_runs = summary.get_runs().iter().filter(|run| run.epoch > epoch);
+        let epoch_end = later_runs.map(|run| run.first_index.get_previous()).next().unwrap_or(log.get_last_index());
+        let candidate_index = epoch_end.min(request.last_index);
+        if summary.get_epoch(candidate_index) == Some(epoch) {
+            last_index = last_index.max(candidate_index);
+        }
+    }
+    let layout = &log.stored.layout;
+    let mut gaps: Vec<_> =
+        layout.losses.get_ranges().iter().map(|range| (range.first_index, range.last_index)).collect();
+    let stored_part = find_first_part(request.first_index, last_index, &gaps)?;
+    // A damaged segment may have intact blocks, so a request for nothing else waits for its salvage.
+    let damaged_segments = layout.find_damaged_segments().map(|position| &layout.segments[position]);
+    gaps.extend(damaged_segments.map(|segment| (segment.first_index, segment.last_index)));
+    gaps.sort_unstable();
+    let (first_index, last_index) = find_first_part(request.first_index, last_index, &gaps).unwrap_or(stored_part);
+    Some(ChunkRequest { first_index, last_index, last_epoch: summary.get_epoch(last_index), ..request })
+}
+
+/// Returns the first and the last index of the first part of a range that is outside the sorted `gaps`.
+fn find_first_part(
+    mut first_index: LogIndex,
+    mut last_index: LogIndex,
+    gaps: &[(LogIndex, LogIndex)],
+) -> Option<(LogIndex, LogIndex)> {
+    for &(gap_start, gap_end) in gaps {
+        if (gap_start..=gap_end).contains(&first_index) {
+            first_index = gap_end.get_next();
+        } else if gap_start > first_index {
+            last_index = last_index.min(gap_start.get_previous());
+        }
+    }
+    (first_index <= last_index).then_some((first_index, last_index))
 }

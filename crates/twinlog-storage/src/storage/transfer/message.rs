@@ -47,14 +47,6 @@ pub(super) struct ChunkRequest {
     pub last_epoch: Option<Epoch>,
 }
 
-/// What a request accepts if the replica has only some of the entries.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ChunkScope {
-    /// A chunk from the first requested entry, or a refusal.
-    Whole,
-    Available,
-}
-
 /// Describes all entries that the sender has from the requested index to `last_index`.
 /// They lie on one side of the prefix's `compacted_index`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,9 +82,6 @@ pub(super) enum Message {
     PartialChunk(ChunkHeader),
     /// From version 2: asks for the first part of a range that the replica has. The answer is a `Chunk` for that part.
     RequestAvailableChunk(ChunkRequest),
-    /// From version 3: the `PartialChunk` at index 1 of a replica that has rows but no ranges left of its losses, and
-    /// the encoding of those.
-    PartialChunkWithLosses(ChunkHeader, Bytes),
 }
 
 impl Message {

@@ -1,33 +1,29 @@
-//! Bulk catch-up (R14) and repair. The receiver downloads committed entries by index, in chunks. It stages those of a
-//! snapshot or of damaged segments as segments of its own, with a key index of its own, and installs them at the end.
+//! Bulk catch-up (R14) and repair. In both, the receiver pulls chunks of committed entries by index,
+//! stages them as segments of its own with a key index of its own, and installs them at the end.
 
 mod admission;
-mod chunk;
-mod downloads;
+mod download;
 mod loss_search;
 mod message;
 mod receiver;
 mod repair;
 mod sender;
-mod snapshot;
-mod staging;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, GroupId, NodeId};
 
 use super::Storage;
-use crate::disk::layout::Layout;
-use crate::timer::TimerId;
+use crate::disk::losses::Losses;
+use crate::timer::Timer;
 use crate::{DecodeError, Event};
-use chunk::Chunk;
+pub(super) use admission::count_exclusive_bytes;
 pub(super) use loss_search::LossSearch;
-use message::{ChunkScope, Message};
+use message::Message;
+use receiver::Chunk;
 pub(super) use repair::SegmentRepair;
+use sender::ChunkScope;
 
 /// The unit of all timeouts here. The timer runs only while there is a transfer, a hold or damage.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,13 +33,10 @@ const MAX_SILENT_TICK_COUNT: u32 = 120;
 /// after a snapshot could be compacted before they are sent, and transfers would never end.
 const HOLD_TICK_COUNT: u32 = 60;
 
-#[derive(Default)]
 pub(super) struct Transfers {
-    sender: sender::Sender,
-    downloads: downloads::DownloadTable,
-    pub staging: staging::StagingJobs,
-    /// The installed snapshots that are not durable yet.
-    confirmations: VecDeque<snapshot::Confirmation>,
+    pub sender: sender::Sender,
+    pub receiver: receiver::Receiver,
+    pub tick_timer: Timer,
     admission: admission::Admission,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
@@ -53,15 +46,15 @@ pub(super) struct Transfers {
 impl Transfers {
     pub fn new(boot_id: BootId) -> Self {
         // A message for an earlier process must not match an ID of this one.
-        Self { last_id: xxhash_rust::xxh3::xxh3_64(&boot_id.0.to_le_bytes()), ..Self::default() }
-    }
-
-    pub fn count_downloads(&self) -> u64 {
-        self.downloads.iterate_group_ids().len() as u64
-    }
-
-    pub fn has_download(&self, group_id: GroupId) -> bool {
-        self.downloads.get(group_id).is_some()
+        let last_id = xxhash_rust::xxh3::xxh3_64(&boot_id.0.to_le_bytes());
+        Self {
+            sender: Default::default(),
+            receiver: Default::default(),
+            tick_timer: Timer::Stopped,
+            admission: Default::default(),
+            holds: BTreeMap::new(),
+            last_id,
+        }
     }
 
     pub fn is_compaction_held(&self, group_id: GroupId) -> bool {
@@ -87,9 +80,9 @@ impl Storage {
         let (version, group_id, message, entries) = Message::decode(&message)?;
         self.raise_format_version(version);
         match message {
-            Message::Offer(offer) => self.handle_offer(group_id, peer, offer, Layout::default())?,
+            Message::Offer(offer) => self.handle_offer(group_id, peer, offer, Losses::default())?,
             Message::OfferWithLosses(offer, losses) => {
-                self.handle_offer(group_id, peer, offer, Layout::from_encoded_losses(&losses)?)?
+                self.handle_offer(group_id, peer, offer, Losses::decode(&losses)?)?
             }
             Message::Probe { transfer_id } => self.handle_probe(group_id, peer, transfer_id),
             Message::InProgress { transfer_id } => self.transfers.sender.record_progress(group_id, peer, transfer_id),
@@ -102,15 +95,19 @@ impl Storage {
             Message::RequestAvailableChunk(request) => {
                 self.transfers.sender.queue_request(group_id, peer, request, ChunkScope::Available)
             }
-            Message::Chunk(header) => self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: false }),
+            Message::Chunk(header) => {
+                if !self.handle_search_chunk(group_id, peer, header, &entries) {
+                    self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: false });
+                }
+            }
             Message::PartialChunk(header) => {
                 self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: true })
             }
-            Message::PartialChunkWithLosses(header, losses) => {
-                self.stage_source_losses(group_id, peer, header.request, Layout::from_encoded_losses(&losses)?);
-                self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: true })
+            Message::ChunkUnavailable(request) => {
+                if !self.handle_search_refusal(group_id, peer, request) {
+                    self.handle_unavailable_chunk(group_id, peer, request);
+                }
             }
-            Message::ChunkUnavailable(request) => self.handle_unavailable_chunk(group_id, peer, request),
         }
         Ok(())
     }
@@ -127,27 +124,22 @@ impl Storage {
     }
 
     pub(super) fn poll_transfers(&mut self) {
-        if self.timers[TimerId::TransferTick].poll_expiry(self.now) {
+        if self.transfers.tick_timer.poll_expiry(self.now) {
             self.tick_sender();
             self.tick_receiver();
             self.tick_damage();
-            self.transfers.holds.values_mut().for_each(|tick_count| *tick_count -= 1);
-            let expired_holds: Vec<_> = self.transfers.holds.extract_if(.., |_, tick_count| *tick_count == 0).collect();
-            self.request_compaction(expired_holds.into_iter().map(|(group_id, _)| group_id));
+            self.transfers.holds.retain(|group_id, tick_count| {
+                *tick_count -= 1;
+                self.compaction.add_candidates((*tick_count == 0).then_some(*group_id));
+                *tick_count > 0
+            });
         }
         self.poll_sender();
-        self.confirm_durable_snapshots();
-        self.send_chunk_requests();
-        self.poll_staging();
+        self.poll_receiver();
         let transfers = &mut self.transfers;
-        let is_active = transfers.sender.has_transfers() || !transfers.downloads.is_empty();
+        let is_active = transfers.sender.has_transfers() || transfers.receiver.count_downloads() > 0;
         if is_active || !transfers.holds.is_empty() || !self.damage.is_empty() {
-            self.timers[TimerId::TransferTick].ensure_started(TICK_INTERVAL);
+            transfers.tick_timer.ensure_started(TICK_INTERVAL);
         }
     }
-}
-
-/// Decodes a transfer message, and returns its encoded entries.
-pub(crate) fn verify_message(bytes: &Bytes) -> Option<Bytes> {
-    Message::decode(bytes).ok().map(|(.., entries)| entries)
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
-use super::downloads::Goal;
-use super::message::ChunkRequest;
+use super::receiver::Goal;
+use super::sender::ChunkScope;
 use crate::disk::data_file::Extent;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::StagedData;
@@ -37,8 +37,6 @@ pub(in crate::storage) struct SegmentRepair {
     sourceless_tick_count: u32,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
-    /// Set once the disk had no space for a second compacted prefix.
-    lacks_space_for_prefix: bool,
 }
 
 impl SegmentRepair {
@@ -70,8 +68,7 @@ impl SegmentRepair {
     /// Returns whether the round requests only the damaged segments, which needs a scan of the prefix for each request.
     fn uses_index(&self, layout: &Layout) -> bool {
         // Replacing lost ranges would drop the index, which a salvage of the other damaged segments needs.
-        layout.is_indexed()
-            && (self.failed_round_count >= self.source_count || self.lacks_space_for_prefix || layout.has_losses())
+        layout.is_indexed() && (self.failed_round_count >= self.source_count || !layout.losses.is_empty())
     }
 
     /// Selects the next adjacent segments to request. Ends the round if there are none.
@@ -112,17 +109,7 @@ impl Storage {
     /// group, the most promising first.
     pub fn start_repair(&mut self, group_id: GroupId, sources: &[NodeId]) {
         let Some(sources) = self.damage.get(group_id).map(|damage| damage.list_sources(sources)) else { return };
-        // A silent node must not keep the others from being asked.
-        if let Some(download) = self.transfers.downloads.get(group_id)
-            && !(sources.is_empty() || sources.contains(&download.peer) || download.is_staged())
-        {
-            self.abandon_download(group_id);
-        }
-        self.request_damaged_segments(group_id, &sources);
         self.advance_loss_search(group_id, &sources);
-    }
-
-    fn request_damaged_segments(&mut self, group_id: GroupId, sources: &[NodeId]) {
         let Some(repair) = self.damage.get_mut(group_id).map(|damage| &mut damage.repair) else { return };
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         if !log.stored.layout.has_damaged_segments() || sources.is_empty() {
@@ -130,15 +117,17 @@ impl Storage {
         }
         repair.sourceless_tick_count = 0;
         repair.source_count = sources.len() as u32;
-        let is_busy =
-            self.transfers.downloads.get(group_id).is_some_and(|download| !matches!(download.goal, Goal::LostRange));
+        let is_busy = self.transfers.receiver.get_download(group_id).is_some_and(|download| {
+            sources.contains(&download.peer) || download.is_staged() || matches!(download.goal, Goal::Snapshot { .. })
+        });
         if is_busy || repair.pause_tick_count > 0 {
             return;
         }
         let layout = &log.stored.layout;
         let segments = repair.select_segments(layout);
         let (Some(first), Some(last)) = (segments.first(), segments.last()) else {
-            self.request_compaction([group_id]);
+            self.compaction.add_candidates([group_id]);
+            self.needs_poll = true;
             return;
         };
         let peer = sources[repair.failed_round_count as usize % sources.len()];
@@ -178,23 +167,12 @@ impl Storage {
             self.refuse_repair(group_id);
             return;
         }
-        let mut staged = StagedData::default();
-        staged.layout.last_index = first_index.get_previous();
-        self.start_download(group_id, peer, Goal::Repair { method, first_index }, staged, last_index);
-    }
-
-    /// Lets a refill start from `base`, without whose losses the compacted entries of `peer` are incomplete.
-    pub(super) fn stage_source_losses(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest, base: Layout) {
-        if let Some(download) = self.transfers.downloads.find_requester(group_id, peer, request)
-            && matches!(download.goal, Goal::Repair { method: RepairMethod::WholePrefix, .. })
-            && request.first_index == LogIndex(1)
-            && base.get_lost_ranges().is_empty()
-            && let Ok(log) = self.replicas.get_log_mut(group_id)
-            && !log.stored.layout.get_lost_ranges().is_empty()
-            && let Some(staged) = &mut log.stored.staged
-        {
-            Arc::make_mut(staged).layout = base;
-        }
+        let staged = StagedData {
+            layout: Layout { last_index: first_index.get_previous(), ..Layout::default() },
+            ..StagedData::default()
+        };
+        let goal = Goal::Repair { method, first_index, scope: ChunkScope::Whole };
+        self.start_download(group_id, peer, goal, staged, last_index);
     }
 
     /// Ends the repair of the selected segments, which their source cannot provide, and asks for the next.
@@ -206,47 +184,25 @@ impl Storage {
         }
     }
 
-    /// Lets a repair continue although the disk has no space for its next chunk. No trim can free that space, because
-    /// damage stops compaction.
-    pub(super) fn free_space_for_repair(&mut self, group_id: GroupId) {
-        let download = self.transfers.downloads.get(group_id).filter(|download| !download.is_staged());
-        let Some(&Goal::Repair { method, .. }) = download.map(|download| &download.goal) else { return };
-        let layout = self.get_log(group_id).map(|log| &log.stored.layout);
-        if method == RepairMethod::WholePrefix
-            && layout.is_some_and(|layout| layout.is_indexed() && layout.has_damaged_segments())
-            && let Some(damage) = self.damage.get_mut(group_id)
-        {
-            damage.repair.lacks_space_for_prefix = true;
-            self.discard_snapshot(group_id);
-        } else {
-            self.space.release_reserve(self.disk.config.segment_bytes, u64::MAX);
-        }
-    }
-
     /// Returns the entries of the group's repair if all are staged, and the segments here are recent enough for them.
     pub(in crate::storage) fn get_replacement(&self, group_id: GroupId) -> Option<Arc<Replacement>> {
-        let download = self.transfers.downloads.get(group_id).filter(|download| download.is_staged())?;
-        let Goal::Repair { method, first_index } = download.goal else { return None };
+        let download = self.transfers.receiver.get_download(group_id).filter(|download| download.is_staged())?;
+        let Goal::Repair { method, first_index, .. } = download.goal else { return None };
         let stored = &self.get_log(group_id)?.stored;
         let layout = stored.staged.as_ref()?.layout.clone();
-        (layout.get_min_complete_index() <= stored.layout.last_index)
+        (layout.reference_index <= stored.layout.last_index)
             .then(|| Arc::new(Replacement { method, first_index, layout }))
     }
 
     /// Lets a job put the staged entries of a repair into the log.
     pub(super) fn schedule_replacement(&mut self, group_id: GroupId) {
         if self.get_replacement(group_id).is_some() && self.damage.get(group_id).is_some() {
-            self.request_compaction([group_id]);
+            self.compaction.add_candidates([group_id]);
             return;
         }
         // The peer dropped records for later ones that are not in the segments here yet.
         let Some(log) = self.get_log(group_id) else { return };
-        if log
-            .stored
-            .staged
-            .as_ref()
-            .is_some_and(|staged| staged.layout.get_min_complete_index() > log.get_last_index())
-        {
+        if log.stored.staged.as_ref().is_some_and(|staged| staged.layout.reference_index > log.get_last_index()) {
             // A leader with lost ranges sends those only after this replica has salvaged its segments.
             self.refuse_repair(group_id);
         }

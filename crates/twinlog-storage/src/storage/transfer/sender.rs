@@ -9,13 +9,14 @@ use bytes::Bytes;
 use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 
 use super::MAX_SILENT_TICK_COUNT;
-use super::message::{ChunkHeader, ChunkRequest, ChunkScope, Message, Offer, Prefix};
+use super::loss_search::narrow_request;
+use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
 use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
 use crate::collector::EntryCollector;
 use crate::disk::pacing::PacedDisk;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::storage::scheduler::IoClass;
-use crate::{Event, FormatVersion, GroupLog, Storage, StorageError, TransferOutcome};
+use crate::{Event, GroupLog, Storage, StorageError, TransferOutcome};
 
 const PROBE_TICK_COUNT: u32 = 4;
 /// Further requests are dropped, and their senders repeat them.
@@ -31,8 +32,16 @@ struct OutgoingTransfer {
     idle_tick_count: u32,
 }
 
+/// What a request accepts if the replica has only some of the entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ChunkScope {
+    /// A chunk from the first requested entry, or a refusal.
+    Whole,
+    Available,
+}
+
 #[derive(Default)]
-pub(super) struct Sender {
+pub(in crate::storage) struct Sender {
     transfers: BTreeMap<GroupId, OutgoingTransfer>,
     requests: VecDeque<(GroupId, NodeId, ChunkRequest, ChunkScope)>,
     running_job_count: usize,
@@ -96,12 +105,9 @@ impl Storage {
         let mut summary = log.get_summary().clone();
         summary.truncate(log.get_applied_index());
         let (state, prefix) = (log.get_state().encode(), self.describe_prefix(layout));
-        let offer = Offer { transfer_id, summary, state, prefix, context };
-        let message = if layout.has_losses() {
-            Message::OfferWithLosses(offer, layout.encode_losses())
-        } else {
-            Message::Offer(offer)
-        };
+        let (offer, losses) = (Offer { transfer_id, summary, state, prefix, context }, &layout.losses);
+        let message =
+            if losses.is_empty() { Message::Offer(offer) } else { Message::OfferWithLosses(offer, losses.encode()) };
         self.send_message(group_id, peer, &message);
         self.transfers
             .sender
@@ -123,7 +129,7 @@ impl Storage {
         let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
         let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records(0));
         let mut identity = Vec::from(encode_value(&contents));
-        for range in layout.get_lost_ranges() {
+        for range in layout.losses.get_ranges() {
             put_value(&mut identity, &(range.first_index, range.last_index));
         }
         Prefix {
@@ -166,7 +172,7 @@ impl Storage {
     fn fail_transfer(&mut self, group_id: GroupId, peer: NodeId, cause: &str) {
         self.transfers.sender.transfers.remove(&group_id);
         self.transfers.holds.remove(&group_id);
-        self.request_compaction([group_id]);
+        self.compaction.add_candidates([group_id]);
         if self.transfers.sender.failed_group_ids.insert(group_id) {
             tracing::warn!(%group_id, %peer, cause, "the transfer of a snapshot failed, and will be repeated");
         } else {
@@ -240,17 +246,9 @@ impl Storage {
             disk.charge_bytes(entries.len() as u64);
             let header = ChunkHeader { request, last_index, prefix, generation, checksum: compute_checksum(&entries) };
             let is_partial = scope == ChunkScope::Whole
-                && layout.is_affected_by_losses(request.first_index..=last_index, last_index <= layout.compacted_index);
-            let version = disk.node_file.get_format_version();
-            let may_start_refill = request.first_index == LogIndex(1) && layout.get_lost_ranges().is_empty();
-            let message = if !is_partial {
-                Message::Chunk(header)
-            } else if may_start_refill && version >= FormatVersion::V3 {
-                Message::PartialChunkWithLosses(header, layout.encode_losses())
-            } else {
-                Message::PartialChunk(header)
-            };
-            Ok(message.encode(version, group_id, &entries))
+                && layout.losses.affects(request.first_index..=last_index, last_index <= layout.compacted_index);
+            let message = if is_partial { Message::PartialChunk(header) } else { Message::Chunk(header) };
+            Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
         self.start_paced_job(
             IoClass::Transfer,
@@ -294,44 +292,4 @@ fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(Lo
         Ok(if entry.index >= last_index { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     Ok((last_index, entries))
-}
-
-/// Returns the first part of `request` that `log` has and knows to be committed.
-pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<ChunkRequest> {
-    let summary = log.get_summary();
-    let mut last_index = request.last_index.min(log.get_applied_index());
-    if let Some(epoch) = request.last_epoch {
-        // Entries with the epoch and the index of committed ones are those.
-        let later_runs = summary.get_runs().iter().filter(|run| run.epoch > epoch);
-        let epoch_end = later_runs.map(|run| run.first_index.get_previous()).next().unwrap_or(log.get_last_index());
-        let candidate_index = epoch_end.min(request.last_index);
-        if summary.get_epoch(candidate_index) == Some(epoch) {
-            last_index = last_index.max(candidate_index);
-        }
-    }
-    let layout = &log.stored.layout;
-    let mut gaps: Vec<_> = layout.get_lost_ranges().iter().map(|range| (range.first_index, range.last_index)).collect();
-    let stored_part = find_first_part(request.first_index, last_index, &gaps)?;
-    // A damaged segment may have intact blocks, so a request for nothing else waits for its salvage.
-    let damaged_segments = layout.find_damaged_segments().map(|position| &layout.segments[position]);
-    gaps.extend(damaged_segments.map(|segment| (segment.first_index, segment.last_index)));
-    gaps.sort_unstable();
-    let (first_index, last_index) = find_first_part(request.first_index, last_index, &gaps).unwrap_or(stored_part);
-    Some(ChunkRequest { first_index, last_index, last_epoch: summary.get_epoch(last_index), ..request })
-}
-
-/// Returns the first and the last index of the first part of a range that is outside the sorted `gaps`.
-fn find_first_part(
-    mut first_index: LogIndex,
-    mut last_index: LogIndex,
-    gaps: &[(LogIndex, LogIndex)],
-) -> Option<(LogIndex, LogIndex)> {
-    for &(gap_start, gap_end) in gaps {
-        if (gap_start..=gap_end).contains(&first_index) {
-            first_index = gap_end.get_next();
-        } else if gap_start > first_index {
-            last_index = last_index.min(gap_start.get_previous());
-        }
-    }
-    (first_index <= last_index).then_some((first_index, last_index))
 }

@@ -28,9 +28,6 @@ use crate::{
 
 /// etcd allows 128 operations by default, and a nested transaction needs one of them for itself.
 pub(crate) const MAX_TRANSACTION_OPERATIONS: usize = 127;
-/// A saturated etcd is as silent as a failed one, and the health checks and new connections of hundreds of nodes would
-/// keep it saturated. This limits each of them to 500 per second in the cluster.
-const SILENCE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
 pub(crate) struct EtcdStore {
     prefix: String,
@@ -79,12 +76,6 @@ impl Store for EtcdStore {
 
     async fn probe(&self) -> Result<(), StoreError> {
         self.probe_link.run_call(|connection| async move { self.client.send_probe(&connection).await }).await
-    }
-
-    fn set_node_count(&self, node_count: usize) {
-        for link in [&self.operation_link, &self.probe_link] {
-            link.set_min_silence_interval(SILENCE_INTERVAL_PER_NODE * node_count as u32);
-        }
     }
 
     async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {

@@ -73,7 +73,9 @@ impl S3Store {
                 .into_iter()
                 .fold(options.with_no_system_certificates(true), ClientOptions::with_root_certificate);
         }
-        install_tls_provider();
+        // The HTTP client takes its TLS implementation from this process-wide setting.
+        #[allow(deprecated, reason = "twinlog-net uses ring as well")]
+        let _already_installed = rustls::crypto::ring::default_provider().install_default();
         let transport = Transport::new(region.clone());
         let client = builder
             .with_region(region)
@@ -204,29 +206,20 @@ fn create_builder(
         let password = credentials.read_password()?;
         return Ok(AmazonS3Builder::new().with_access_key_id(credentials.username).with_secret_access_key(password));
     }
-    if use_instance_credentials || has_s3_credentials(&environment) {
-        return Ok(environment);
-    }
-    Err("the s3 backend has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or username and \
-         password_file, or use_instance_credentials"
-        .into())
-}
-
-/// Returns whether `environment` has a source of credentials other than the instance metadata service.
-pub fn has_s3_credentials(environment: &AmazonS3Builder) -> bool {
     let sources: [&[AmazonS3ConfigKey]; 4] = [
         &[AmazonS3ConfigKey::AccessKeyId],
         &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
         &[AmazonS3ConfigKey::ContainerCredentialsRelativeUri],
         &[AmazonS3ConfigKey::ContainerCredentialsFullUri, AmazonS3ConfigKey::ContainerAuthorizationTokenFile],
     ];
-    sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
-}
-
-/// Sets the process-wide TLS implementation, which the HTTP client of `object_store` needs.
-pub fn install_tls_provider() {
-    #[allow(deprecated, reason = "twinlog-net uses ring as well")]
-    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+    if use_instance_credentials
+        || sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
+    {
+        return Ok(environment);
+    }
+    Err("the s3 backend has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or username and \
+         password_file, or use_instance_credentials"
+        .into())
 }
 
 fn load_certificates(path: &FilePath) -> Result<Vec<Certificate>, String> {

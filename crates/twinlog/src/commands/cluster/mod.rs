@@ -6,15 +6,15 @@ mod moves;
 mod rebuild_store;
 mod recover;
 mod restart_waves;
-pub mod retention;
-pub mod status;
+mod retention;
+mod status;
 mod top;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use twinlog_cluster::{AdminClient, ClusterEditor};
-use twinlog_net::{LogOptions, Network, Role, initialize_logging, load_toml_file, raise_open_file_limit};
+use twinlog_net::{LogOptions, initialize_logging, load_toml_file, raise_open_file_limit};
 use twinlog_witness::{WitnessArgs, WitnessConfig};
 
 use crate::arguments::{ClusterArguments, ClusterFile, OutputArguments};
@@ -43,8 +43,11 @@ enum Command {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    initialize_logging(&LogOptions::default())?;
+    // The commands keep one connection to every node.
+    raise_open_file_limit();
     let output = arguments.output;
-    run_procedure(async {
+    super::block_on(async {
         match arguments.command {
             Command::Init(arguments) => init::run(arguments, output).await,
             Command::Status(arguments) => status::run(arguments, output).await,
@@ -59,19 +62,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Runs an operator's `procedure` to completion.
-pub(super) fn run_procedure(procedure: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    initialize_logging(&LogOptions::default())?;
-    // A procedure keeps one connection to every node.
-    raise_open_file_limit();
-    super::block_on(procedure)
-}
-
 /// Selects a cluster and its witness store.
 #[derive(clap::Args)]
-pub(super) struct StoreArguments {
+struct StoreArguments {
     #[command(flatten)]
-    pub cluster: ClusterArguments,
+    cluster: ClusterArguments,
     /// A node's configuration file, whose [witness] table selects the store
     #[arg(long, env = "TWINLOG_NODE_CONFIG", value_name = "FILE", help_heading = "Witness store")]
     node_config: Option<PathBuf>,
@@ -80,13 +75,7 @@ pub(super) struct StoreArguments {
 }
 
 impl StoreArguments {
-    /// Returns the editor for a command that takes no `--log`.
-    pub fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
-        self.cluster.require_no_log()?;
-        self.create_editor_for_log()
-    }
-
-    fn create_editor_for_log(&self) -> anyhow::Result<ClusterEditor> {
+    fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
         let base_config = match (&self.cluster.dir, &self.node_config) {
             (_, Some(path)) => load_witness_table(path)?,
             (Some(directory), None) => WitnessConfig {
@@ -101,14 +90,8 @@ impl StoreArguments {
             "no witness store is selected: set --witness-endpoints, --node-config or --dir"
         );
         let network = self.cluster.create_network()?;
-        check_operator_role(&network)?;
         Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
     }
-}
-
-/// Fails at once for a certificate that the nodes and the store would refuse. A node's certificate is accepted too.
-fn check_operator_role(network: &Network) -> anyhow::Result<()> {
-    Ok(network.check_own_role(Role::Node).or_else(|_| network.check_own_role(Role::Operator))?)
 }
 
 fn load_witness_table(path: &Path) -> anyhow::Result<WitnessConfig> {

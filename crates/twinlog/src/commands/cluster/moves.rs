@@ -11,7 +11,7 @@ use twinlog_cluster::{
 
 use super::StoreArguments;
 use super::status::format_group_list;
-use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -91,7 +91,7 @@ pub struct MoveOptions {
     /// The most moves in the cluster at a time [default: 128]
     #[arg(long, value_name = "COUNT")]
     max_moves: Option<NonZeroUsize>,
-    /// Fail if moves remain and none advances for this long
+    /// Fail if moves remain and none can start for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
     #[command(flatten)]
@@ -124,11 +124,8 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::MoveGroup { options, .. }
     | Command::MoveLeader { options, .. }
     | Command::Rebalance { options }) = &command;
-    let editor = match command {
-        Command::MoveGroup { .. } | Command::MoveLeader { .. } => options.store.create_editor_for_log()?,
-        _ => options.store.create_editor()?,
-    };
-    let procedure = create_procedure(&command, &editor, &options.store.cluster).await?;
+    let editor = options.store.create_editor()?;
+    let procedure = create_procedure(&command, &editor).await?;
     let preview = editor.preview_moves(&procedure.first_changes, &procedure.goal).await?;
     if options.dry_run {
         return print_preview(&preview, output);
@@ -139,8 +136,8 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     editor.distribute_metadata(&metadata, |_| true).await;
-    if let [MetadataChange::PreferLeader { group, node_id }] = procedure.first_changes[..] {
-        wait_for_leader(&editor, options, group, node_id).await?;
+    if let Command::MoveLeader { group, to_node_id, .. } = command {
+        wait_for_leader(&editor, options, group, to_node_id).await?;
     }
     if output.json {
         print_json(&json!({ "move_count": move_count, "metadata_version": metadata.version }))
@@ -149,12 +146,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     }
 }
 
-async fn create_procedure(
-    command: &Command,
-    editor: &ClusterEditor,
-    cluster: &ClusterArguments,
-) -> anyhow::Result<Procedure> {
-    let resolve_group_id = async |group| cluster.resolve_group_id(&editor.load_cluster().await?.0.metadata, group);
+async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::Result<Procedure> {
     let mut procedure = Procedure::default();
     match command {
         Command::AddNode { address, no_rebalance, .. } => {
@@ -179,11 +171,9 @@ async fn create_procedure(
             procedure.first_changes.insert(0, MetadataChange::AddNode(info));
         }
         &Command::MoveGroup { group, to_node_id, .. } => {
-            let group = resolve_group_id(group).await?;
             procedure.goal.requested_move = Some(RequestedMove { group, to_node_id });
         }
         &Command::MoveLeader { group, to_node_id, .. } => {
-            let group = resolve_group_id(group).await?;
             procedure.first_changes.push(MetadataChange::PreferLeader { group, node_id: to_node_id });
         }
         Command::Rebalance { .. } => procedure.goal.rebalance = true,
@@ -249,7 +239,6 @@ async fn wait_for_moves(
         max_moves: options.max_moves.map_or(defaults.max_moves, NonZeroUsize::get),
     };
     let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
-    let mut last_progress = None;
     loop {
         let plan = editor.advance_moves(goal, limits).await?;
         let (running_count, waiting_count) =
@@ -260,16 +249,9 @@ async fn wait_for_moves(
             }
             return Ok(());
         }
-        let progress = Some((running_count, waiting_count, plan.copy_progress));
-        if running_count > 0 && progress != last_progress {
-            (last_progress, activity_time) = (progress, Instant::now());
+        if running_count > 0 {
+            activity_time = Instant::now();
         }
-        ensure!(
-            running_count == 0 || activity_time.elapsed() < options.stall_timeout.max(POLL_INTERVAL),
-            "{running_count} started moves have copied nothing for {:?}; see `twinlog cluster status` and the logs of their \
-             destinations, then run this command again",
-            options.stall_timeout
-        );
         ensure!(
             activity_time.elapsed() < options.stall_timeout,
             "{waiting_count} replicas could not start to move for {:?}, because {}; see `twinlog cluster status`, then \

@@ -62,7 +62,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         let metadata = editor.rebuild_store(&metadata, condition).await?;
         pending_groups = wait_for_registers(&editor, &metadata, &evidence, arguments.timeout).await?;
     }
-    let rebuilt_count = metadata.count_groups() - pending_groups.len();
+    let rebuilt_count = metadata.groups.len() - pending_groups.len();
     if output.json {
         let result =
             json!({ "dry_run": arguments.dry_run, "rebuilt_count": rebuilt_count, "pending_groups": pending_groups });
@@ -74,7 +74,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             format_group_list(&pending_groups)
         ))?;
     } else {
-        print_line(format_args!("rebuilt the metadata and {rebuilt_count} of {} registers", metadata.count_groups()))?;
+        print_line(format_args!("rebuilt the metadata and {rebuilt_count} of {} registers", metadata.groups.len()))?;
     }
     ensure!(
         arguments.dry_run || pending_groups.is_empty(),
@@ -99,17 +99,17 @@ async fn wait_for_registers(
         if pending_groups.is_empty() || start_time.elapsed() >= timeout {
             return Ok(pending_groups);
         }
-        eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.count_groups());
+        eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
         editor.create_awaited_registers(metadata, evidence).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 async fn list_groups_without_register(editor: &ClusterEditor, metadata: &ClusterMetadata) -> anyhow::Result<Vec<u32>> {
-    let group_ids: Vec<GroupId> = metadata.list_placements().map(|(group_id, _)| GroupId(group_id)).collect();
-    let registers = group_ids.iter().zip(editor.witness.read_registers(&group_ids).await?);
+    let group_ids: Vec<GroupId> = (0..).map(GroupId).take(metadata.groups.len()).collect();
+    let registers = (0..).zip(editor.witness.read_registers(&group_ids).await?);
     let store_id = StoreId(metadata.store_id);
     let invalid =
         registers.filter(|(_, stored)| stored.as_ref().is_none_or(|stored| stored.register.store_id != store_id));
-    Ok(invalid.map(|(group_id, _)| group_id.0).collect())
+    Ok(invalid.map(|(group, _)| group).collect())
 }

@@ -7,7 +7,6 @@ use serde_json::json;
 use twinlog_cluster::{
     AdminClient, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery, summarize_reports,
 };
-use twinlog_proto::v1::ClusterMetadata;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
@@ -17,7 +16,7 @@ use crate::output::{print_json, print_line};
 /// Each group gets a new generation. The other replica is retired, and its data stays on its disk.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The groups to recover: their numbers within --log, or else the IDs that the status prints
+    /// The groups to recover
     #[arg(
         long = "group",
         value_name = "GROUP,...",
@@ -51,16 +50,11 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let (metadata, reports) = admin.inspect_cluster(&arguments.cluster.resolve_endpoints()?).await?;
     let keep_node_id = arguments.keep_node;
-    let resolve_group_id = |group: &u32| arguments.cluster.resolve_group_id(&metadata, *group);
-    let mut groups = arguments.groups.iter().map(resolve_group_id).collect::<Result<Vec<_>, _>>()?;
+    let mut groups = arguments.groups;
     if arguments.all_unavailable {
         let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
         groups = summarize_reports(&metadata, &reports).unavailable_groups.iter().map(|group| group.group).collect();
         groups.retain(|group| kept_replicas.clone().any(|replica| replica.group == *group));
-    }
-    if let Some(log) = &arguments.cluster.log {
-        let group_ids = metadata.find_log(log)?.get_group_ids();
-        groups.retain(|group| group_ids.contains(group));
     }
     groups.sort_unstable();
     groups.dedup();
@@ -68,7 +62,6 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         RecoveryRequest { groups, keep_node_id, stopped_node_ids: arguments.stopped_nodes.into_iter().collect() };
     let mut plans = plan_recovery(&metadata, &reports, &request)?;
     ensure!(!plans.is_empty(), "node {keep_node_id} has no replica of an unavailable group");
-    let print_plan = |plan: &RecoveryPlan| print_plan(&metadata, plan);
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
@@ -88,14 +81,14 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
 }
 
-fn print_plan(metadata: &ClusterMetadata, plan: &RecoveryPlan) -> anyhow::Result<()> {
+fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
     let describe = |replica: &ReplicaExtent| {
         let ReplicaExtent { node_id, generation, term, last_index, end_offset } = replica;
         format!(
             "node {node_id}: generation {generation}, term {term}, last index {last_index}, end offset {end_offset}"
         )
     };
-    print_line(format_args!("{}: new generation {}", metadata.describe_group(plan.group), plan.new_generation))?;
+    print_line(format_args!("group {}: new generation {}", plan.group, plan.new_generation))?;
     let kept =
         plan.kept_replica.as_ref().map_or_else(|| "an empty log, because no replica is left".to_owned(), describe);
     print_line(format_args!("  keep     {kept}"))?;

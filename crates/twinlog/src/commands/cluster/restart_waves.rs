@@ -18,7 +18,6 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    arguments.cluster.require_no_log()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let (metadata, _) = admin.inspect_cluster(&arguments.cluster.resolve_endpoints()?).await?;
     let waves = plan_restart_waves(&metadata, arguments.wave_size)?;

@@ -98,32 +98,21 @@ impl RetentionArguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    change_retention(&arguments, arguments.store.cluster.get_log(), output).await
-}
-
-/// Like [`run`], for the log `selector` instead of that of `--log`.
-pub async fn run_for_log(arguments: Arguments, selector: &str, output: OutputArguments) -> anyhow::Result<()> {
-    arguments.store.cluster.require_no_log()?;
-    change_retention(&arguments, selector, output).await
-}
-
-async fn change_retention(arguments: &Arguments, selector: &str, output: OutputArguments) -> anyhow::Result<()> {
-    let editor = arguments.store.create_editor_for_log()?;
+    let editor = arguments.store.create_editor()?;
     let metadata = editor.load_cluster().await?.0.metadata;
-    let log = metadata.find_log(selector)?;
-    let current_policy = log.retention;
+    let current_policy = metadata.retention.unwrap_or_default();
     let policy = arguments.retention.apply_to(current_policy);
     if policy.idempotency_window_ms != 0 && !metadata.allows_format_version(FormatVersion::V2) {
         return Err(Error::upgrade_not_finalized("--idempotency-window", FormatVersion::V2).into());
     }
     let window = policy.get_idempotency_window();
-    let impact = editor.admin.preview_retention(&metadata, &log, policy).await;
+    let impact = editor.admin.preview_retention(&metadata, policy).await;
     if policy != current_policy && !arguments.dry_run {
         if !arguments.yes {
             check_window_is_kept(current_policy.get_idempotency_window(), window)?;
             check_harmless(&arguments.retention, policy, impact)?;
         }
-        editor.replace_retention(&log, policy).await?;
+        editor.replace_retention(current_policy, policy).await?;
     }
     if output.json {
         let mut result = serde_json::to_value(impact)?;
@@ -174,14 +163,14 @@ fn describe_impact(impact: RetentionImpact) -> String {
     format!("{text}, and an unknown number in {unknown_group_count} groups that did not answer")
 }
 
-pub fn describe_policy(policy: RetentionPolicy) -> String {
+fn describe_policy(policy: RetentionPolicy) -> String {
     let describe_limit = |limit: u64, text: String| if limit == 0 { "unlimited".to_owned() } else { text };
     let age = format_duration(Duration::from_millis(policy.max_age_ms));
     let size = ByteSize(policy.max_bytes).display().si().to_string();
     format!("age {}, size {}", describe_limit(policy.max_age_ms, age), describe_limit(policy.max_bytes, size))
 }
 
-pub fn format_duration(duration: Duration) -> String {
+fn format_duration(duration: Duration) -> String {
     // `humantime` would print 90 days as months, days, hours, minutes and seconds.
     match duration.as_millis() % DAY_MS {
         0 => format!("{}d", duration.as_millis() / DAY_MS),

@@ -5,13 +5,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use twinlog_cluster::{
-    AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, WitnessSummary, inspect_witness, select_nodes,
-};
-use twinlog_proto::cursor_lag::CursorLag;
+use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, select_nodes};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
-use crate::commands::log::format_log_table;
 use crate::output::{print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,21 +30,9 @@ pub struct Arguments {
     cluster: ClusterArguments,
 }
 
-#[derive(serde::Serialize)]
-struct StatusDocument<'a> {
-    #[serde(flatten)]
-    status: &'a ClusterStatus,
-    witness: &'a WitnessSummary,
-}
-
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    arguments.cluster.require_no_log()?;
     let endpoints = arguments.cluster.resolve_endpoints()?;
-    let network = arguments.cluster.create_network()?;
-    if !arguments.safe_to_stop.is_empty() {
-        super::check_operator_role(&network)?;
-    }
-    let admin = AdminClient::new(network);
+    let admin = AdminClient::new(arguments.cluster.create_network()?);
     let start_time = Instant::now();
     let is_ready = |(status, dependent_groups): &(ClusterStatus, Vec<u32>)| {
         status.is_fully_paired() && dependent_groups.is_empty()
@@ -60,11 +44,10 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     };
-    let witness = inspect_witness(&admin, &status).await;
     if output.json {
-        print_json(&StatusDocument { status: &status, witness: &witness })?;
+        print_json(&status)?;
     } else {
-        print_status(&status, &witness, if arguments.all { usize::MAX } else { DEFAULT_ROW_LIMIT })?;
+        print_status(&status, if arguments.all { usize::MAX } else { DEFAULT_ROW_LIMIT })?;
     }
     if let Some(timeout) = arguments.wait_paired {
         let GroupCounts { paired, total, .. } = status.groups;
@@ -102,14 +85,13 @@ async fn fetch_status(
     Ok((status, dependent_groups))
 }
 
-fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usize) -> anyhow::Result<()> {
+fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
     let GroupCounts { total, paired, solo, catching_up, unavailable } = status.groups;
     let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
     print_line(format_args!(
         "cluster {}, metadata version {}\n\
          format:  version {}{}\n\
          nodes:   {reachable_count} of {} reachable\n\
-         witness: {}\n\
          groups:  {total} total, {paired} paired, {solo} solo, {catching_up} catching_up, {unavailable} unavailable\n\
          exposed: {} on one copy\n\
          moving:  {} groups; {} leaders are not on their preferred node",
@@ -118,7 +100,6 @@ fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usi
         status.format_version,
         if status.can_finalize_upgrade { "; every node is ready for `twinlog cluster finalize-upgrade`" } else { "" },
         status.nodes.len(),
-        format_witness(witness, reachable_count),
         format_size(status.exposed_bytes),
         status.moving_group_count,
         status.displaced_leader_count,
@@ -151,13 +132,6 @@ fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usi
         "STATE",
     ]);
     print_table(&header, nodes.into_iter().map(format_node), row_limit)?;
-    for endpoint in witness.endpoints.iter().chain(&witness.relays).filter(|endpoint| !endpoint.is_ready) {
-        let node_id = witness.reporting_node_id.unwrap_or_default();
-        print_line(format_args!(
-            "\nnode {node_id} cannot use the witness at {}: {}",
-            endpoint.address, endpoint.problem
-        ))?;
-    }
     if let Some(node) = status.nodes.iter().find(|node| !node.store_error.is_empty()) {
         print_line(format_args!("\nnode {} cannot use the witness store: {}", node.node_id, node.store_error))?;
     }
@@ -166,10 +140,6 @@ fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usi
     }
     if let Some(node) = status.nodes.iter().find(|node| !node.inactive_reason.is_empty()) {
         print_line(format_args!("\nnode {} is inactive: {}", node.node_id, node.inactive_reason))?;
-    }
-    if status.logs.len() > 1 {
-        let mut rows = format_log_table(&status.logs).into_iter();
-        print_table(&rows.next().unwrap_or_default(), rows, row_limit)?;
     }
 
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64);
@@ -191,17 +161,6 @@ fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usi
     let lost_rows = status.lost_records.iter().map(|lost| format!("{:<6} {:?}", lost.group, lost.offsets));
     print_table("GROUP  LOST OFFSETS", lost_rows, row_limit)?;
 
-    if !status.groups_above_retention.is_empty() {
-        print_line(format_args!(
-            "\nlive keys of {} keep {} groups above their retention limit ({}): delete unused keys, and set `expires` \
-             on records with unique keys",
-            format_size(status.excess_live_key_bytes),
-            status.groups_above_retention.len(),
-            format_group_list(&status.groups_above_retention),
-        ))?;
-    }
-    print_cursor_table(&status.cursors, row_limit)?;
-
     let mut groups_by_cause: BTreeMap<_, Vec<u32>> = BTreeMap::new();
     for group in &status.unavailable_groups {
         groups_by_cause.entry((&group.reason, &group.action)).or_default().push(group.group);
@@ -210,41 +169,6 @@ fn print_status(status: &ClusterStatus, witness: &WitnessSummary, row_limit: usi
         format!("{}\n  reason: {reason}\n  action: {action}", format_group_list(groups))
     });
     print_table("UNAVAILABLE GROUPS", unavailable_rows, row_limit)
-}
-
-/// Prints one row for each of `cursors`, and nothing if there is none.
-pub fn print_cursor_table(cursors: &[CursorLag], row_limit: usize) -> anyhow::Result<()> {
-    let format_row = |[name, log, kind, groups, records, age, remark]: [&str; 7]| {
-        format!("{name:<24} {log:<12} {kind:<7} {groups:>6} {records:>12}  {age:<11}  {remark}").trim_end().to_owned()
-    };
-    let rows = cursors.iter().map(|cursor| {
-        let remark = match cursor.trimmed_group_count {
-            0 => String::new(),
-            group_count => format!("a trim has passed it in {group_count} groups"),
-        };
-        format_row([
-            &cursor.name,
-            &cursor.log,
-            if cursor.is_holding { "holding" } else { "plain" },
-            &cursor.group_count.to_string(),
-            &cursor.lag_records.to_string(),
-            &humantime::format_duration(Duration::from_secs(cursor.lag_ms / 1000)).to_string(),
-            &remark,
-        ])
-    });
-    print_table(&format_row(["CURSOR", "LOG", "KIND", "GROUPS", "LAG RECORDS", "LAG", "REMARK"]), rows, row_limit)
-}
-
-fn format_witness(witness: &WitnessSummary, reachable_node_count: usize) -> String {
-    let mut parts = vec![format!("{} of {reachable_node_count} nodes have contact", witness.connected_node_count)];
-    let endpoints_name = format!("{} endpoints", witness.backend);
-    for (name, endpoints) in [(endpoints_name.as_str(), &witness.endpoints), ("relays", &witness.relays)] {
-        if !endpoints.is_empty() {
-            let ready_count = endpoints.iter().filter(|endpoint| endpoint.is_ready).count();
-            parts.push(format!("{ready_count} of {} {name} ready", endpoints.len()));
-        }
-    }
-    parts.join("; ")
 }
 
 fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_limit: usize) -> anyhow::Result<()> {

@@ -31,7 +31,6 @@ struct GroupRow<'a> {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    arguments.cluster.require_no_log()?;
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let first_groups = admin.get_cluster_status(&endpoints).await?.available_groups;

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,7 +14,7 @@ use twinlog_client::{AppendReply, AppendRequest, Condition, Header, NewRecord};
 
 use super::import::{InputOptions, InputReader, Resumption};
 use super::record_format::create_json_reply;
-use super::{CommonArguments, convert_to_bytes, import, open_input};
+use super::{CommonArguments, convert_to_bytes, import};
 use crate::output::{print_json, print_line};
 
 /// Append a record, and wait until it is durable
@@ -172,6 +173,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let reply = client.append(request).await?;
         print_reply(&reply, is_json).with_context(|| format!("the record is appended at offset {}", reply.first_offset))
     })
+}
+
+fn open_input(path: &Path) -> anyhow::Result<File> {
+    if path == Path::new("-") {
+        return Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?.into());
+    }
+    File::open(path).with_context(|| format!("cannot open {}", path.display()))
 }
 
 /// Reads at most one byte more than the limit, so that an endless input is refused at once.

@@ -1,38 +1,27 @@
 //! `twinlog export`.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use twinlog_client::{Client, ClusterMetadata};
+use twinlog_client::{Client, Record, ReplyHeader, ScanRequest};
 
 use super::CommonArguments;
-use super::csv_format::{CSV_HEADER, write_csv_row};
-use super::export_reader::{ExportPage, ExportReader};
 use super::output_file::OutputFile;
-use super::range_reader::RangeArguments;
-use super::record_format::{FileFormat, start_json_record, write_json_line};
+use super::range_reader::{RangeArguments, RangeReader};
+use super::record_format::write_json_line;
+use super::scan_reader::ScanReader;
 use crate::output::{convert_incomplete_output_error, open_buffered_stdout, print_json, print_line, sync_stdout};
 
-const CONCURRENT_GROUP_COUNT: usize = 16;
-
-/// Write a log, a group or a range of its offsets as JSON Lines or CSV
+/// Write a group, or a range of its offsets, as JSON Lines
 ///
 /// Without --from it starts with the latest records of the keys whose history is trimmed, so it holds every live key.
 /// A key or value that is not UTF-8 is written as `key_base64` or `value_base64`.
-/// `twinlog import` reads both formats.
+/// `twinlog append --records-file` reads this format.
 #[derive(clap::Args)]
-#[command(mut_arg("group", |group| group.required(false).required_unless_present("all").default_value_if("all", "true", "0")))]
 pub struct Arguments {
-    /// Every group of the log
-    #[arg(long, conflicts_with = "RangeArguments")]
-    all: bool,
-    /// The format [default: by the extension of --output, or else jsonl]
-    #[arg(long)]
-    format: Option<FileFormat>,
     #[command(flatten)]
     range: RangeArguments,
     /// Write to this file, which appears only when it is complete [default: standard output]
@@ -50,98 +39,87 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let output_file = output_file.map(|path| OutputFile::create(path, arguments.force)).transpose()?;
     arguments.common.run_with_client(async |client| {
         let Some(file) = output_file else {
-            write_export(client, &arguments, &mut open_buffered_stdout(), convert_incomplete_output_error).await?;
+            write_export(client, arguments.range, &mut open_buffered_stdout(), convert_incomplete_output_error).await?;
             return sync_stdout().map_err(convert_incomplete_output_error);
         };
-        let convert_error = |error| file.convert_error(error);
-        let totals = write_export(client, &arguments, &mut file.create_writer(), convert_error).await?;
-        print_summary(&arguments, totals, &file.finish()?.to_string_lossy())
+        let (record_count, generation) = write_export(client, arguments.range, &mut file.create_writer(), |error| file.convert_error(error)).await?;
+        let path = file.finish()?;
+        let group = arguments.range.group;
+        if arguments.common.output.json {
+            print_json(&json!({ "group": group, "generation": generation, "record_count": record_count, "output": path.to_string_lossy() }))
+        } else {
+            print_line(format_args!("exported {record_count} records of group {group} to {} (generation {generation})", path.display()))
+        }
     })
 }
 
-struct ExportTotals {
-    record_count: u64,
-    group_count: usize,
-    /// That of the last page.
-    generation: u64,
-}
-
-fn print_summary(arguments: &Arguments, totals: ExportTotals, path: &str) -> anyhow::Result<()> {
-    let (ExportTotals { record_count, group_count, generation }, group) = (totals, arguments.range.group);
-    match (arguments.all, arguments.common.output.json) {
-        (true, true) => {
-            print_json(&json!({ "group_count": group_count, "record_count": record_count, "output": path }))
-        }
-        (true, false) => print_line(format_args!("exported {record_count} records of {group_count} groups to {path}")),
-        (false, true) => print_json(
-            &json!({ "group": group, "generation": generation, "record_count": record_count, "output": path }),
-        ),
-        (false, false) => print_line(format_args!(
-            "exported {record_count} records of group {group} to {path} (generation {generation})"
-        )),
-    }
-}
-
-/// Takes the pages of several groups in round-robin order, so that none waits until retention has trimmed its next one.
-/// The progress bar is drawn only if standard error is a terminal.
+/// Returns the number of records and their generation. The progress bar is drawn only if standard error is a terminal.
 async fn write_export(
     client: Client,
-    arguments: &Arguments,
+    mut range: RangeArguments,
     writer: &mut impl Write,
     convert_error: impl Fn(io::Error) -> anyhow::Error,
-) -> anyhow::Result<ExportTotals> {
-    let format = arguments.format.or_else(|| FileFormat::find_by_extension(arguments.output_file.as_deref()?));
-    let format = format.unwrap_or(FileFormat::Jsonl);
-    if format == FileFormat::Csv {
-        writer.write_all(CSV_HEADER.as_bytes()).map_err(&convert_error)?;
-    }
-    let (groups, template) = if arguments.all {
-        ((0..client.get_group_count()).collect(), "{spinner} {human_pos} records, {per_sec}, {msg} groups left")
-    } else {
-        (vec![arguments.range.group], "{wide_bar} {human_pos}/{human_len} records, {per_sec}, {eta} left")
+) -> anyhow::Result<(u64, u64)> {
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} records, {per_sec}, {eta} left")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    let mut record_count = 0;
+    let mut write_page = |header: Option<ReplyHeader>, records: &[Record], remaining_count: u64| {
+        let header = header.unwrap_or_default();
+        records.iter().try_for_each(|record| write_json_line(writer, &header, record)).map_err(&convert_error)?;
+        record_count += records.len() as u64;
+        progress.set_length(record_count + remaining_count);
+        progress.set_position(record_count);
+        Ok(())
     };
-    let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template(template)?);
-    let mut totals = ExportTotals { record_count: 0, group_count: groups.len(), generation: 0 };
-    let start_reader = |group| ExportReader::start(client.clone(), RangeArguments { group, ..arguments.range });
-    let mut unstarted_readers = groups.into_iter().map(start_reader);
-    let mut readers: VecDeque<_> = unstarted_readers.by_ref().take(CONCURRENT_GROUP_COUNT).collect();
-    while let Some(mut reader) = readers.pop_front() {
-        let result = reader.read_page().await;
-        let page = result.with_context(|| format!("the output is incomplete: cannot read group {}", reader.group))?;
-        let Some(page) = page else {
-            readers.extend(unstarted_readers.next());
-            continue;
-        };
-        readers.push_back(reader);
-        write_page(writer, &page, format, arguments.all, &client.get_metadata()).map_err(&convert_error)?;
-        totals.record_count += page.records.len() as u64;
-        totals.generation = page.header.generation;
-        progress.set_length(totals.record_count + page.remaining_count);
-        progress.set_position(totals.record_count);
-        progress.set_message((readers.len() + unstarted_readers.len()).to_string());
+    if range.from.is_none() {
+        range = write_trimmed_keys(&client, range, &mut write_page).await?;
+    }
+    let mut reader = RangeReader::start(client, &range).await?;
+    while let Some(page) = reader.read_page().await? {
+        write_page(page.header, &page.records, reader.get_remaining_count())?;
     }
     progress.finish_and_clear();
     writer.flush().map_err(convert_error)?;
-    Ok(totals)
+    Ok((record_count, reader.get_generation()))
 }
 
-/// `routed_by_key` lets an import select the groups of a log that has another number of them.
-fn write_page(
-    writer: &mut impl Write,
-    ExportPage { header, records, .. }: &ExportPage,
-    format: FileFormat,
-    is_whole_log: bool,
-    metadata: &ClusterMetadata,
-) -> io::Result<()> {
-    records.iter().try_for_each(|record| {
-        let is_routed_by_key = !record.key.is_empty() && metadata.find_group(&record.key) == Some(header.group);
-        match format {
-            FileFormat::Csv => write_csv_row(writer, header, record, is_routed_by_key),
-            FileFormat::Jsonl if is_whole_log => {
-                start_json_record(writer, header, record)?;
-                writeln!(writer, r#","routed_by_key":{is_routed_by_key}}}"#)
-            }
-            FileFormat::Jsonl => write_json_line(writer, header, record),
+/// Writes the latest records of keys that are below the trim point, and returns the rest of `range`.
+///
+/// The end of that rest is fixed afterwards, so it has each record that has superseded a key meanwhile.
+async fn write_trimmed_keys(
+    client: &Client,
+    mut range: RangeArguments,
+    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], u64) -> anyhow::Result<()>,
+) -> anyhow::Result<RangeArguments> {
+    let offsets = client.get_offset_range(range.group).await?;
+    range.from = Some(offsets.start);
+    range.check_bounds(offsets.clone())?;
+    if offsets.start == 0 {
+        return Ok(range);
+    }
+    let mut reader = ScanReader::start(client.clone(), ScanRequest { group: range.group, ..ScanRequest::default() });
+    while let Some(mut page) = reader.read_page().await? {
+        let generation = page.header.unwrap_or_default().generation;
+        let expected_generation = range.generation.filter(|generation| *generation != 0).unwrap_or(generation);
+        ensure!(
+            generation == expected_generation,
+            "group {} is in generation {generation}, expected {expected_generation}",
+            range.group
+        );
+        page.records.retain(|record| record.offset < page.start_offset);
+        for record in &mut page.records {
+            // The rest of its append may be trimmed, so an import must not wait for it.
+            record.last_in_append = true;
         }
-    })
+        if let Some(count) = &mut range.count {
+            page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
+            *count -= page.records.len() as u64;
+        }
+        write_page(page.header, &page.records, offsets.end - offsets.start)?;
+        (range.from, range.generation) = (Some(page.start_offset), Some(generation));
+        if range.count == Some(0) || page.next_cursor.is_none_or(|cursor| cursor.next_offset >= page.start_offset) {
+            break;
+        }
+    }
+    Ok(range)
 }

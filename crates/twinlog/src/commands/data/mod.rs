@@ -1,14 +1,9 @@
 //! The commands that write and read records.
 
 pub mod append;
-mod csv_format;
-pub mod cursor;
-mod erasure;
 pub mod export;
-mod export_reader;
 pub mod get;
-pub mod history;
-pub mod import;
+mod import;
 pub mod locate;
 mod output_file;
 mod range_reader;
@@ -20,13 +15,8 @@ pub mod tail;
 pub mod trim;
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::io;
-use std::os::fd::AsFd;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
 use bytes::Bytes;
 use twinlog_client::Client;
 
@@ -56,12 +46,4 @@ impl CommonArguments {
 /// Returns the bytes of an argument, which need not be UTF-8.
 fn convert_to_bytes(argument: &OsString) -> Bytes {
     Bytes::copy_from_slice(argument.as_encoded_bytes())
-}
-
-/// Opens `path`, or standard input for `-`.
-fn open_input(path: &Path) -> anyhow::Result<File> {
-    if path == Path::new("-") {
-        return Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?.into());
-    }
-    File::open(path).with_context(|| format!("cannot open {}", path.display()))
 }

@@ -74,6 +74,11 @@ impl RangeReader {
         Ok(reader)
     }
 
+    /// Returns the generation of the returned pages.
+    pub fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
     /// Returns whether the last returned page ends inside an append.
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete

@@ -2,29 +2,73 @@
 
 use std::borrow::Cow;
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::LazyLock;
 
-use base64_simd::STANDARD as BASE64;
-use twinlog_client::{Header, Record, ReplyHeader};
+use anyhow::{Context, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde::de::IgnoredAny;
+use twinlog_client::{NewRecord, Record, ReplyHeader};
+use twinlog_proto::v1::Header;
 
-/// The format of an export or an import.
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum FileFormat {
-    /// JSON Lines
-    Jsonl,
-    /// CSV with a header row
-    Csv,
+/// The fields of [`write_json_record`] and of [`ScanSummary`]. Tools with a fixed schema write absent ones as `null`.
+#[derive(Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(dead_code, reason = "the ignored fields must be declared")]
+struct JsonLine {
+    group: Option<serde_json::Number>,
+    generation: IgnoredAny,
+    offset: Option<serde_json::Number>,
+    key: Option<String>,
+    key_base64: Option<String>,
+    value: Option<String>,
+    value_base64: Option<String>,
+    tombstone: Option<JsonFlag>,
+    expires: Option<JsonFlag>,
+    headers: Option<Vec<JsonHeader>>,
+    timestamp: Option<IgnoredAny>,
+    writer: IgnoredAny,
+    delta: IgnoredAny,
+    previous_offset: IgnoredAny,
+    last_in_append: Option<JsonFlag>,
+    end_offset: IgnoredAny,
+    two_copy_offset: IgnoredAny,
+    key_count: Option<IgnoredAny>,
 }
 
-impl FileFormat {
-    pub fn find_by_extension(path: &Path) -> Option<Self> {
-        match path.extension()?.to_ascii_lowercase().to_str()? {
-            "csv" => Some(Self::Csv),
-            "jsonl" | "ndjson" | "json" => Some(Self::Jsonl),
-            _ => None,
+/// A boolean. pandas writes it as 0.0 or 1.0 if its column has a `null`.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct JsonFlag(bool);
+
+impl TryFrom<serde_json::Value> for JsonFlag {
+    type Error = String;
+
+    fn try_from(value: serde_json::Value) -> Result<Self, String> {
+        match (value.as_bool(), value.as_f64()) {
+            (Some(true), _) | (_, Some(1.0)) => Ok(Self(true)),
+            (Some(false), _) | (_, Some(0.0)) => Ok(Self(false)),
+            _ => Err(format!("invalid value {value}, expected true or false")),
         }
     }
+}
+
+/// A record, and what its line says about its origin.
+#[derive(Debug)]
+pub struct RecordLine {
+    pub record: NewRecord,
+    pub group: Option<u64>,
+    pub offset: Option<u64>,
+    pub has_timestamp: bool,
+    pub last_in_append: Option<bool>,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonHeader {
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
 }
 
 /// The line that follows the records of a group in the output of `scan`.
@@ -35,6 +79,58 @@ pub struct ScanSummary {
     pub end_offset: u64,
     pub two_copy_offset: u64,
     pub key_count: u64,
+}
+
+/// Parses one line of an export or a scan. Returns `None` for a [`ScanSummary`].
+pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
+    ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
+    let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
+    let tombstone = line.tombstone.is_some_and(|flag| flag.0);
+    if line.value.is_none() && line.value_base64.is_none() && !tombstone {
+        ensure!(line.key_count.is_some(), "it has none of value, value_base64 and tombstone");
+        return Ok(None);
+    }
+    let headers = line.headers.into_iter().flatten().map(|header| {
+        Ok(Header { key: header.key, value: decode_field("a header's value", header.value, header.value_base64)? })
+    });
+    let record = NewRecord {
+        key: decode_field("key", line.key, line.key_base64)?,
+        value: decode_field("value", line.value, line.value_base64)?,
+        tombstone,
+        expires: line.expires.is_some_and(|flag| flag.0),
+        headers: headers.collect::<anyhow::Result<_>>()?,
+        add: None,
+    };
+    Ok(Some(RecordLine {
+        record,
+        group: decode_integer("group", line.group)?,
+        offset: decode_integer("offset", line.offset)?,
+        has_timestamp: line.timestamp.is_some(),
+        last_in_append: line.last_in_append.map(|flag| flag.0),
+    }))
+}
+
+/// The parser has seen one line only, so its line number would mislead.
+fn describe_json_error(error: serde_json::Error) -> anyhow::Error {
+    anyhow::Error::msg(error.to_string().replace(" at line 1 column ", " at column "))
+}
+
+/// pandas writes the integers of a column that has a `null` with a decimal point.
+fn decode_integer(name: &str, number: Option<serde_json::Number>) -> anyhow::Result<Option<u64>> {
+    let Some(number) = number else { return Ok(None) };
+    let whole_float = number.as_f64().filter(|value| value.fract() == 0.0 && *value >= 0.0);
+    let integer = number.as_u64().or(whole_float.map(|value| value as u64));
+    integer.map(Some).with_context(|| format!("{name} is {number}, expected a non-negative integer"))
+}
+
+fn decode_field(name: &str, text: Option<String>, base64: Option<String>) -> anyhow::Result<Bytes> {
+    match (text, base64) {
+        (Some(_), Some(_)) => bail!("{name} and {name}_base64 are both set"),
+        (None, Some(base64)) => {
+            Ok(BASE64_STANDARD.decode(base64).with_context(|| format!("{name}_base64 is invalid"))?.into())
+        }
+        (text, None) => Ok(text.unwrap_or_default().into()),
+    }
 }
 
 /// Returns a JSON object with the fields of `header` and those of the object `fields`.
@@ -52,33 +148,11 @@ pub fn start_json_records(writer: &mut impl Write, header: &ReplyHeader, fields:
     write!(writer, "{},\"records\":[", create_json_reply(header, fields).to_string().trim_end_matches('}'))
 }
 
-/// Adds `records` to the array that [`start_json_records`] has opened.
-pub fn write_json_elements(
-    writer: &mut impl Write,
-    header: &ReplyHeader,
-    records: &[Record],
-    is_array_empty: bool,
-) -> io::Result<()> {
-    for (index, record) in records.iter().enumerate() {
-        if index > 0 || !is_array_empty {
-            writer.write_all(b",")?;
-        }
-        write_json_record(writer, header, record)?;
-    }
-    Ok(())
-}
-
 /// Closes what [`start_json_records`] has opened.
 pub const JSON_RECORDS_END: &[u8] = b"]}\n";
 
 /// Writes one JSON object. A key or value that is not UTF-8 is in a field with the suffix `_base64`.
 pub fn write_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
-    start_json_record(writer, header, record)?;
-    writer.write_all(b"}")
-}
-
-/// Like [`write_json_record`], without the closing brace.
-pub fn start_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
     write!(writer, r#"{{"group":{},"generation":{},"offset":{}"#, header.group, header.generation, record.offset)?;
     if !record.key.is_empty() {
         write_json_field(writer, "key", &record.key)?;
@@ -88,15 +162,22 @@ pub fn start_json_record(writer: &mut impl Write, header: &ReplyHeader, record: 
     } else {
         write_json_field(writer, "value", &record.value)?;
     }
-    write_json_attributes(writer, record)
+    write_json_attributes(writer, record)?;
+    writer.write_all(b"}")
 }
 
 /// Writes the timestamp, and each other attribute that is set.
 fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result<()> {
     write!(writer, r#","timestamp":{}"#, record.timestamp)?;
     if !record.headers.is_empty() {
-        writer.write_all(br#","headers":"#)?;
-        write_json_headers(writer, &record.headers)?;
+        writer.write_all(br#","headers":["#)?;
+        for (index, header) in record.headers.iter().enumerate() {
+            write!(writer, r#"{}{{"key":"#, if index == 0 { "" } else { "," })?;
+            serde_json::to_writer(&mut *writer, &header.key)?;
+            write_json_field(writer, "value", &header.value)?;
+            writer.write_all(b"}")?;
+        }
+        writer.write_all(b"]")?;
     }
     if !record.writer.is_empty() {
         write_json_field(writer, "writer", record.writer.as_bytes())?;
@@ -116,23 +197,11 @@ fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result
     Ok(())
 }
 
-/// Writes a JSON array of objects.
-pub fn write_json_headers(writer: &mut impl Write, headers: &[Header]) -> io::Result<()> {
-    writer.write_all(b"[")?;
-    for (index, header) in headers.iter().enumerate() {
-        write!(writer, r#"{}{{"key":"#, if index == 0 { "" } else { "," })?;
-        serde_json::to_writer(&mut *writer, &header.key)?;
-        write_json_field(writer, "value", &header.value)?;
-        writer.write_all(b"}")?;
-    }
-    writer.write_all(b"]")
-}
-
 /// Base64 text needs no escapes, and `serde_json` would spend a third of an export on looking for them.
 fn write_json_field(writer: &mut impl Write, name: &str, bytes: &[u8]) -> io::Result<()> {
     match str::from_utf8(bytes) {
         Ok(text) => write!(writer, r#","{name}":"#).and_then(|()| Ok(serde_json::to_writer(writer, text)?)),
-        Err(_) => write!(writer, r#","{name}_base64":"{}""#, BASE64.encode_to_string(bytes)),
+        Err(_) => write!(writer, r#","{name}_base64":"{}""#, BASE64_STANDARD.encode(bytes)),
     }
 }
 
@@ -180,6 +249,45 @@ pub fn escape_text(bytes: &[u8]) -> Cow<'_, str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn json_round_trip_preserves_any_bytes() {
+        for expected in [
+            NewRecord::put("größe", "a \"b\"\n\0"),
+            NewRecord::put(vec![0xff, 0], (0..=255).collect::<Vec<u8>>()),
+            NewRecord::put("", ""),
+            NewRecord::delete("key"),
+            NewRecord::put("key", "").with_expiry().with_header("a\"", "text").with_header("b", vec![0xff]),
+        ] {
+            let NewRecord { key, value, tombstone, expires, headers, .. } = expected.clone();
+            let attributes = Record {
+                writer: "payments".to_owned(),
+                delta: Some(-1),
+                previous_offset: Some(0),
+                last_in_append: true,
+                ..Record::default()
+            };
+            let record = Record { offset: 9, key, value, tombstone, expires, headers, ..attributes };
+            let mut line = Vec::new();
+            write_json_line(&mut line, &ReplyHeader::default(), &record).unwrap();
+            assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
+            assert_eq!(parse_json_line(&line).unwrap().unwrap().record, expected);
+        }
+    }
+
+    #[test]
+    fn ambiguous_json_record_is_rejected() {
+        for (line, expected_message) in [
+            (r#"{"key":"a"}"#, "none of value"),
+            (r#"{"value":"a","value_base64":"YQ=="}"#, "both set"),
+            (r#"{"value_base64":"?"}"#, "value_base64 is invalid"),
+            (r#"{"key":"a","tombstone":"no"}"#, "expected true or false"),
+            (r#"{"vaule":"a"}"#, "unknown field `vaule`"),
+        ] {
+            let message = parse_json_line(line.as_bytes()).unwrap_err().to_string();
+            assert!(message.contains(expected_message), "{line}: {message}");
+        }
+    }
 
     #[test]
     fn text_escapes_control_characters_and_invalid_utf8() {

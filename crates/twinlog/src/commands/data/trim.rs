@@ -4,7 +4,6 @@ use serde_json::json;
 use twinlog_client::{Error, ErrorCode, TrimRequest};
 
 use super::CommonArguments;
-use super::erasure::{ErasureArguments, check_erasability};
 use super::record_format::create_json_reply;
 use crate::output::{print_json, print_line};
 
@@ -20,26 +19,15 @@ pub struct Arguments {
     /// The generation in which the offset was read
     #[arg(long, value_name = "N", default_value_t = 1)]
     generation: u64,
-    /// Also drop records that a holding cursor, such as the archive's, has not passed
-    #[arg(long)]
-    force: bool,
-    #[command(flatten)]
-    erasure: ErasureArguments,
     #[command(flatten)]
     common: CommonArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { group, before, generation, force, erasure, common } = arguments;
+    let Arguments { group, before, generation, common } = arguments;
     common.run_with_client(async |client| {
-        let request = TrimRequest { group, before_offset: before, generation, force, ..TrimRequest::default() };
-        if erasure.wait {
-            check_erasability(&client, group, before).await?;
-        }
+        let request = TrimRequest { group, before_offset: before, generation, no_forward: false };
         let reply = client.trim(request).await.map_err(explain_error)?;
-        if erasure.wait {
-            erasure.wait_for_erasure(&client, &common.cluster, &reply).await?;
-        }
         if common.output.json {
             let fields = json!({ "start_offset": reply.start_offset });
             print_json(&create_json_reply(&reply.header.unwrap_or_default(), fields))
@@ -54,9 +42,6 @@ fn explain_error(error: Error) -> anyhow::Error {
         ErrorCode::GenerationMismatch => anyhow::anyhow!(
             "{error}\na forced recovery reuses offsets: if this range was exported in another generation, export it \
              again, and pass the generation that the export prints"
-        ),
-        ErrorCode::HeldByCursor => anyhow::anyhow!(
-            "{error}\nwait until the cursor has passed these records, or pass --force to drop them without that"
         ),
         _ => error.into(),
     }

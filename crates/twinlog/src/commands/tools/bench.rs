@@ -58,7 +58,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.cluster.require_no_log()?;
     if let Some(address) = &arguments.join {
         let call_count = run_until_interrupted(join_fleet(address, arguments.cluster.create_network()?))?;
         eprintln!("Sent the history of {call_count} calls to {address}, which checks it and reports.");

@@ -20,10 +20,6 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        if matches!(self, Self::Bench(_) | Self::Floor(_)) {
-            // A load thread on that CPU would report its own delay as latency. A refusal only costs accuracy.
-            let _refused = crate::cpu_affinity::avoid_disk_interrupt_cpu();
-        }
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Local(arguments) => local::run(arguments),

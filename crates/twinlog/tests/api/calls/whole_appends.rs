@@ -31,7 +31,7 @@ async fn every_kind_of_read_returns_whole_appends_from_memory_and_from_disk() {
     for from_offset in [0, 3 * TRANSFER_COUNT - 1200] {
         for (max_records, max_bytes) in [(0, 0), (4, 0), (500, 0), (0, 100)] {
             let request = ReadRequest { max_records, max_bytes, ..create_read(from_offset) };
-            assert_whole_transfers(&client.read(request.clone()).await.unwrap());
+            assert_whole_transfers(&client.read(request).await.unwrap());
             assert_whole_transfers(admin.read_replica(request).await.unwrap().get_ref());
         }
     }
@@ -52,7 +52,7 @@ async fn reply_that_the_caller_cuts_says_so() {
         (ReadRequest { max_records: 2, ..create_read(4) }, (2, true, false)),
         (create_read(1), (8, true, false)),
     ] {
-        let reply = client.read(request.clone()).await.unwrap();
+        let reply = client.read(request).await.unwrap();
         assert_eq!((reply.records.len(), reply.starts_inside_append, reply.incomplete), expected, "{request:?}");
     }
 

@@ -1,4 +1,4 @@
-//! Appends batches in order, each exactly once over all runs that share a progress file.
+//! Appends batches one after the other, each exactly once over all runs that share a progress file.
 //!
 //! A batch is recorded with its producer ID and sequence before it is sent. After an interruption it is sent again
 //! with those, and the group deduplicates it.
@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use twinlog_client::{AppendReply, AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord};
+use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord};
 
 use super::input::Batch;
 use super::progress::{PendingBatch, Progress, ProgressFile};
@@ -16,9 +16,6 @@ use crate::commands::data::range_reader::{RangeArguments, RangeReader};
 
 /// After this long without an append, a run asks for the end of the log again. That keeps a search of the log short.
 const OFFSET_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-
-/// With default settings, a producer has expired after this time, so a search of the log is needed anyway.
-const MAX_TRUSTED_PRODUCER_AGE: Duration = Duration::from_secs(3600);
 
 /// What one run has appended.
 #[derive(Clone, Copy, Default, serde::Serialize)]
@@ -64,95 +61,42 @@ impl BatchAppender {
         self.appended
     }
 
-    /// Looks for the pending batches of an old run in the log, and returns how many it holds. After the idempotency
-    /// window the group forgets their producer, and would apply them again.
-    pub async fn count_logged_batches(&mut self, pending_batches: &[Batch]) -> anyhow::Result<usize> {
-        let window = self.client.get_metadata().retention.unwrap_or_default().get_idempotency_window();
-        if self.file.get_age().is_some_and(|age| age < window.min(MAX_TRUSTED_PRODUCER_AGE)) {
-            return Ok(0);
+    /// Appends the batch that follows the appended lines. It must be the pending batch if there is one.
+    pub async fn append_batch(&mut self, batch: &Batch) -> anyhow::Result<()> {
+        if let Some(pending) = self.progress.pending.clone()
+            && self.send_batch(batch, pending, Attempt::Repeated).await?
+        {
+            return Ok(());
         }
-        let mut logged_count = 0;
-        while logged_count < pending_batches.len() && self.search_log(&pending_batches[logged_count]).await? {
-            logged_count += 1;
-        }
-        Ok(logged_count)
-    }
-
-    /// Appends the batches that follow the appended lines. They must start with the pending ones.
-    pub async fn append_batches(&mut self, mut batches: &[Batch]) -> anyhow::Result<()> {
-        let mut has_replaced_producer = false;
-        while let Some(batch) = batches.first() {
-            if let Some(pending) = &self.progress.pending {
-                // The request confirms the earlier sequences, so no later run may send those.
-                self.file.save_progress(&self.progress)?;
-                let result = self.client.append(self.build_request(batch, pending, 0)).await;
-                self.handle_result(batch, result, Attempt::Repeated).await?;
-            } else if !self.send_new_batches(batches).await? {
-                // The first attempt finds the producer expired if the input has paused for long.
-                anyhow::ensure!(!has_replaced_producer, "not applied: the group has expired a new producer ID");
-                (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
-                has_replaced_producer = true;
-            }
-            let appended_line_count = self.progress.appended.line_count;
-            batches = &batches[batches.partition_point(|batch| batch.end.line_count <= appended_line_count)..];
-        }
-        Ok(())
-    }
-
-    /// Sends `batches` at once, and returns [`Self::handle_result`] of the first. A later one that fails stays pending.
-    async fn send_new_batches(&mut self, mut batches: &[Batch]) -> anyhow::Result<bool> {
         if self.last_append_time.elapsed() >= OFFSET_REFRESH_INTERVAL {
             self.progress.min_next_offset = get_log_end(&self.client, self.get_group()).await?.offset;
         }
-        if self.template.min_copies > 1 {
-            // `INSUFFICIENT_COPIES` is logged, so `after_sequence` would let the next batch pass the refused one.
-            batches = &batches[..1];
+        // The first attempt finds the producer expired if the input has paused for long.
+        for _ in 0..2 {
+            self.last_sequence += 1;
+            let pending =
+                PendingBatch { end: batch.end, producer_id: self.producer_id.clone(), sequence: self.last_sequence };
+            self.file.save_progress(&Progress { pending: Some(pending.clone()), ..self.progress.clone() })?;
+            self.progress.pending = Some(pending.clone());
+            if self.send_batch(batch, pending, Attempt::First).await? {
+                return Ok(());
+            }
+            (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
         }
-        let pending = PendingBatch {
-            end: batches[0].end,
-            producer_id: self.producer_id.clone(),
-            sequence: self.last_sequence + 1,
-            later_ends: batches[1..].iter().map(|batch| batch.end).collect(),
-        };
-        self.last_sequence += batches.len() as u64;
-        self.file.save_progress(&Progress { pending: Some(pending.clone()), ..self.progress.clone() })?;
-        let calls = batches
-            .iter()
-            .zip(0..)
-            .map(|(batch, index)| self.client.append(self.build_request(batch, &pending, index)));
-        let mut results = futures::future::join_all(calls).await;
-        self.progress.pending = Some(pending);
-        if !self.handle_result(&batches[0], results.remove(0), Attempt::First).await? {
-            return Ok(false);
-        }
-        for (batch, reply) in batches[1..].iter().zip(results.into_iter().map_while(Result::ok)) {
-            self.record_append(batch, reply.first_offset, reply.copies);
-        }
-        Ok(true)
+        anyhow::bail!("not applied: the group has expired a new producer ID")
     }
 
-    /// `batch_index` counts from `pending`.
-    fn build_request(&self, batch: &Batch, pending: &PendingBatch, batch_index: u64) -> AppendRequest {
-        let sequence = pending.sequence + batch_index;
-        AppendRequest {
+    /// Returns true if `batch` is appended, and false if it never will be as `pending`, but can be with other fields.
+    async fn send_batch(&mut self, batch: &Batch, pending: PendingBatch, attempt: Attempt) -> anyhow::Result<bool> {
+        let request = AppendRequest {
             records: batch.records.clone(),
-            producer_id: pending.producer_id.clone(),
-            sequence,
+            producer_id: pending.producer_id,
+            sequence: pending.sequence,
             confirmed_sequence: pending.sequence - 1,
-            after_sequence: if batch_index == 0 { 0 } else { sequence - 1 },
             generation: self.progress.generation,
             ..self.template.clone()
-        }
-    }
-
-    /// Returns true if `batch` is appended, and false if it never will be as it is pending, but can be with other fields.
-    async fn handle_result(
-        &mut self,
-        batch: &Batch,
-        result: Result<AppendReply, Error>,
-        attempt: Attempt,
-    ) -> anyhow::Result<bool> {
-        let error = match result {
+        };
+        let error = match self.client.append(request).await {
             Ok(reply) => {
                 self.record_append(batch, reply.first_offset, reply.copies);
                 return Ok(true);
@@ -165,12 +109,7 @@ impl BatchAppender {
             self.progress.pending = None;
         }
         match error.code() {
-            ErrorCode::ProducerExpired => {
-                // An expired producer appends nothing more, so this answer is final.
-                let is_logged = self.search_log(batch).await?;
-                self.progress.pending.take_if(|_| !is_logged);
-                Ok(is_logged)
-            }
+            ErrorCode::ProducerExpired => self.search_log(batch).await,
             ErrorCode::GenerationMismatch => Err(error).context(
                 "the group had a forced recovery, which may have lost appended lines: compare the group with the \
                  input, and append what it lacks with --restart",
@@ -180,7 +119,7 @@ impl BatchAppender {
         }
     }
 
-    /// Returns whether the log holds `batch`, which then counts as appended.
+    /// Returns whether the log holds `batch`. An expired producer appends nothing more, so that answer is final.
     async fn search_log(&mut self, batch: &Batch) -> anyhow::Result<bool> {
         let range = RangeArguments {
             group: self.get_group(),
@@ -193,8 +132,9 @@ impl BatchAppender {
         let location = find_records(reader, &batch.records)
             .await
             .context("outcome unknown: the producer ID has expired, and the log cannot be searched for these lines")?;
-        if let Some((first_offset, copies)) = location {
-            self.record_append(batch, first_offset, copies);
+        match location {
+            Some((first_offset, copies)) => self.record_append(batch, first_offset, copies),
+            None => self.progress.pending = None,
         }
         Ok(location.is_some())
     }
@@ -207,7 +147,7 @@ impl BatchAppender {
         let record_count = batch.records.len() as u64;
         self.progress.appended = batch.end;
         self.progress.min_next_offset = first_offset + record_count;
-        self.progress.pending = self.progress.pending.as_ref().and_then(PendingBatch::get_successor);
+        self.progress.pending = None;
         self.last_append_time = Instant::now();
         self.appended.record_count += record_count;
         self.appended.first_offset.get_or_insert(first_offset);
@@ -234,7 +174,7 @@ impl BatchAppender {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attempt {
     First,
-    /// This or an earlier run may have sent the batch.
+    /// An earlier run may have sent the batch.
     Repeated,
 }
 
@@ -245,9 +185,8 @@ pub struct LogEnd {
 }
 
 pub async fn get_log_end(client: &Client, group: u32) -> Result<LogEnd, Error> {
-    // Any get reveals both. Only the default log requires a key.
-    let key = (client.get_log_id() == 0).then_some("\0");
-    let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new(key) }).await?;
+    // Any get reveals both.
+    let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
     Ok(LogEnd { generation: reply.header.unwrap_or_default().generation, offset: reply.end_offset })
 }
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::ensure;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::fields::RecordLine;
+use crate::commands::data::record_format::RecordLine;
 
 /// Bounds the memory of the search for a repeated key.
 const MAX_KEY_HASH_COUNT: usize = 1 << 20;
@@ -21,7 +21,7 @@ pub struct Boundaries {
 ///
 /// The latest records of keys, as `scan` writes them, are fragments of appends, and have gaps in their offsets. In a
 /// range of the log, a gap inside an append is a missing line. Only a range of the log can have a tombstone, a record
-/// without a key, one key twice, or the field `routed_by_key`.
+/// without a key, or one key twice.
 #[derive(Default)]
 pub struct BoundaryDetector {
     is_inside_append: bool,
@@ -47,7 +47,6 @@ impl BoundaryDetector {
             *self =
                 Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
         }
-        self.is_log_range |= line.is_routed_by_key.is_some();
         if !self.is_log_range {
             let key_hash = xxh3_64(&line.record.key);
             self.is_log_range =

@@ -2,33 +2,75 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::mem;
 
+use anyhow::{Context, anyhow, ensure};
 use twinlog_client::NewRecord;
+use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADER_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::assembly::{AppendAssembler, BatchSize, InputOptions};
-use super::fields::{RecordLine, parse_json_line};
+use super::boundaries::{Boundaries, BoundaryDetector};
 use super::lines::{InputPosition, LineReader};
+use crate::commands::data::record_format::{RecordLine, parse_json_line};
+
+/// A batch of this size takes no further append.
+const TARGET_BATCH_BYTES: usize = MAX_APPEND_BYTES / 4;
+const PARTIAL_APPEND_ADVICE: &str = "correct the input, or pass --allow-partial-appends to ignore last_in_append";
+
+/// Which lines an input may have.
+#[derive(Clone, Copy)]
+pub struct InputOptions {
+    /// A line that names another group is refused.
+    pub required_group: Option<u32>,
+    /// Treats each line as an append of its own.
+    pub allow_partial_appends: bool,
+}
 
 /// Consecutive records of the input, which are appended atomically.
 #[derive(Default)]
 pub struct Batch {
     pub records: Vec<NewRecord>,
     pub end: InputPosition,
-    size: BatchSize,
+    byte_count: usize,
+}
+
+impl Batch {
+    fn push_record(&mut self, record: NewRecord) {
+        self.byte_count += record.key.len() + record.value.len() + record.get_header_bytes();
+        self.records.push(record);
+    }
+
+    fn is_full(&self) -> bool {
+        self.records.len() >= MAX_APPEND_RECORDS || self.byte_count >= TARGET_BATCH_BYTES
+    }
+}
+
+fn is_within_append_limits(record_count: usize, byte_count: usize) -> bool {
+    record_count <= MAX_APPEND_RECORDS && byte_count <= MAX_APPEND_BYTES
 }
 
 /// Reads an input from its start. Every method blocks.
 pub struct InputReader {
     lines: LineReader,
-    assembler: AppendAssembler,
-    /// Only the last one may take further appends.
-    batches: VecDeque<Batch>,
+    options: InputOptions,
+    detector: BoundaryDetector,
+    /// The append whose last line has not been read.
+    open_append: Batch,
+    open_append_line_number: u64,
+    /// The whole appends that are in no batch yet.
+    closed_appends: VecDeque<Batch>,
 }
 
 impl InputReader {
     pub fn new(input: File, options: InputOptions) -> Self {
-        Self { lines: LineReader::new(input), assembler: AppendAssembler::new(options), batches: VecDeque::new() }
+        Self {
+            lines: LineReader::new(input),
+            options,
+            detector: BoundaryDetector::default(),
+            open_append: Batch::default(),
+            open_append_line_number: 0,
+            closed_appends: VecDeque::new(),
+        }
     }
 
     /// Returns the hash of the next line that is not blank, without consuming it, or `None` at the end of the input.
@@ -44,18 +86,31 @@ impl InputReader {
 
     /// Returns the next batch, or `None` at the end of the input.
     pub fn read_batch(&mut self) -> anyhow::Result<Option<Batch>> {
-        while self.batches.len() < 2 && !self.batches.front().is_some_and(|batch| batch.size.is_full()) {
-            if self.lines.is_buffer_empty() && !self.batches.is_empty() {
+        let mut batch = Batch::default();
+        while !batch.is_full() {
+            if let Some(mut append) = self.closed_appends.pop_front() {
+                let byte_count = batch.byte_count + append.byte_count;
+                if !is_within_append_limits(batch.records.len() + append.records.len(), byte_count) {
+                    self.closed_appends.push_front(append);
+                    break;
+                }
+                batch.records.append(&mut append.records);
+                (batch.end, batch.byte_count) = (append.end, byte_count);
+            } else if self.lines.is_buffer_empty() && !batch.records.is_empty() {
                 // A slow pipe must not delay the appends that it has delivered.
                 break;
-            }
-            if self.lines.peek_line()?.is_none() {
-                self.assembler.check_end()?;
+            } else if self.lines.peek_line()?.is_some() {
+                self.assemble_line()?;
+            } else {
+                ensure!(
+                    self.open_append.records.is_empty(),
+                    "the input ends inside the append that starts at line {}: {PARTIAL_APPEND_ADVICE}",
+                    self.open_append_line_number
+                );
                 break;
             }
-            self.assemble_line()?;
         }
-        Ok(self.batches.pop_front())
+        Ok((!batch.records.is_empty()).then_some(batch))
     }
 
     /// Skips the lines up to `end`, which an earlier run has read. Returns false if they differ.
@@ -66,15 +121,14 @@ impl InputReader {
     /// Returns the batch with which an earlier run has reached `end`, or `None` if its lines differ.
     pub fn reread_batch(&mut self, end: InputPosition) -> anyhow::Result<Option<Batch>> {
         let mut batch = Batch { end, ..Batch::default() };
-        Ok(self.reread_lines(end, |record| batch.records.push(record))?.then_some(batch))
+        Ok(self.reread_lines(end, |record| batch.push_record(record))?.then_some(batch))
     }
 
     /// Returns whether the lines up to `end` equal those of the earlier run. That run has validated them.
     fn reread_lines(&mut self, end: InputPosition, mut visit_record: impl FnMut(NewRecord)) -> anyhow::Result<bool> {
         while self.lines.get_line_count() < end.line_count && self.lines.peek_line()?.is_some() {
-            let (text, position) = self.lines.consume_line();
-            if let Ok(Some(line)) = parse_json_line(text, position) {
-                self.assembler.skip_line(&line);
+            if let Ok(Some(line)) = parse_json_line(self.lines.consume_line()) {
+                let _accepted_earlier = self.detector.classify_line(&line);
                 visit_record(line.record);
             }
         }
@@ -83,27 +137,68 @@ impl InputReader {
 
     /// Consumes the peeked line, and adds its record to its append.
     fn assemble_line(&mut self) -> anyhow::Result<()> {
-        let (text, position) = self.lines.consume_line();
+        let line_number = self.lines.get_line_count() + 1;
+        let text = self.lines.consume_line();
         if text.is_empty() {
             return Ok(());
         }
-        let line = parse_json_line(text, position)?;
-        let has_balance = line.as_ref().is_some_and(|line| line.record.add.is_some());
-        anyhow::ensure!(!has_balance, "line {} has a balance, which only `twinlog import` sets", position.line_count);
-        self.assembler.push_line(line, |append| {
-            add_append(&mut self.batches, append);
-            Ok(())
-        })
+        let line = parse_line(text, self.options).with_context(|| format!("line {line_number} is invalid"))?;
+        let Some(line) = line else {
+            // The closing line of a scan confirms that no record is missing.
+            self.detector = BoundaryDetector::default();
+            self.close_append();
+            return Ok(());
+        };
+        let boundaries = if self.options.allow_partial_appends {
+            Boundaries { starts_append: true, ends_append: true }
+        } else {
+            let result = self.detector.classify_line(&line);
+            result.map_err(|error| anyhow!("before line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}"))?
+        };
+        if boundaries.starts_append {
+            self.close_append();
+        }
+        if self.open_append.records.is_empty() {
+            self.open_append_line_number = line_number;
+        }
+        self.open_append.push_record(line.record);
+        self.open_append.end = self.lines.get_position();
+        ensure!(
+            is_within_append_limits(self.open_append.records.len(), self.open_append.byte_count),
+            "the append that starts at line {} exceeds the limit of {MAX_APPEND_RECORDS} records or \
+             {MAX_APPEND_BYTES} bytes: {PARTIAL_APPEND_ADVICE}",
+            self.open_append_line_number
+        );
+        if boundaries.ends_append {
+            self.close_append();
+        }
+        Ok(())
+    }
+
+    fn close_append(&mut self) {
+        if !self.open_append.records.is_empty() {
+            self.closed_appends.push_back(mem::take(&mut self.open_append));
+        }
     }
 }
 
-fn add_append(batches: &mut VecDeque<Batch>, append: &mut Vec<RecordLine>) {
-    let size = BatchSize::measure_lines(append);
-    let mut batch = batches.pop_back_if(|batch| batch.size.can_add(size)).unwrap_or_default();
-    batch.size.add_size(size);
-    for line in append.drain(..) {
-        batch.records.push(line.record);
-        batch.end = line.end;
+/// Checks the limits here, where the line number is known. The refusal of an append would only name its batch.
+fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<Option<RecordLine>> {
+    let Some(line) = parse_json_line(text)? else { return Ok(None) };
+    if let Some((group, required_group)) = line.group.zip(options.required_group) {
+        ensure!(
+            group == u64::from(required_group),
+            "its group is {group}, but --group is {required_group}: pass --allow-other-groups to append the records \
+             of another group"
+        );
     }
-    batches.push_back(batch);
+    let sizes = [
+        ("key", line.record.key.len(), MAX_KEY_BYTES),
+        ("value", line.record.value.len(), MAX_VALUE_BYTES),
+        ("header", line.record.get_header_bytes(), MAX_HEADER_BYTES),
+    ];
+    for (name, size, limit) in sizes {
+        ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");
+    }
+    Ok(Some(line))
 }

@@ -1,6 +1,7 @@
 //! Reads the lines of an input, and identifies how much of it has been read.
 
-use std::io::{BufRead, BufReader, Read};
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use twinlog_client::limits::MAX_VALUE_BYTES;
 use xxhash_rust::xxh3::Xxh3;
 
 /// Holds the largest value even if JSON escapes each of its bytes as `\u0000`.
-pub const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
+const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
 const INPUT_BUFFER_BYTES: usize = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -22,7 +23,7 @@ pub struct InputPosition {
 
 /// Reads lines that end with LF, CRLF or CR.
 pub struct LineReader {
-    input: BufReader<Box<dyn Read + Send>>,
+    input: BufReader<File>,
     line: Vec<u8>,
     /// True if `line` has been read, and is not part of the position yet.
     is_line_peeked: bool,
@@ -31,8 +32,8 @@ pub struct LineReader {
 }
 
 impl LineReader {
-    pub fn new(input: impl Read + Send + 'static) -> Self {
-        let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, Box::new(input) as Box<dyn Read + Send>);
+    pub fn new(input: File) -> Self {
+        let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, input);
         Self { input, line: Vec::new(), is_line_peeked: false, line_count: 0, hasher: Xxh3::new() }
     }
 
@@ -53,34 +54,28 @@ impl LineReader {
     pub fn peek_line(&mut self) -> anyhow::Result<Option<&[u8]>> {
         if !self.is_line_peeked {
             let follows_carriage_return = self.line.ends_with(b"\r");
-            self.line.clear();
             self.read_line()?;
-            let completes_previous_line = follows_carriage_return && self.line == b"\n";
-            if completes_previous_line {
+            if follows_carriage_return && self.line == b"\n" {
                 self.read_line()?;
             }
-            self.is_line_peeked = self.line.len() > usize::from(completes_previous_line);
+            self.is_line_peeked = !self.line.is_empty();
         }
         Ok(self.is_line_peeked.then(|| trim_line(&self.line)))
     }
 
-    /// Adds the peeked line to the position, and returns both.
-    pub fn consume_line(&mut self) -> (&[u8], InputPosition) {
+    /// Adds the peeked line to the position, and returns it.
+    pub fn consume_line(&mut self) -> &[u8] {
         let text = trim_line(&self.line);
         self.is_line_peeked = false;
         self.line_count += 1;
         self.hasher.update(text);
         self.hasher.update(b"\n");
-        (text, self.get_position())
+        text
     }
 
-    /// Returns the last peeked line exactly. The LF of a CRLF belongs to the line after it.
-    pub fn get_untrimmed_line(&self) -> &[u8] {
-        &self.line
-    }
-
-    /// Extends `line` up to and including the next CR or LF.
+    /// Fills `line` up to and including the next CR or LF.
     fn read_line(&mut self) -> anyhow::Result<()> {
+        self.line.clear();
         loop {
             let buffer = self.input.fill_buf().context("cannot read the records")?;
             let line_end = memchr::memchr2(b'\r', b'\n', buffer);

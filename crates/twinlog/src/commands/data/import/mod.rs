@@ -1,150 +1,187 @@
-//! `twinlog import`, and `twinlog append --records-file`.
-//!
-//! Both parse lines and join them into appends in the same way. `import` checks its whole input before it sends any,
-//! and `append` sends the lines of one group as they arrive (`journal/resumable-import.md`).
+//! `twinlog append --records-file`: appends JSON Lines in batches, and continues an interrupted run.
 
 mod appender;
-mod assembly;
-mod balances;
 mod boundaries;
-mod csv_columns;
-mod csv_input;
-mod csv_rows;
-mod fields;
 mod input;
 mod lines;
-mod parsing;
-mod plan;
 mod progress;
-mod records_file;
-mod routing;
-mod sender;
 
-use std::fs::File;
-use std::path::PathBuf;
-
-use anyhow::{Context, anyhow};
+use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use twinlog_client::Client;
+use tokio::sync::mpsc;
+use twinlog_client::{AppendRequest, Client};
+use twinlog_net::listen_for_termination;
 
-use self::assembly::AppendAssembler;
-pub use self::assembly::InputOptions;
-use self::csv_columns::ColumnArguments;
-pub use self::input::InputReader;
-use self::plan::{InputTotals, Plan, Planner};
-pub use self::records_file::{Resumption, append_records};
-use self::routing::{Router, Routing};
-use self::sender::{ImportOutcome, send_plan};
-use super::record_format::FileFormat;
-use super::{CommonArguments, open_input};
+use self::appender::{AppendedRecords, BatchAppender, get_log_end};
+use self::input::Batch;
+pub use self::input::{InputOptions, InputReader};
+use self::lines::InputPosition;
+use self::progress::{InputIdentity, Progress, ProgressFile, create_progress_directory};
 use crate::output::{print_json, print_line};
 
-const LINES_PER_PROGRESS_UPDATE: u64 = 4096;
-
-/// Append the records and opening balances of a JSON Lines or CSV file, each to the group of its key
-///
-/// It checks the whole file before it appends anything. The same records are imported only once, so after an
-/// interruption, run the command again.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// A file from `export`, or one with the fields `key` and `value` or `balance`. `-` is standard input
-    file: PathBuf,
-    /// The format of the file [default: by its extension, or else by its first line]
-    #[arg(long)]
-    format: Option<FileFormat>,
-    /// Check the file and print what it holds, without appending
-    #[arg(long)]
-    dry_run: bool,
-    /// What selects the group of a record that has both a key and a group [default: what did in the exported log]
-    #[arg(long)]
-    routing: Option<Routing>,
-    /// Any name. With a new one, records that were imported before are appended again
-    #[arg(long, value_name = "NAME")]
-    run_id: Option<String>,
-    /// Ignore `last_in_append`, and so accept an input that has only a part of an append
-    #[arg(long)]
-    allow_partial_appends: bool,
-    /// 2 refuses an acknowledgement with one copy
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=2))]
-    min_copies: u32,
-    #[command(flatten)]
-    common: CommonArguments,
-    #[command(flatten)]
-    columns: ColumnArguments,
+/// What a run does about an interrupted run that had the same group and first line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Resumption {
+    /// Continues it.
+    Automatic,
+    /// Continues it, and fails if there is none.
+    Required,
+    /// Only mentions it. A pipe can deliver new records that equal earlier ones, and skipping those would lose them.
+    Offered,
+    /// Deletes its progress.
+    Discarded,
 }
 
-#[derive(serde::Serialize)]
-struct Summary {
-    dry_run: bool,
-    group_count: usize,
+/// The result of a complete run.
+#[derive(Default, serde::Serialize)]
+struct ImportSummary {
+    group: u32,
     #[serde(flatten)]
-    totals: InputTotals,
-    #[serde(flatten)]
-    outcome: ImportOutcome,
+    appended: AppendedRecords,
+    /// The lines that earlier runs are known to have appended.
+    skipped_line_count: u64,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let input = open_input(&arguments.file)?;
-    arguments.common.run_with_client(async |client| {
-        let plan = plan_import(&client, input, &arguments).context("nothing is imported")?;
-        let mut outcome = ImportOutcome::default();
-        if !arguments.dry_run {
-            let result = send_plan(&client, &plan, arguments.min_copies).await;
-            outcome = result.map_err(|error| anyhow!("{error:#}\nto continue, run the same command again"))?;
+impl ImportSummary {
+    fn print(&self, is_json: bool) -> anyhow::Result<()> {
+        if is_json {
+            return print_json(self);
         }
-        let group_count = plan.list_groups().count();
-        let summary = Summary { dry_run: arguments.dry_run, group_count, totals: plan.totals, outcome };
-        summary.print_warnings();
-        if arguments.common.output.json { print_json(&summary) } else { print_line(summary.format_text()) }
-    })
-}
-
-fn plan_import(client: &Client, input: File, arguments: &Arguments) -> anyhow::Result<Plan> {
-    let options = InputOptions { required_group: None, allow_partial_appends: arguments.allow_partial_appends };
-    let mut assembler = AppendAssembler::new(options);
-    let mut router = Router::new(client.get_metadata(), arguments.routing);
-    let mut planner = Planner::new(client.get_metadata(), arguments.run_id.as_deref().unwrap_or_default())?;
-    let progress =
-        ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} checked {human_pos} lines")?);
-    let format = arguments.format.or_else(|| FileFormat::find_by_extension(&arguments.file));
-    parsing::parse_input(input, format, arguments.columns.clone(), |line| {
-        assembler.push_line(line, |append| {
-            let line_number = append[0].end.line_count;
-            if line_number.is_multiple_of(LINES_PER_PROGRESS_UPDATE) {
-                progress.set_position(line_number);
-            }
-            router.route_append(append, |group, lines| planner.add_append(group, lines))
-        })
-    })?;
-    assembler.check_end()?;
-    progress.finish_and_clear();
-    planner.finish_plan()
-}
-
-impl Summary {
-    fn print_warnings(&self) {
-        if self.totals.record_count == 0 {
-            eprintln!("warning: the input has no records");
-        }
-        if let Some(line_number) = self.outcome.first_existing_key_line {
-            eprintln!(
-                "warning: {} opening balances are not set, because their keys exist; the first is in line {line_number}",
-                self.outcome.existing_key_count
-            );
-        }
+        let AppendedRecords { record_count, first_offset, copies } = self.appended;
+        let location =
+            first_offset.zip(copies).map(|(offset, copies)| format!(" from offset {offset}, copies {copies}"));
+        print_line(format_args!("group {}, {record_count} records{}", self.group, location.unwrap_or_default()))
     }
+}
 
-    fn format_text(&self) -> String {
-        let InputTotals { record_count, opening_balance_count, opening_balance_sum } = self.totals;
-        let ImportOutcome { appended_count, already_imported_count, copies, .. } = self.outcome;
-        let mut text = format!("{record_count} records for {} groups", self.group_count);
-        if opening_balance_count > 0 {
-            text += &format!(", with {opening_balance_count} opening balances that sum to {opening_balance_sum}");
-        }
-        if self.dry_run {
-            return text + ": valid, and none appended in a dry run";
-        }
-        text += &format!(": {appended_count} appended, {already_imported_count} already imported");
-        text + &copies.map(|copies| format!(", copies {copies}")).unwrap_or_default()
+/// Appends the records of `reader` with the other fields of `template`, and prints a summary. An error says how many
+/// lines are appended.
+pub async fn append_records(
+    client: Client,
+    mut reader: InputReader,
+    template: AppendRequest,
+    resumption: Resumption,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let group = template.group.unwrap_or_default();
+    let Some(first_line_hash) = reader.hash_next_line()? else {
+        ensure!(resumption != Resumption::Required, "--resume: the input is empty");
+        return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
+    };
+    let identity = InputIdentity { cluster_id: client.get_metadata().cluster_id, group, first_line_hash };
+    let (file, progress) = open_run(&client, identity, template.generation, resumption).await?;
+    let pending_batch = skip_appended_lines(&mut reader, &progress)?;
+    let skipped_line_count = progress.appended.line_count;
+
+    let mut appender = BatchAppender::new(client, template, file, progress);
+    if let Err(error) = append_batches(&mut appender, pending_batch, reader).await {
+        return Err(suspend_run(appender, resumption, error));
     }
+    // If this fails, the progress file stays, so that a repeated command appends nothing.
+    let summary = ImportSummary { group, appended: appender.get_appended_records(), skipped_line_count };
+    summary.print(is_json).context("every line is appended")?;
+    appender.finish_run()
+}
+
+/// Returns the progress of the run to continue, or that of a new run in `generation` (0 for the current one).
+async fn open_run(
+    client: &Client,
+    identity: InputIdentity,
+    generation: u64,
+    resumption: Resumption,
+) -> anyhow::Result<(ProgressFile, Progress)> {
+    let directory = create_progress_directory()?;
+    match (ProgressFile::find_interrupted(&directory, identity)?, resumption) {
+        (Some(run), Resumption::Automatic | Resumption::Required) => return Ok(run),
+        (Some((_, progress)), Resumption::Offered) => eprintln!(
+            "warning: an interrupted run with the same first line has appended {} lines; without --resume, this run \
+             starts at line 1",
+            progress.appended.line_count
+        ),
+        (Some((file, _)), Resumption::Discarded) => file.delete_file()?,
+        (None, Resumption::Required) => bail!(
+            "--resume: {} has no interrupted run with this first line in group {}",
+            directory.display(),
+            identity.group
+        ),
+        (None, _) => {}
+    }
+    let log_end = get_log_end(client, identity.group).await.context("stopped after appending the first 0 lines")?;
+    let progress = Progress {
+        generation: if generation == 0 { log_end.generation } else { generation },
+        appended: InputPosition::default(),
+        min_next_offset: log_end.offset,
+        pending: None,
+    };
+    Ok((ProgressFile::create(&directory, identity)?, progress))
+}
+
+/// Moves `reader` past the lines that earlier runs have sent, and returns the batch whose outcome is unknown.
+fn skip_appended_lines(reader: &mut InputReader, progress: &Progress) -> anyhow::Result<Option<Batch>> {
+    let describe_mismatch = || {
+        format!(
+            "an interrupted run {}, but this input differs in those lines: restore them, or pass --restart to append \
+             every line of this input",
+            describe_progress(progress)
+        )
+    };
+    ensure!(reader.skip_lines(progress.appended)?, describe_mismatch());
+    let pending_batch = match &progress.pending {
+        Some(pending) => Some(reader.reread_batch(pending.end)?.with_context(describe_mismatch)?),
+        None => None,
+    };
+    if progress.appended.line_count > 0 || pending_batch.is_some() {
+        eprintln!("continuing an interrupted run after line {}", progress.appended.line_count);
+    }
+    Ok(pending_batch)
+}
+
+/// Appends `pending_batch` and the rest of `reader`. SIGINT and SIGTERM stop it between two batches.
+async fn append_batches(
+    appender: &mut BatchAppender,
+    pending_batch: Option<Batch>,
+    mut reader: InputReader,
+) -> anyhow::Result<()> {
+    let mut termination = std::pin::pin!(listen_for_termination()?);
+    // A thread parses the next batch meanwhile. It may block on a pipe, so nothing waits for its end.
+    let (sender, mut receiver) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        let mut result = pending_batch.map_or_else(|| reader.read_batch(), |batch| Ok(Some(batch)));
+        while matches!(result, Ok(Some(_))) && !sender.is_closed() {
+            let _closed = sender.blocking_send(result);
+            result = reader.read_batch();
+        }
+        let _closed = sender.blocking_send(result);
+    });
+    let style = ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?;
+    let progress_bar = ProgressBar::new_spinner().with_style(style);
+    loop {
+        let result = tokio::select! {
+            biased;
+            () = &mut termination => bail!("interrupted by a signal"),
+            result = receiver.recv() => result.context("the thread that reads the records has failed")?,
+        };
+        let Some(batch) = result? else { return Ok(()) };
+        let first_line_number = appender.get_progress().appended.line_count + 1;
+        let describe_lines = || format!("lines {first_line_number} to {}", batch.end.line_count);
+        appender.append_batch(&batch).await.with_context(describe_lines)?;
+        progress_bar.set_position(appender.get_appended_records().record_count);
+    }
+}
+
+/// Saves the progress, and returns `error` with the position at which the run has stopped.
+fn suspend_run(appender: BatchAppender, resumption: Resumption, error: anyhow::Error) -> anyhow::Error {
+    let position = describe_progress(appender.get_progress());
+    let advice = match (appender.suspend_run(), resumption) {
+        (Ok(false), _) => String::new(),
+        (Ok(true), Resumption::Automatic | Resumption::Required) => "\nto continue, run the same command again".into(),
+        (Ok(true), _) => "\nto continue, run the command again with the same input and --resume".into(),
+        (Err(save_error), _) => format!("\n{save_error:#}"),
+    };
+    anyhow::anyhow!("{position}: {error:#}{advice}")
+}
+
+fn describe_progress(progress: &Progress) -> String {
+    let pending = progress.pending.as_ref().map(|pending| format!(", and maybe up to line {}", pending.end.line_count));
+    format!("stopped after appending the first {} lines{}", progress.appended.line_count, pending.unwrap_or_default())
 }

@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,6 @@ use crate::commands::data::output_file::lock_existing_file;
 
 /// One sector, which a disk writes atomically. The file is overwritten in place.
 const FILE_BYTES: usize = 512;
-/// The ends of this many batches fit into the file.
-pub const MAX_PENDING_BATCH_COUNT: usize = 4;
 
 /// What a run has appended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,38 +33,19 @@ pub struct PendingBatch {
     pub end: InputPosition,
     pub producer_id: String,
     pub sequence: u64,
-    /// The ends of the batches that are sent with the following sequences, without waiting for this one.
-    #[serde(default)]
-    pub later_ends: Vec<InputPosition>,
-}
-
-impl PendingBatch {
-    pub fn list_ends(&self) -> impl Iterator<Item = InputPosition> {
-        [self.end].into_iter().chain(self.later_ends.iter().copied())
-    }
-
-    /// Returns the pending batch after this one.
-    pub fn get_successor(&self) -> Option<Self> {
-        let (&end, later_ends) = self.later_ends.split_first()?;
-        let (producer_id, later_ends) = (self.producer_id.clone(), later_ends.to_vec());
-        Some(Self { end, producer_id, sequence: self.sequence + 1, later_ends })
-    }
 }
 
 /// Identifies the runs that may have the same input, also if its file was renamed or is a pipe.
 #[derive(Clone, Copy)]
 pub struct InputIdentity {
     pub cluster_id: u64,
-    pub log_id: u32,
     pub group: u32,
     pub first_line_hash: u64,
 }
 
 impl InputIdentity {
     fn format_file_prefix(self) -> String {
-        // The names for the default log are those of 0.2.0, whose interrupted runs can be continued.
-        let log = if self.log_id == 0 { String::new() } else { format!("log{}-", self.log_id) };
-        format!("{:016x}-{log}{}-{:016x}-", self.cluster_id, self.group, self.first_line_hash)
+        format!("{:016x}-{}-{:016x}-", self.cluster_id, self.group, self.first_line_hash)
     }
 }
 
@@ -74,8 +53,6 @@ impl InputIdentity {
 pub struct ProgressFile {
     file: File,
     path: PathBuf,
-    /// The pending producer ID of the interrupted run, and when that run last saved its progress.
-    inherited_producer: Option<(String, SystemTime)>,
 }
 
 impl ProgressFile {
@@ -88,7 +65,7 @@ impl ProgressFile {
             let (file, path) = tempfile::Builder::new().prefix(&prefix).tempfile_in(directory)?.keep()?;
             file.lock()?;
             File::open(directory)?.sync_all()?;
-            Ok(Self { file, path, inherited_producer: None })
+            Ok(Self { file, path })
         };
         create_file().with_context(|| format!("cannot create a progress file in {}", directory.display()))
     }
@@ -120,32 +97,14 @@ impl ProgressFile {
         if !lock_existing_file(&file, path)? || file.read_to_end(&mut bytes)? == 0 {
             return Ok(None);
         }
-        let progress: Progress = serde_json::from_slice(&bytes)?;
-        let save_time = file.metadata()?.modified()?;
-        let inherited_producer = progress.pending.as_ref().map(|pending| (pending.producer_id.clone(), save_time));
-        Ok(Some((Self { file, path: path.to_owned(), inherited_producer }, progress)))
-    }
-
-    /// Returns the time since the run that created the pending producer last saved its progress, or `None` if that is unknown.
-    pub fn get_age(&self) -> Option<Duration> {
-        self.file.metadata().ok()?.modified().ok()?.elapsed().ok()
+        Ok(Some((Self { file, path: path.to_owned() }, serde_json::from_slice(&bytes)?)))
     }
 
     /// Makes `progress` durable.
     pub fn save_progress(&self, progress: &Progress) -> anyhow::Result<()> {
         let text = format!("{:FILE_BYTES$}", serde_json::to_string(progress)?);
-        let write_file = || {
-            self.file.write_all_at(text.as_bytes(), 0)?;
-            // A repeat that fails does not postpone the time at which the group forgets the producer.
-            if let Some(((producer_id, save_time), pending)) =
-                self.inherited_producer.as_ref().zip(progress.pending.as_ref())
-                && pending.producer_id == *producer_id
-            {
-                self.file.set_modified(*save_time)?;
-            }
-            self.file.sync_data()
-        };
-        write_file().with_context(|| format!("cannot write {}", self.path.display()))
+        let result = self.file.write_all_at(text.as_bytes(), 0).and_then(|()| self.file.sync_data());
+        result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     /// Ends the run, so that no other run continues it.
@@ -172,31 +131,4 @@ pub fn create_progress_directory() -> anyhow::Result<PathBuf> {
     // A service account often has no writable home directory.
     create_directory(std::env::temp_dir().join(format!("twinlog-imports-{user_id}")))
         .context("cannot create a directory for the progress file: set XDG_STATE_HOME to a writable directory")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn resumed_run_resets_the_age_only_with_its_own_producer() {
-        const DAY: Duration = Duration::from_secs(24 * 3600);
-        let create_progress = |producer_id: &str| {
-            let end = InputPosition::default();
-            let pending = PendingBatch { end, producer_id: producer_id.into(), sequence: 1, later_ends: Vec::new() };
-            Progress { generation: 1, appended: end, min_next_offset: 0, pending: Some(pending) }
-        };
-        let directory = tempfile::tempdir().unwrap();
-        let identity = InputIdentity { cluster_id: 1, log_id: 0, group: 0, first_line_hash: 2 };
-        let first_run = ProgressFile::create(directory.path(), identity).unwrap();
-        first_run.save_progress(&create_progress("first")).unwrap();
-        first_run.file.set_modified(SystemTime::now() - DAY).unwrap();
-        first_run.file.unlock().unwrap();
-
-        let (second_run, progress) = ProgressFile::find_interrupted(directory.path(), identity).unwrap().unwrap();
-        second_run.save_progress(&progress).unwrap();
-        assert!(second_run.get_age().unwrap() >= DAY);
-        second_run.save_progress(&create_progress("second")).unwrap();
-        assert!(second_run.get_age().unwrap() < DAY);
-    }
 }

@@ -1,0 +1,119 @@
+//! The side of a link that calls use: its state, and one attempt on it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use futures::future::RemoteHandle;
+use tokio::sync::{mpsc, oneshot, watch};
+use twinlog_proto::v1::{NodeDescriptor, call::Request, call_reply::Result as CallResult};
+
+use super::{
+    Forwarder,
+    stream::{StreamSettings, keep_stream_open},
+};
+
+/// Each kind has its own connection, so that a payment never waits behind the pages of a reader.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum LinkKind {
+    Calls,
+    Pages,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum LinkState {
+    /// The node answers, or its first connection has only just started.
+    Responsive,
+    /// An answer to a ping or to the first connection is overdue. Attempts wait unsent.
+    Silent,
+    /// The connection has failed for this cause, and no later one has been established.
+    Failed(Arc<str>),
+}
+
+/// An attempt on its way to the stream.
+pub(super) struct QueuedAttempt {
+    /// The field `request` of a `Call`.
+    pub encoded_request: Vec<u8>,
+    pub deadline: Instant,
+    /// Set by whichever comes first: the stream that sends the attempt, or the call that abandons it.
+    pub is_claimed: Arc<AtomicBool>,
+    pub reply: oneshot::Sender<CallResult>,
+}
+
+/// The connection to one node. Dropping it closes the connection.
+pub(super) struct Link {
+    address: String,
+    attempts: mpsc::UnboundedSender<QueuedAttempt>,
+    state: watch::Receiver<LinkState>,
+    _task: RemoteHandle<()>,
+}
+
+impl Link {
+    pub fn start(forwarder: &Forwarder, node: &NodeDescriptor, kind: LinkKind) -> Self {
+        let settings = StreamSettings {
+            own_node_id: forwarder.node_id,
+            node: node.clone(),
+            network: forwarder.network.clone(),
+            spawner: forwarder.spawner.clone(),
+            // Waiting reads keep a link pinging all the time.
+            tick_interval: forwarder.fence_timeout / if kind == LinkKind::Calls { 20 } else { 5 },
+        };
+        let (attempts, attempt_receiver) = mpsc::unbounded_channel();
+        let (state_sender, state) = watch::channel(LinkState::Responsive);
+        let _task = forwarder.spawner.spawn_owned_task(keep_stream_open(settings, attempt_receiver, state_sender));
+        Self { address: node.client_address.clone(), attempts, state, _task }
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn get_state(&self) -> LinkState {
+        self.state.borrow().clone()
+    }
+
+    /// Waits until the state meets `is_expected`, and returns that state.
+    pub async fn wait_for_state(&self, is_expected: impl FnMut(&LinkState) -> bool) -> LinkState {
+        let state = self.state.clone().wait_for(is_expected).await.map(|state| state.clone());
+        state.unwrap_or_else(|_| LinkState::Failed("this node is stopping".into()))
+    }
+
+    /// Queues `request`, which the node gives up at `deadline`.
+    pub fn start_attempt(&self, request: &Request, deadline: Instant) -> Attempt {
+        let mut encoded_request = Vec::with_capacity(request.encoded_len());
+        request.encode(&mut encoded_request);
+        let (reply, result) = oneshot::channel();
+        let is_claimed = Arc::<AtomicBool>::default();
+        let _stopped =
+            self.attempts.send(QueuedAttempt { encoded_request, deadline, is_claimed: is_claimed.clone(), reply });
+        Attempt { is_claimed, result }
+    }
+}
+
+/// One attempt of a call. If it is dropped before it was sent, it is never sent.
+pub(super) struct Attempt {
+    is_claimed: Arc<AtomicBool>,
+    result: oneshot::Receiver<CallResult>,
+}
+
+impl Attempt {
+    /// Returns `None` if the connection has failed. Cancellation safe.
+    pub async fn receive_result(&mut self) -> Option<CallResult> {
+        (&mut self.result).await.ok()
+    }
+
+    /// Gives up the attempt, and returns whether it had been sent.
+    pub fn abandon(self) -> bool {
+        self.is_claimed.swap(true, Relaxed)
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.is_claimed.store(true, Relaxed);
+    }
+}

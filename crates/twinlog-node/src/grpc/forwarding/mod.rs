@@ -1,0 +1,81 @@
+//! Takes a call to the leader of its group, or fails it as soon as that leader is known to be unreachable.
+//!
+//! - [`Forwarder`] remembers the leaders and holds a [`link::Link`] to each node.
+//! - [`routing`] decides where each attempt of a call goes, and when the call ends.
+//! - [`stream`] keeps the `Batch` stream of a link open, and finds out whether the node answers.
+
+mod link;
+mod routing;
+mod stream;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use foldhash::fast::FixedState;
+use twinlog_net::Network;
+use twinlog_proto::v1::ClusterMetadata;
+
+use self::link::{Link, LinkKind};
+pub(super) use self::routing::{is_routing_error, route_call};
+use crate::client_threads::ClientSpawner;
+
+/// What a node knows about the other nodes. It connects to one when a call first needs it.
+pub(crate) struct Forwarder {
+    node_id: u32,
+    network: Network,
+    /// The shard's setting. All timeouts of forwarding are in proportion to it.
+    fence_timeout: Duration,
+    spawner: ClientSpawner,
+    tables: Mutex<Tables>,
+}
+
+#[derive(Default)]
+struct Tables {
+    /// By group, the last leader that was not the expected one.
+    leader_node_ids: HashMap<u32, u32, FixedState>,
+    links: HashMap<(u32, LinkKind), Arc<Link>, FixedState>,
+    /// The version of the newest metadata against which the addresses of `links` have been checked.
+    metadata_version: u64,
+}
+
+impl Forwarder {
+    pub fn new(node_id: u32, network: Network, fence_timeout: Duration, spawner: ClientSpawner) -> Self {
+        Self { node_id, network, fence_timeout, spawner, tables: Mutex::default() }
+    }
+
+    /// Returns the node that probably leads `group`, which must exist in `metadata`.
+    pub fn get_leader(&self, metadata: &ClusterMetadata, group: u32) -> u32 {
+        let placement = metadata.groups[group as usize];
+        let last_leader = self.lock_tables().leader_node_ids.get(&group).copied();
+        placement.list_node_ids().find(|node_id| Some(*node_id) == last_leader).unwrap_or(placement.primary_node_id)
+    }
+
+    fn set_leader(&self, group: u32, node_id: u32) {
+        self.lock_tables().leader_node_ids.insert(group, node_id);
+    }
+
+    /// Returns `None` for this node itself, and for one that `metadata` does not list.
+    fn get_link(&self, metadata: &ClusterMetadata, node_id: u32, kind: LinkKind) -> Option<Arc<Link>> {
+        let node = metadata.find_node(node_id).filter(|_| node_id != self.node_id)?;
+        let mut tables = self.lock_tables();
+        if tables.metadata_version < metadata.version {
+            tables.metadata_version = metadata.version;
+            tables.links.retain(|(node_id, _), link| {
+                metadata.find_node(*node_id).is_some_and(|node| node.client_address == link.get_address())
+            });
+        }
+        let link = tables.links.entry((node_id, kind)).or_insert_with(|| Arc::new(Link::start(self, node, kind)));
+        // A call with older metadata may have started the link.
+        if link.get_address() != node.client_address {
+            *link = Arc::new(Link::start(self, node, kind));
+        }
+        Some(link.clone())
+    }
+
+    fn lock_tables(&self) -> MutexGuard<'_, Tables> {
+        self.tables.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,279 @@
+//! Decides where each attempt of a call goes, and when the call ends.
+//!
+//! A silent leader may only be slow, so silence alone ends no call. It makes the node ask the other replica, whose
+//! failure detector decides the failover anyway. That replica then takes over, has lost contact with the leader too, or
+//! still hears it (journal/forwarding.md).
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::time::{sleep, sleep_until, timeout};
+use twinlog_proto::v1::{
+    ClusterMetadata, Error, ErrorCode, Outcome, ReadRequest, call::Request, call_reply::Result as CallResult,
+};
+
+use super::link::{Attempt, Link, LinkKind, LinkState};
+use crate::grpc::{
+    Caller,
+    call::{CallTimes, execute_locally, execute_on_shard},
+    origin::Origin,
+};
+
+/// The leader gives up on a call up to this much earlier than this node, so that its error arrives in time. That error
+/// can say "not applied" where a local timeout must say "unknown".
+const MAX_REPLY_MARGIN: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_millis(64);
+/// The other replica holds a query for the leader during an election, at most for this long.
+const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct RoutedCall<'a> {
+    caller: &'a Caller,
+    metadata: Arc<ClusterMetadata>,
+    request: Request,
+    group: u32,
+    times: CallTimes,
+    /// No attempt starts after this time, and other nodes give up at it.
+    attempt_deadline: Instant,
+    /// Set while a replica may be asked to forward the call to a leader that only this node cannot reach.
+    may_relay: bool,
+    /// Set once an attempt may have been applied.
+    has_unknown_outcome: bool,
+}
+
+/// What follows an attempt that another node may serve better.
+enum NextStep {
+    Attempt(u32),
+    Relay,
+    /// The call fails, and its client should try this node.
+    Redirect(u32),
+}
+
+/// Returns whether another node, or a later attempt, may serve a call that has failed with `error`.
+pub(in crate::grpc) fn is_routing_error(error: &Error) -> bool {
+    // The group exists in this node's metadata, so a node that does not know it is out of date.
+    matches!(error.code(), ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::UnknownGroup) && !error.logged
+}
+
+/// Executes `request` at the leader of `group`, which is probably `node_id`. An append with neither an idempotency key
+/// nor a producer is never sent again after an attempt with an unknown outcome.
+pub(in crate::grpc) async fn route_call(
+    caller: &Caller,
+    origin: Origin,
+    request: Request,
+    times: CallTimes,
+    group: u32,
+    node_id: u32,
+) -> CallResult {
+    let mut call = RoutedCall {
+        caller,
+        metadata: caller.get_context().metadata.get_current().unwrap_or_default(),
+        request,
+        group,
+        times,
+        attempt_deadline: times.deadline - ((times.deadline - times.arrival_time) / 10).min(MAX_REPLY_MARGIN),
+        may_relay: origin == Origin::Client,
+        has_unknown_outcome: false,
+    };
+    let mut result = call.find_leader(node_id).await;
+    // The key or sequence of a mismatched request belongs to another one, so none of its attempts applies.
+    if let CallResult::Error(error) = &mut result
+        && call.has_unknown_outcome
+        && !error.logged
+        && error.code() != ErrorCode::IdempotencyMismatch
+    {
+        error.set_outcome(Outcome::Unknown);
+    }
+    result
+}
+
+impl RoutedCall<'_> {
+    async fn find_leader(&mut self, first_node_id: u32) -> CallResult {
+        let (mut node_id, mut backoff) = (first_node_id, Duration::ZERO);
+        loop {
+            let error = match self.execute_attempt(node_id, true).await {
+                CallResult::Error(error) if is_routing_error(&error) => error,
+                result => {
+                    if node_id != first_node_id && result.get_header().is_some() {
+                        self.caller.get_context().forwarder.set_leader(self.group, node_id);
+                    }
+                    return result;
+                }
+            };
+            self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
+            let can_repeat = self.is_repeatable() || !self.has_unknown_outcome;
+            match self.choose_next_step(node_id, &error) {
+                NextStep::Redirect(leader) => {
+                    return self.create_redirection(Error { leader_unreachable: true, ..error }, leader);
+                }
+                NextStep::Relay if can_repeat => return Box::pin(self.execute_attempt(node_id, false)).await,
+                NextStep::Relay => return self.create_redirection(error, node_id),
+                NextStep::Attempt(next) if can_repeat && Instant::now() + backoff < self.attempt_deadline => {
+                    node_id = next
+                }
+                NextStep::Attempt(next) => return self.create_redirection(error, next),
+            }
+            if !backoff.is_zero() {
+                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                self.metadata = self.caller.get_context().metadata.get_current().unwrap_or_default();
+            }
+            backoff = (backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
+        }
+    }
+
+    fn is_repeatable(&self) -> bool {
+        !matches!(&self.request, Request::Append(append) if !append.is_deduplicated())
+    }
+
+    /// Decides what follows the `error` of an attempt at `node_id`.
+    fn choose_next_step(&self, node_id: u32, error: &Error) -> NextStep {
+        let hint = error.leader_node_id.filter(|hint| *hint != node_id && self.metadata.find_node(*hint).is_some());
+        let next_node_id = hint.unwrap_or_else(|| self.choose_other_replica(node_id));
+        // The other replica has confirmed that this is the leader, and that it has lost contact too.
+        if error.leader_node_id == Some(node_id) && error.leader_unreachable {
+            return NextStep::Redirect(node_id);
+        }
+        let is_failed = |node_id| matches!(self.get_link_state(node_id), LinkState::Failed(_));
+        let forwarder = &self.caller.get_context().forwarder;
+        match self.get_link_state(next_node_id) {
+            LinkState::Silent | LinkState::Failed(_) if error.leader_unreachable => NextStep::Redirect(next_node_id),
+            LinkState::Responsive | LinkState::Silent => NextStep::Attempt(next_node_id),
+            LinkState::Failed(_) if is_failed(node_id) => NextStep::Redirect(node_id),
+            LinkState::Failed(_) if self.may_relay && node_id != forwarder.node_id => NextStep::Relay,
+            // This replica hears the leader. Either it notices the failure next, or the link reconnects.
+            LinkState::Failed(_) if self.times.arrival_time.elapsed() < forwarder.fence_timeout * 2 => {
+                NextStep::Attempt(node_id)
+            }
+            LinkState::Failed(_) => NextStep::Redirect(next_node_id),
+        }
+    }
+
+    /// During a move the placement has three nodes.
+    fn choose_other_replica(&self, node_id: u32) -> u32 {
+        let others = self.metadata.groups[self.group as usize].list_node_ids().filter(|other| *other != node_id);
+        rand::seq::IteratorRandom::choose(others, &mut rand::rng()).unwrap_or(node_id)
+    }
+
+    fn create_redirection(&self, mut error: Error, node_id: u32) -> CallResult {
+        let address = self.metadata.find_node(node_id).map(|node| node.client_address.clone()).unwrap_or_default();
+        let (own_node_id, group) = (self.caller.get_context().info.node_id, self.group);
+        error.message = format!(
+            "node {own_node_id} reaches no leader of group {group}, try node {node_id} at {address}: {}",
+            error.message
+        );
+        error.set_code(ErrorCode::Unavailable);
+        CallResult::Error(Error { leader_node_id: Some(node_id), leader_address: address, ..error })
+    }
+
+    fn get_link(&self, node_id: u32) -> Option<Arc<Link>> {
+        let is_page = matches!(self.request, Request::Read(_) | Request::Scan(_));
+        let kind = if is_page { LinkKind::Pages } else { LinkKind::Calls };
+        self.caller.get_context().forwarder.get_link(&self.metadata, node_id, kind)
+    }
+
+    fn get_link_state(&self, node_id: u32) -> LinkState {
+        self.get_link(node_id).map_or(LinkState::Responsive, |link| link.get_state())
+    }
+
+    async fn execute_attempt(&mut self, node_id: u32, no_forward: bool) -> CallResult {
+        let Some(link) = self.get_link(node_id) else {
+            self.request.set_no_forward(false);
+            return execute_locally(self.caller, self.request.clone(), self.times).await;
+        };
+        if let LinkState::Failed(cause) = link.get_state() {
+            return CallResult::Error(Error::not_applied(ErrorCode::Unavailable, &*cause));
+        }
+        self.request.set_no_forward(no_forward);
+        let mut attempt = link.start_attempt(&self.request, self.attempt_deadline);
+        let wait = match &self.request {
+            Request::Read(read) => Duration::from_millis(read.wait_ms.into()),
+            _ => Duration::ZERO,
+        };
+        // A leader that is cut off from its peer and from the witness still answers pings.
+        let overdue_time = Instant::now() + wait + self.caller.get_context().forwarder.fence_timeout * 3 / 4;
+        let result = tokio::select! {
+            biased;
+            result = attempt.receive_result() => result.ok_or_else(|| create_link_error(&link)),
+            _ = link.wait_for_state(|state| *state != LinkState::Responsive) => {
+                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id)).await
+            }
+            () = sleep_until(overdue_time.min(self.times.deadline).into()) => {
+                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id)).await
+            }
+        };
+        result.unwrap_or_else(|error| {
+            let is_sent = attempt.abandon();
+            self.has_unknown_outcome |= is_sent && self.request.is_write();
+            CallResult::Error(error)
+        })
+    }
+
+    /// Returns the result of `attempt`, or why it should be abandoned.
+    async fn wait_for_overdue_attempt(
+        &self,
+        attempt: &mut Attempt,
+        link: &Link,
+        node_id: u32,
+    ) -> Result<CallResult, Error> {
+        tokio::select! {
+            biased;
+            result = attempt.receive_result() => result.ok_or_else(|| create_link_error(link)),
+            error = self.wait_for_lost_leader(link, node_id) => Err(error),
+            () = sleep_until(self.times.deadline.into()) => {
+                let message = format!("node {node_id} did not answer the forwarded call in time");
+                Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+            }
+        }
+    }
+
+    /// Asks the other replica until it leads, or has lost contact with the silent `node_id` as well.
+    async fn wait_for_lost_leader(&self, link: &Link, node_id: u32) -> Error {
+        let fence_timeout = self.caller.get_context().forwarder.fence_timeout;
+        let create_error = |cause: String, leader_node_id| {
+            Error::not_applied(ErrorCode::Unavailable, format!("node {node_id} does not answer, and {cause}"))
+                .with_leader_hint(Some(leader_node_id))
+        };
+        let mut interval = fence_timeout / 20;
+        loop {
+            let other_node_id = self.choose_other_replica(node_id);
+            match self.query_leader(other_node_id).await {
+                Some(answer) if answer.code() == ErrorCode::OffsetOutOfRange => {
+                    if !self.is_repeatable() {
+                        // After an orderly change of leader, the definite answer is about to arrive.
+                        sleep(fence_timeout / 2).await;
+                    }
+                    self.caller.get_context().forwarder.set_leader(self.group, other_node_id);
+                    return create_error(format!("node {other_node_id} has taken over"), other_node_id);
+                }
+                Some(answer) if answer.leader_unreachable && link.get_state() != LinkState::Responsive => {
+                    return Error { leader_unreachable: true, ..create_error(answer.message, node_id) };
+                }
+                _ => sleep(interval).await,
+            }
+            interval = (interval * 2).min(fence_timeout * 2);
+        }
+    }
+
+    /// Reads beyond the end of the log at `node_id`. Only a leader can answer that the offset is out of range.
+    async fn query_leader(&self, node_id: u32) -> Option<Error> {
+        let (context, now) = (self.caller.get_context(), Instant::now());
+        let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + LEADER_QUERY_TIMEOUT) };
+        let read = ReadRequest { group: self.group, from_offset: u64::MAX, max_bytes: 1, ..ReadRequest::default() };
+        let result = match context.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
+            None => execute_on_shard(context, read.into(), times).await,
+            Some(link) => {
+                let mut attempt = link.start_attempt(&ReadRequest { no_forward: true, ..read }.into(), times.deadline);
+                timeout(LEADER_QUERY_TIMEOUT, attempt.receive_result()).await.ok()??
+            }
+        };
+        if let CallResult::Error(error) = result { Some(error) } else { None }
+    }
+}
+
+fn create_link_error(link: &Link) -> Error {
+    match link.get_state() {
+        LinkState::Failed(cause) => Error::not_applied(ErrorCode::Unavailable, &*cause),
+        _ => Error::not_applied(ErrorCode::Unavailable, format!("the connection to {} has failed", link.get_address())),
+    }
+}

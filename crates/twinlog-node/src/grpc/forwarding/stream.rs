@@ -1,0 +1,276 @@
+//! The task of a link: keeps a `Batch` stream to the node open, and finds out whether the node answers.
+//!
+//! Silence is counted in ticks of this task and not by the clock, so a pause of this process is no evidence.
+
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, future::RemoteHandle, stream};
+use h2::{Ping, PingPong};
+use http::header::{CONTENT_TYPE, TE, USER_AGENT};
+use prost::{
+    Message,
+    encoding::{WireType, encode_key, encode_varint},
+};
+use slab::Slab;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tonic::Status;
+use twinlog_net::{HANDSHAKE_TIMEOUT, Network, ServerIdentity, create_http2_client};
+use twinlog_proto::{
+    limits::MAX_BATCH_CALLS,
+    v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, call_reply::Result as CallResult},
+};
+
+use super::link::{LinkState, QueuedAttempt};
+use crate::{
+    budget::Budget,
+    client_threads::ClientSpawner,
+    grpc::{
+        decoding::CALLS_FIELD,
+        framing::{MessageReader, PREFIX_BYTES, write_prefix},
+        log_service::LOG_PATH_PREFIX,
+        origin::create_node_user_agent,
+        writer::MessageWriter,
+    },
+};
+
+/// The ticks without an answer after which the node is pinged, is silent, and has failed.
+const PING_TICK_COUNT: u32 = 2;
+const SILENCE_TICK_COUNT: u32 = 4;
+const FAILURE_TICK_COUNT: u32 = 40;
+/// The kernel repeats a lost SYN after 1 s, and ever more rarely, so a new attempt finds a healed link sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The delay between connection attempts doubles from the first value to the second.
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A batch ends with the call that takes it to this size.
+const TARGET_BATCH_BYTES: usize = 128 << 10;
+/// All other sockets are served before each reply of this size is decoded.
+const LARGE_REPLY_BYTES: usize = 16 << 10;
+
+type ConnectError = Box<dyn std::error::Error + Send + Sync>;
+
+pub(super) struct StreamSettings {
+    pub own_node_id: u32,
+    pub node: NodeDescriptor,
+    pub network: Network,
+    pub spawner: ClientSpawner,
+    pub tick_interval: Duration,
+}
+
+struct OpenStream {
+    writer: MessageWriter,
+    reader: MessageReader,
+    pings: PingPong,
+    _connection_task: RemoteHandle<()>,
+}
+
+struct LinkTask<'a> {
+    settings: &'a StreamSettings,
+    attempts: mpsc::UnboundedReceiver<QueuedAttempt>,
+    state: watch::Sender<LinkState>,
+    /// The attempts that have been sent and not answered, by call ID.
+    sent_attempts: Slab<oneshot::Sender<CallResult>>,
+}
+
+/// Sends `attempts` to the node, and reconnects after each failure, until the task is dropped.
+pub(super) async fn keep_stream_open(
+    settings: StreamSettings,
+    attempts: mpsc::UnboundedReceiver<QueuedAttempt>,
+    state: watch::Sender<LinkState>,
+) {
+    let mut task = LinkTask { settings: &settings, attempts, state, sent_attempts: Slab::new() };
+    let mut delay = MIN_RECONNECT_DELAY;
+    loop {
+        // An abandoned handshake would only add to the work of a busy node.
+        let cause = match task.run_disconnected(timeout(2 * HANDSHAKE_TIMEOUT, Box::pin(open_stream(&settings)))).await
+        {
+            Ok(Ok(stream)) => {
+                delay = MIN_RECONNECT_DELAY;
+                task.exchange_messages(stream).await
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "the handshake has timed out".into(),
+        };
+        task.record_failure(&cause);
+        task.run_disconnected(sleep(delay.mul_f64(rand::random_range(0.5..1.0)))).await;
+        delay = (delay * 2).min(MAX_RECONNECT_DELAY);
+    }
+}
+
+/// Returns when the node has sent its response headers. No call is sent before that, so the calls for a node that
+/// never answers remain not applied.
+async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectError> {
+    let address = &settings.node.client_address;
+    let socket = timeout(CONNECT_TIMEOUT, settings.network.connect_without_tls(address)).await;
+    let socket = socket.map_err(|_| format!("no connection within {CONNECT_TIMEOUT:?}"))??;
+    let socket = settings.network.start_tls(socket, address, ServerIdentity::Node).await?;
+    let (client, mut connection) = create_http2_client().handshake(socket).await?;
+    let pings = connection.ping_pong().expect("nothing else sends pings");
+    let _connection_task = settings.spawner.spawn_owned_task(connection);
+    let request = http::Request::post(format!("http://{address}{LOG_PATH_PREFIX}Batch"))
+        .header(CONTENT_TYPE, "application/grpc")
+        .header(TE, "trailers")
+        .header(USER_AGENT, create_node_user_agent(settings.own_node_id))
+        .body(())?;
+    let (response, stream) = client.ready().await?.send_request(request, false)?;
+    let (head, body) = response.await?.into_parts();
+    if let Some(status) = Status::from_header_map(&head.headers) {
+        return Err(Error::from(status).message.into());
+    }
+    let writer = MessageWriter::new(stream, Budget::new_unlimited());
+    Ok(OpenStream { writer, reader: MessageReader::new(body, Budget::new_unlimited()), pings, _connection_task })
+}
+
+impl LinkTask<'_> {
+    fn set_state(&self, state: LinkState) {
+        self.state.send_if_modified(|current| std::mem::replace(current, state) != *current);
+    }
+
+    fn record_failure(&mut self, cause: &str) {
+        let cause = format!("node {} at {}: {cause}", self.settings.node.node_id, self.settings.node.client_address);
+        tracing::debug!(cause, "cannot forward calls");
+        self.set_state(LinkState::Failed(cause.into()));
+        self.sent_attempts.clear();
+    }
+
+    /// Runs `future`. Meanwhile the attempts of a failed link are dropped, and those of a new link wait.
+    async fn run_disconnected<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        loop {
+            let state = self.state.borrow().clone();
+            tokio::select! {
+                biased;
+                output = &mut future => return output,
+                Some(_) = self.attempts.recv(), if matches!(state, LinkState::Failed(_)) => {}
+                () = sleep(self.settings.tick_interval * SILENCE_TICK_COUNT), if state == LinkState::Responsive => {
+                    self.set_state(LinkState::Silent);
+                }
+                () = sleep(self.settings.tick_interval * FAILURE_TICK_COUNT), if state == LinkState::Silent => {
+                    self.record_failure("no connection yet");
+                }
+            }
+        }
+    }
+
+    /// Sends attempts and delivers their results until the stream fails. Returns the cause.
+    async fn exchange_messages(&mut self, stream: OpenStream) -> String {
+        let OpenStream { mut writer, reader, mut pings, _connection_task } = stream;
+        let mut batches =
+            pin!(stream::unfold(reader, async |mut reader| Some((read_batch(&mut reader).await, reader))));
+        let mut ticks = interval(self.settings.tick_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silent_tick_count, mut is_ping_pending) = (0, false);
+        self.set_state(LinkState::Responsive);
+        loop {
+            let can_send = silent_tick_count < SILENCE_TICK_COUNT && !writer.has_unsent_bytes();
+            let mut has_answered = false;
+            tokio::select! {
+                biased;
+                Some(batch) = batches.next() => match batch {
+                    Ok(batch) => {
+                        has_answered = true;
+                        self.deliver_results(batch);
+                    }
+                    Err(error) => return self.end_stream(error),
+                },
+                result = writer.send_chunk(), if writer.has_unsent_bytes() => {
+                    // The reader then gets the remaining replies and the status.
+                    if result.is_err() {
+                        writer.discard_unsent_bytes();
+                    }
+                }
+                pong = poll_fn(|context| pings.poll_pong(context)), if is_ping_pending => {
+                    (has_answered, is_ping_pending) = (pong.is_ok(), false);
+                }
+                _ = ticks.tick(), if !self.sent_attempts.is_empty() => {
+                    silent_tick_count += 1;
+                    // A node that reads no further call is of no use, even if it answers pings.
+                    if silent_tick_count >= PING_TICK_COUNT && !is_ping_pending && !writer.has_unsent_bytes() {
+                        is_ping_pending = pings.send_ping(Ping::opaque()).is_ok();
+                    }
+                    match silent_tick_count {
+                        SILENCE_TICK_COUNT => self.set_state(LinkState::Silent),
+                        FAILURE_TICK_COUNT => return format!("no answer for {:?}", self.settings.tick_interval * FAILURE_TICK_COUNT),
+                        _ => {}
+                    }
+                }
+                Some(attempt) = self.attempts.recv(), if can_send => {
+                    if self.sent_attempts.is_empty() {
+                        ticks.reset();
+                    }
+                    writer.queue_bytes(self.encode_batch(attempt).into());
+                }
+            }
+            if has_answered && std::mem::take(&mut silent_tick_count) >= SILENCE_TICK_COUNT {
+                self.set_state(LinkState::Responsive);
+            }
+        }
+    }
+
+    /// Returns a `BatchRequest` with `first_attempt` and those behind it, except for the abandoned ones.
+    fn encode_batch(&mut self, first_attempt: QueuedAttempt) -> Vec<u8> {
+        let now = Instant::now();
+        let mut batch = Vec::with_capacity(first_attempt.encoded_request.len() + 1024);
+        batch.resize(PREFIX_BYTES, 0);
+        let later_attempts = std::iter::from_fn(|| self.attempts.try_recv().ok());
+        for attempt in std::iter::once(first_attempt).chain(later_attempts).take(MAX_BATCH_CALLS) {
+            if attempt.is_claimed.swap(true, Relaxed) {
+                continue;
+            }
+            let timeout_ms = attempt.deadline.saturating_duration_since(now).as_millis().max(1) as u32;
+            let call = Call { id: self.sent_attempts.insert(attempt.reply) as u64, timeout_ms, request: None };
+            encode_key(CALLS_FIELD, WireType::LengthDelimited, &mut batch);
+            encode_varint((call.encoded_len() + attempt.encoded_request.len()) as u64, &mut batch);
+            call.encode_raw(&mut batch);
+            batch.extend_from_slice(&attempt.encoded_request);
+            if batch.len() >= TARGET_BATCH_BYTES {
+                break;
+            }
+        }
+        write_prefix(&mut batch);
+        batch
+    }
+
+    fn deliver_results(&mut self, batch: BatchReply) {
+        for reply in batch.replies {
+            if let (Some(sender), Some(result)) = (self.sent_attempts.try_remove(reply.id as usize), reply.result) {
+                let _abandoned = sender.send(result);
+            }
+        }
+    }
+
+    /// A node that ends a stream with "not applied", as a stopping one does, has answered every call that it has read.
+    fn end_stream(&mut self, error: Error) -> String {
+        if error.is_not_applied() {
+            for sender in self.sent_attempts.drain() {
+                let _abandoned =
+                    sender.send(CallResult::Error(Error::not_applied(ErrorCode::Unavailable, &error.message)));
+            }
+        }
+        error.message
+    }
+}
+
+/// The error is "not applied" only if the node's status says so.
+async fn read_batch(reader: &mut MessageReader) -> Result<BatchReply, Error> {
+    let create_error = |message: String| Error::outcome_unknown(ErrorCode::Unavailable, message);
+    match reader.read_message().await.map_err(|error| create_error(error.message))? {
+        Some((message, _charge)) => {
+            if message.len() > LARGE_REPLY_BYTES {
+                tokio::task::yield_now().await;
+            }
+            BatchReply::decode(message).map_err(|error| create_error(error.to_string()))
+        }
+        None => {
+            Err(reader.read_status().await.map_or_else(|| create_error("the stream has ended".into()), Error::from))
+        }
+    }
+}

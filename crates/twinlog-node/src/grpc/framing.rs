@@ -1,0 +1,250 @@
+//! gRPC's message framing over HTTP/2 bodies, with every buffered byte charged to a [`Budget`].
+//!
+//! The `Log` service does not use tonic's codec, which reserves the announced size of each message unchecked and
+//! keeps its largest buffer for the life of a stream (journal/client-limits.md).
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use h2::RecvStream;
+use http::HeaderMap;
+use prost::Message;
+use tonic::{Status, metadata::MetadataValue};
+use twinlog_proto::{
+    limits::{MAX_CALL_TIMEOUT_MS, MAX_MESSAGE_BYTES},
+    v1::{Error, ErrorCode},
+};
+
+use crate::budget::{Budget, Charge};
+
+/// A compression flag and a big-endian length.
+pub(super) const PREFIX_BYTES: usize = 5;
+/// The memory of a queued message apart from its bytes. It bounds the number of empty messages.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// How often a reader checks whether its budget has room again.
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
+/// The shard expires calls every 50 ms.
+const DEADLINE_MARGIN_MS: u64 = 70;
+/// The time in which a client must send the request of a unary call or a subscription.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
+
+/// The chunks of an HTTP/2 body.
+pub(super) trait ChunkSource {
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>>;
+}
+
+impl ChunkSource for RecvStream {
+    /// Also reopens the sender's window.
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        let chunk = ready!(self.poll_data(context));
+        let release_chunk = |chunk: Bytes| self.flow_control().release_capacity(chunk.len()).map(|()| chunk);
+        Poll::Ready(chunk.map(|chunk| chunk.and_then(release_chunk)))
+    }
+}
+
+/// Splits a body into messages.
+pub(super) struct MessageReader<B = RecvStream> {
+    body: B,
+    unread_bytes: Bytes,
+    budget: Arc<Budget>,
+}
+
+impl MessageReader {
+    /// Returns the status that follows the last message of a response.
+    pub async fn read_status(&mut self) -> Option<Status> {
+        Status::from_header_map(&self.body.trailers().await.ok()??)
+    }
+}
+
+impl<B: ChunkSource> MessageReader<B> {
+    pub fn new(body: B, budget: Arc<Budget>) -> Self {
+        Self { body, unread_bytes: Bytes::new(), budget }
+    }
+
+    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
+    /// the message, this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
+    pub async fn read_message(&mut self) -> Result<Option<(Bytes, Charge)>, Error> {
+        let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
+        let charge = loop {
+            match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
+                Ok(charge) => break charge,
+                Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
+            }
+        };
+        self.read_bytes(message_bytes).await.map(|message| Some((message, charge)))
+    }
+
+    /// Returns the request of a unary call or a subscription. Refuses it if the budget has no capacity, because HTTP/2
+    /// would keep the received part of each waiting request.
+    pub async fn read_only_message(&mut self) -> Result<Bytes, Error> {
+        let read_message = async {
+            let message_bytes = self.read_prefix().await?;
+            let message_bytes =
+                message_bytes.ok_or_else(|| Error::invalid_argument("the call has no request message"))?;
+            let is_received = self.unread_bytes.len() >= message_bytes;
+            let _charge = (!is_received).then(|| self.budget.try_charge(message_bytes)).transpose()?;
+            self.read_bytes(message_bytes).await
+        };
+        tokio::time::timeout(REQUEST_TIMEOUT, read_message).await.unwrap_or_else(|_| {
+            let message = format!("the request was incomplete after {REQUEST_TIMEOUT:?}");
+            Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+        })
+    }
+
+    /// Returns the size of the next message, or `None` at the end of the body.
+    async fn read_prefix(&mut self) -> Result<Option<usize>, Error> {
+        if !self.fill_buffer().await? {
+            return Ok(None);
+        }
+        let mut prefix = self.read_bytes(PREFIX_BYTES).await?;
+        if prefix.get_u8() != 0 {
+            return Err(Error::invalid_argument("the message is compressed, and the node accepts no compression"));
+        }
+        let message_bytes = prefix.get_u32() as usize;
+        if message_bytes > MAX_MESSAGE_BYTES {
+            let message = format!("the message has {message_bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+            return Err(Error::invalid_argument(message));
+        }
+        Ok(Some(message_bytes))
+    }
+
+    async fn read_bytes(&mut self, byte_count: usize) -> Result<Bytes, Error> {
+        if self.unread_bytes.len() >= byte_count {
+            return Ok(self.unread_bytes.split_to(byte_count));
+        }
+        let mut bytes = BytesMut::with_capacity(byte_count);
+        while bytes.len() < byte_count {
+            if !self.fill_buffer().await? {
+                let message = format!("the request ended after {} of {byte_count} bytes", bytes.len());
+                return Err(Error::invalid_argument(message));
+            }
+            bytes.put((&mut self.unread_bytes).take(byte_count - bytes.len()));
+        }
+        Ok(bytes.freeze())
+    }
+
+    /// Waits until `unread_bytes` is not empty. Returns false at the end of the body.
+    async fn fill_buffer(&mut self) -> Result<bool, Error> {
+        while self.unread_bytes.is_empty() {
+            let Some(chunk) = poll_fn(|context| self.body.poll_chunk(context)).await else { return Ok(false) };
+            self.unread_bytes = chunk.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error.to_string()))?;
+        }
+        Ok(true)
+    }
+}
+
+struct ChargedBuffer {
+    bytes: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for ChargedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Encodes `message` with its prefix. The bytes count toward `budget` until they are written to the socket.
+pub(super) fn encode_message(message: &impl Message, budget: &Arc<Budget>) -> Bytes {
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + message.encoded_len());
+    bytes.resize(PREFIX_BYTES, 0);
+    message.encode_raw(&mut bytes);
+    write_prefix(&mut bytes);
+    charge_bytes(bytes, budget)
+}
+
+/// Fills in the prefix of `bytes`, which hold [`PREFIX_BYTES`] zeros and then a message.
+pub(super) fn write_prefix(bytes: &mut [u8]) {
+    let message_bytes = (bytes.len() - PREFIX_BYTES) as u32;
+    bytes[1..PREFIX_BYTES].copy_from_slice(&message_bytes.to_be_bytes());
+}
+
+/// Returns `bytes`, which count toward `budget` until they are dropped.
+pub(super) fn charge_bytes(bytes: Vec<u8>, budget: &Arc<Budget>) -> Bytes {
+    Bytes::from_owner(ChargedBuffer { _charge: budget.force_charge(bytes.len()), bytes })
+}
+
+/// Refuses a request that announces compression, in the way that gRPC specifies.
+pub(super) fn check_encoding(headers: &HeaderMap) -> Result<(), Status> {
+    let Some(encoding) = headers.get("grpc-encoding").filter(|encoding| *encoding != "identity") else { return Ok(()) };
+    let mut status = Status::unimplemented(format!(
+        "not applied: grpc-encoding is {encoding:?}, and the node accepts only identity"
+    ));
+    status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static("identity"));
+    Err(status)
+}
+
+/// Returns the `timeout_ms` for a unary call, from its `grpc-timeout` header. 0 selects the default.
+pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> u32 {
+    let parse_header = || {
+        let text = headers.get("grpc-timeout")?.to_str().ok()?;
+        let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+        let value = u64::from(digits.parse::<u32>().ok()?);
+        match unit {
+            "H" => Some(value * 3_600_000),
+            "M" => Some(value * 60_000),
+            "S" => Some(value * 1000),
+            "m" => Some(value),
+            "u" => Some(value / 1000),
+            "n" => Some(value / 1_000_000),
+            _ => None,
+        }
+    };
+    parse_header().map_or(0, |timeout_ms| {
+        (timeout_ms - DEADLINE_MARGIN_MS.min(timeout_ms / 4)).clamp(1, MAX_CALL_TIMEOUT_MS.into()) as u32
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use http::HeaderValue;
+
+    use super::*;
+
+    impl ChunkSource for std::slice::Iter<'_, &'static [u8]> {
+        fn poll_chunk(&mut self, _context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
+            Poll::Ready(self.next().map(|chunk| Ok(Bytes::from_static(chunk))))
+        }
+    }
+
+    fn create_reader(chunks: &[&'static [u8]], budget_bytes: usize) -> MessageReader<impl ChunkSource> {
+        MessageReader::new(chunks.iter(), Budget::new("test", budget_bytes, None))
+    }
+
+    #[tokio::test]
+    async fn messages_are_reassembled_across_chunks() {
+        let mut reader = create_reader(&[b"\0\0", b"\0\0\x03a", b"", b"bc\0\0\0\0\0\0\0\0\0\x01d"], 100);
+        for expected in ["abc", "", "d"] {
+            assert_eq!(reader.read_message().await.unwrap().unwrap().0, expected);
+        }
+        assert!(reader.read_message().await.unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn malformed_prefix_is_refused_with_its_cause() {
+        let cases: [(&[u8], &str); 3] = [
+            (b"\x01\0\0\0\0", "compressed"),
+            (b"\0\xff\xff\xff\xff", "4294967295 bytes, and the limit is 4194304"),
+            (b"\0\0\0\0\x09abc", "ended after 3 of 9 bytes"),
+        ];
+        for (bytes, expected) in cases {
+            let error = create_reader(&[bytes], 100).read_message().await.unwrap_err();
+            assert!(error.message.contains(expected) && error.is_not_applied(), "{error}");
+        }
+    }
+
+    #[test]
+    fn grpc_timeout_is_converted_with_a_margin() {
+        let cases = [("2S", 1930), ("40m", 30), ("1n", 1), ("99999999H", 60_000), ("", 0), ("5x", 0), ("-1S", 0)];
+        for (header, expected) in cases {
+            let headers = HeaderMap::from_iter([("grpc-timeout".parse().unwrap(), HeaderValue::from_static(header))]);
+            assert_eq!(parse_timeout_ms(&headers), expected, "{header}");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Dispatches operator requests, and performs retirement and forced recovery (R12).
+
+use twinlog_consensus::{Generation, GroupId, Role};
+use twinlog_proto::v1 as api;
+use twinlog_storage::WriteSequence;
+
+use crate::status::get_superseding_generation;
+use crate::{AdminReply, AdminRequest, Output, Shard};
+
+impl Shard {
+    pub(crate) fn handle_admin_request(&mut self, request_id: u64, request: AdminRequest) {
+        let changed_group = match request {
+            AdminRequest::GetNodeStatus(request) => return self.start_status_request(request_id, request),
+            AdminRequest::ReadReplica(request) => return self.read_replica(request_id, request),
+            AdminRequest::RetireReplica(request) => self.retire_replica(request),
+            AdminRequest::RecoverReplica(request) => self.recover_replica(request),
+        };
+        match changed_group {
+            Ok(group_id) => {
+                self.durable_admin_replies.push_back((self.context.storage.get_last_sequence(), request_id, group_id));
+                self.answer_durable_admin_requests(self.context.storage.get_durable_sequence());
+            }
+            Err(error) => self.context.outputs.push(Output::AdminReply { request_id, reply: Err(error) }),
+        }
+    }
+
+    pub(crate) fn answer_durable_admin_requests(&mut self, durable_sequence: WriteSequence) {
+        let replies = &mut self.durable_admin_replies;
+        while let Some((_, request_id, group_id)) = replies.pop_front_if(|reply| reply.0 <= durable_sequence) {
+            let group = self.groups.get(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id));
+            let reply = group.map(|group| AdminReply::ReplicaStatus(group.get_replica_status(&self.context)));
+            self.context.outputs.push(Output::AdminReply { request_id, reply });
+        }
+    }
+
+    fn retire_replica(&mut self, request: api::RetireReplicaRequest) -> Result<GroupId, api::Error> {
+        let (context, group_id) = (&mut self.context, GroupId(request.group));
+        let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+        group.check_generation(context, Some(request.generation))?;
+        tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
+        group.step_replica(context, |replica, step_context| replica.retire(step_context));
+        Ok(group_id)
+    }
+
+    /// Starts a forced recovery (R12). If both copies are lost, a node of the placement recovers an empty log.
+    fn recover_replica(&mut self, request: api::RecoverReplicaRequest) -> Result<GroupId, api::Error> {
+        let group_id = GroupId(request.group);
+        if let Some(loss) = self.get_counter_writer().get_store_loss() {
+            return Err(api::Error::invalid_argument(format!("group {group_id} cannot be recovered yet: {loss}")));
+        }
+        // Without a replica that may serve again, the group restarts empty.
+        if self.context.is_placed_here(group_id) {
+            let generation = Generation(request.minimum_generation);
+            if let Some(status) = self.groups.get(group_id).map(|group| group.replica.get_status())
+                && (get_superseding_generation(&status).is_some() || status.generation.0 + 1 < generation.0)
+                && status.role == Role::Stopped
+            {
+                self.remove_replica(group_id, generation);
+            }
+            if self.groups.get(group_id).is_none() {
+                self.create_learner(group_id, Generation(request.minimum_generation.max(2) - 1));
+            }
+        }
+        let context = &mut self.context;
+        let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+        tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
+        group
+            .step_replica(context, |replica, step_context| {
+                replica.force_recovery(step_context, Generation(request.minimum_generation))
+            })
+            .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
+        Ok(group_id)
+    }
+}

@@ -1,0 +1,215 @@
+//! Takes an append through the state machine, with the storage reads that this needs (R16).
+
+use bytes::Bytes;
+use twinlog_consensus::{CommitMode, LogIndex};
+use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
+use twinlog_state_machine::{
+    Append, AppendInputs, AppliedState, CommandHeader, IndexValue, ProducerLimits, Record, Refusal, RequestResult,
+    SequenceConflict, iterate_records,
+};
+use twinlog_storage::{Lookup, ReadId, ReadLimits};
+
+use super::errors::convert_storage_error;
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// The most value bytes that are loaded to evaluate the balance changes of one append.
+const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
+
+/// What the latest disk read of an append has asked for, and its result. That is exact only when it is delivered.
+#[derive(Default)]
+pub(super) struct AppendReads {
+    includes_producer: bool,
+    pub index_values: Option<Vec<Option<IndexValue>>>,
+    /// The records of the result that the append may repeat. Empty if they cannot be read.
+    pub logged_records: Option<Vec<Record>>,
+}
+
+impl AppendReads {
+    /// Drops the results before a further wait, after which they would be out of date.
+    pub fn discard_results(&mut self) {
+        self.index_values = None;
+        self.logged_records = None;
+    }
+}
+
+/// Why an append is not logged now.
+pub(super) enum EarlyExit {
+    ReadDisk(ReadId),
+    AwaitPredecessor,
+    /// This attempt is refused for a reason that does not depend on the log.
+    Refuse(api::Error),
+    /// The log already determines the reply. The index is that of the entry whose copies the reply counts.
+    Answer(Reply, LogIndex),
+}
+
+impl Group {
+    /// Returns the command that logs the outcome of `request`, and the reply that is due once it has committed.
+    pub(super) fn decide_append(
+        &mut self,
+        context: &mut ShardContext,
+        request: &api::AppendRequest,
+        reads: &mut AppendReads,
+    ) -> Result<(Bytes, Reply), EarlyExit> {
+        self.check_generation(context, request.get_required_generation()).map_err(EarlyExit::Refuse)?;
+        let append = Append::new(request);
+        let limits = self.get_producer_limits(context);
+        let needs_expiry_lookup = append.needs_expiry_lookup(self.get_tail_state());
+        if !needs_expiry_lookup {
+            self.check_sequence(context, request, &append, &limits, reads)?;
+        }
+        let inputs = self.look_up_inputs(context, &append, needs_expiry_lookup, reads)?;
+        if inputs.is_producer_expired {
+            let message = format!("group {} has expired the producer and its results; use a new producer_id", self.id);
+            return Err(
+                self.answer_with_error(context, api::Error::outcome_unknown(ErrorCode::ProducerExpired, message))
+            );
+        }
+        if needs_expiry_lookup {
+            self.check_sequence(context, request, &append, &limits, reads)?;
+        }
+        if let Some(result) = &inputs.logged_result {
+            return Err(self.answer_repeat(context, request, result, &[]));
+        }
+        self.check_capacity(context, request.min_copies).map_err(EarlyExit::Refuse)?;
+
+        let first_offset = self.get_tail_state().get_next_offset();
+        let evaluation = if request.min_copies == 2 && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+            Refusal::InsufficientCopies.into()
+        } else {
+            append.evaluate(first_offset, inputs)
+        };
+        if let Some(error) = append.get_unlogged_refusal(&evaluation) {
+            return Err(self.answer_with_error(context, error));
+        }
+        if let Some(producer_id) = append.get_producer_id() {
+            self.expire_excess_producers(context, &limits, Some(producer_id));
+        }
+        let command_header = self.prepare_command_header(context);
+        let (command, reply) =
+            append.encode_command(&mut context.calls.encoder, command_header, first_offset, evaluation);
+        Ok((command, self.add_reply_header(context, reply)))
+    }
+
+    fn get_tail_state(&self) -> &AppliedState {
+        &self.tail.as_ref().expect("only a leader serves calls").state
+    }
+
+    fn prepare_command_header(&mut self, context: &mut ShardContext) -> CommandHeader<'static> {
+        let timestamp_ms = self.prepare_timestamp_ms(context);
+        CommandHeader::new(
+            context.get_format_version(),
+            timestamp_ms.max(self.get_tail_state().get_last_timestamp_ms()),
+        )
+    }
+
+    fn add_reply_header(&self, context: &ShardContext, reply: Result<api::AppendReply, api::Error>) -> Reply {
+        let header = self.create_header(context);
+        match reply {
+            Ok(reply) => Reply::Append(api::AppendReply { header: Some(header), ..reply }),
+            Err(error) => Reply::Error(error.with_header(header)),
+        }
+    }
+
+    fn answer_with_error(&self, context: &ShardContext, error: api::Error) -> EarlyExit {
+        EarlyExit::Answer(self.add_reply_header(context, Err(error)), LogIndex(0))
+    }
+
+    /// Answers a request whose ID belongs to `result`.
+    fn answer_repeat(
+        &self,
+        context: &ShardContext,
+        request: &api::AppendRequest,
+        result: &RequestResult,
+        logged_records: &[Record],
+    ) -> EarlyExit {
+        if !result.matches_request(request, logged_records) {
+            return self.answer_with_error(context, Append::new(request).create_mismatch_error(result));
+        }
+        EarlyExit::Answer(self.add_reply_header(context, result.restore_reply()), result.index)
+    }
+
+    /// Returns an [`EarlyExit`] unless the request has no sequence, or one that is new and may be logged now.
+    fn check_sequence(
+        &self,
+        context: &mut ShardContext,
+        request: &api::AppendRequest,
+        append: &Append<'_>,
+        limits: &ProducerLimits,
+        reads: &mut AppendReads,
+    ) -> Result<(), EarlyExit> {
+        let Err(conflict) = append.check_sequence(self.get_tail_state(), limits) else {
+            return Ok(());
+        };
+        Err(match conflict {
+            SequenceConflict::Logged(result) => {
+                let logged_records = self.read_logged_records(context, result, reads)?;
+                self.answer_repeat(context, request, result, &logged_records)
+            }
+            SequenceConflict::Discarded(error) => self.answer_with_error(context, error),
+            SequenceConflict::Gap(_) if self.calls.append_disk_read_count > 0 => EarlyExit::AwaitPredecessor,
+            SequenceConflict::Gap(error) | SequenceConflict::Limit(error) => {
+                EarlyExit::Refuse(error.with_header(self.create_header(context)))
+            }
+        })
+    }
+
+    /// Returns the records of a result without a fingerprint, or none if they are trimmed or not needed.
+    fn read_logged_records(
+        &self,
+        context: &mut ShardContext,
+        result: &RequestResult,
+        reads: &mut AppendReads,
+    ) -> Result<Vec<Record>, EarlyExit> {
+        let (None, Some(first_offset)) = (result.fingerprint, result.first_offset) else { return Ok(Vec::new()) };
+        if let Some(records) = reads.logged_records.take() {
+            return Ok(records);
+        }
+        if let Some(entry) = context.get_log(self.id).get_unapplied_entries().find(|entry| entry.index == result.index)
+        {
+            return Ok(iterate_records(entry, first_offset).collect());
+        }
+        // The lowest limits select exactly one append.
+        match context.storage.read_records(self.id, first_offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
+            Ok(Lookup::Ready(page)) => Ok(page.iterate_records().collect()),
+            Ok(Lookup::Pending(read_id)) => Err(EarlyExit::ReadDisk(read_id)),
+            Err(_) => Ok(Vec::new()),
+        }
+    }
+
+    /// Brings the keys of `request` into the cache, so that the disk reads of ordered appends overlap.
+    pub(super) fn prefetch_keys(&self, context: &mut ShardContext, request: &api::AppendRequest) {
+        let queries = Append::new(request).list_queries(false);
+        if !queries.is_empty() {
+            // The lookup is repeated when the append is decided, and reports any error then.
+            let _ = context.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES);
+        }
+    }
+
+    /// Looks up the idempotency key or the producer, the conditions and the balances together, at the end of the log.
+    fn look_up_inputs<'a>(
+        &mut self,
+        context: &mut ShardContext,
+        append: &Append<'a>,
+        includes_producer: bool,
+        reads: &mut AppendReads,
+    ) -> Result<AppendInputs<'a>, EarlyExit> {
+        let queries = append.list_queries(includes_producer);
+        if queries.is_empty() {
+            return Ok(AppendInputs::default());
+        }
+        let values = match reads.index_values.take() {
+            Some(values) if reads.includes_producer == includes_producer => values,
+            _ => match context.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES) {
+                Ok(Lookup::Ready(values)) => values,
+                Ok(Lookup::Pending(read_id)) => {
+                    reads.includes_producer = includes_producer;
+                    return Err(EarlyExit::ReadDisk(read_id));
+                }
+                Err(error) => return Err(EarlyExit::Refuse(convert_storage_error(error))),
+            },
+        };
+        let tail = self.tail.as_mut().expect("only a leader serves calls");
+        Ok(AppendInputs::new(tail, context.get_log(self.id), &queries, values))
+    }
+}

@@ -1,0 +1,83 @@
+//! Recognizes a replica or a node that cannot serve a call until its network returns.
+
+use twinlog_consensus::{InactiveReason, MonotonicTime};
+use twinlog_witness_scheduler::ProbeSequence;
+
+use crate::Shard;
+use crate::context::ShardContext;
+use crate::group::Group;
+use crate::peers::Suspicion;
+
+/// Why no replica of a node can serve a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnreadyReason {
+    #[error("{0}")]
+    Inactive(InactiveReason),
+    #[error("the node reaches neither a peer nor the witness store")]
+    CutOff,
+}
+
+/// A probe that tells an unreachable store from one whose register calls are slow or fail, as in a large failover.
+#[derive(Clone, Copy)]
+pub(super) struct ContactCheck {
+    sequence: ProbeSequence,
+    started_at: MonotonicTime,
+    /// As of the last tick.
+    is_overdue: bool,
+}
+
+impl Shard {
+    /// Returns why the node served no call at the last tick.
+    pub fn get_unready_reason(&self) -> Option<UnreadyReason> {
+        self.context.calls.unready_reason
+    }
+
+    pub(super) fn update_unready_reason(&mut self) {
+        self.context.update_contact_check();
+        let context = &self.context;
+        let is_cut_off =
+            context.is_store_silent() && context.peers.nodes.values().all(|peer| peer.get_healthy_link().is_none());
+        let inactive_reason = self.get_counter_writer().get_inactive_reason().map(UnreadyReason::Inactive);
+        self.context.calls.unready_reason = inactive_reason.or(is_cut_off.then_some(UnreadyReason::CutOff));
+    }
+}
+
+impl ShardContext {
+    /// Keeps one check in progress while a peer is suspected and register calls are unanswered.
+    fn update_contact_check(&mut self) {
+        let (now, delay) = (self.now.monotonic, self.config.fence_timeout / 4);
+        let previous_check = self.calls.contact_check.take();
+        if self.registers.is_store_answering(now, delay)
+            || self.peers.nodes.values().all(|peer| peer.detector.get_suspicion() == Suspicion::None)
+        {
+            return;
+        }
+        let new_check = ContactCheck { sequence: self.probes.take_sequence(), started_at: now, is_overdue: false };
+        let proven_sequence = self.probes.get_proven_sequence(now);
+        let mut check = previous_check.filter(|check| check.sequence > proven_sequence).unwrap_or(new_check);
+        check.is_overdue = now.duration_since(check.started_at) >= delay + self.probes.get_round_trip() * 2;
+        self.calls.contact_check = Some(check);
+    }
+
+    pub(super) fn request_contact_check_probe(&mut self) {
+        if let Some(check) = self.calls.contact_check {
+            self.probes.request_contact(check.sequence);
+        }
+    }
+
+    fn is_store_silent(&self) -> bool {
+        let timeout = self.config.fence_timeout.max(self.registers.get_round_trip() * 2);
+        self.calls.contact_check.is_some_and(|check| check.is_overdue)
+            && !self.registers.is_store_answering(self.now.monotonic, timeout)
+    }
+}
+
+impl Group {
+    /// Returns whether the replica cannot serve, and hears neither from its peer nor from the witness store.
+    pub(super) fn is_cut_off(&self, context: &ShardContext) -> bool {
+        let is_inactive = matches!(context.calls.unready_reason, Some(UnreadyReason::Inactive(_)));
+        let has_lost_peer =
+            || self.replica.get_peer().is_none_or(|peer| context.peers.get_suspicion(peer) != Suspicion::None);
+        !self.can_serve_calls(context) && (is_inactive || (context.is_store_silent() && has_lost_peer()))
+    }
+}

@@ -1,0 +1,53 @@
+//! Visits each group once per `maintenance_interval`, for the work that no call waits for.
+
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, GroupId};
+
+use crate::context::ShardContext;
+use crate::group::Group;
+use crate::{Output, Shard};
+
+/// The progress of the periodic work.
+#[derive(Default)]
+pub(crate) struct MaintenanceState {
+    /// Each tick visits a share of the groups, starting here.
+    next_group_id: GroupId,
+    /// Grows with each tick, and one visit costs `maintenance_interval`.
+    visit_credit: Duration,
+}
+
+impl Shard {
+    pub(crate) fn run_maintenance(&mut self) {
+        let (context, state) = (&mut self.context, &mut self.maintenance);
+        context.clock.compare_clocks(context.now);
+        context
+            .outputs
+            .extend(context.clock.take_unsaved_time(context.now).map(|unix_ms| Output::SaveTime { unix_ms }));
+        state.visit_credit += context.config.heartbeat_interval * self.groups.get_ids().len() as u32;
+        while let Some(remaining_credit) = state.visit_credit.checked_sub(context.config.maintenance_interval) {
+            state.visit_credit = remaining_credit;
+            let group_ids = self.groups.get_ids();
+            let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
+            state.next_group_id = GroupId(group_id.0 + 1);
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.run_maintenance(context);
+            }
+        }
+    }
+}
+
+impl Group {
+    fn run_maintenance(&mut self, context: &mut ShardContext) {
+        self.replica.compact_log(context.get_log(self.id).get_first_index().get_previous());
+        self.calls.release_unused_memory();
+        self.check_invariants(context);
+        self.observe_time(context);
+        if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
+            self.log_due_time_mark(context);
+            self.apply_retention(context);
+            let limits = self.get_producer_limits(context);
+            self.expire_excess_producers(context, &limits, None);
+        }
+    }
+}

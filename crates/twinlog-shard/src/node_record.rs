@@ -1,0 +1,223 @@
+//! Connects the node's [`CounterWriter`] (R17) to the WAL, the replicas, the register calls and the probes.
+
+use std::mem::{discriminant, replace};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngCore;
+use twinlog_consensus::{
+    CounterCallId, CounterWriter, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordContext,
+    RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
+};
+use twinlog_storage::{DiskStatus, WriteSequence};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
+
+use crate::context::ShardContext;
+use crate::{Output, Shard};
+
+/// The first byte of the saved state.
+const STATE_FORMAT_VERSION: u8 = 2;
+
+/// The writer, and what the shard tracks for it.
+pub(crate) struct NodeRecordDriver {
+    writer: CounterWriter,
+    schedule: RecordSchedule,
+    /// Makes the nonces of two processes differ.
+    nonce_secret: u64,
+    /// The last save of the writer's state, until it is durable.
+    pending_save: Option<WriteSequence>,
+    /// The newest answered probe, while the writer wants a reading first.
+    held_probe_id: Option<ProbeId>,
+    /// The value of the counter `single_copy_acks` that the writer has been told of.
+    single_copy_ack_count: u64,
+    /// The state on which the shard has acted.
+    reported_inactive_reason: Option<InactiveReason>,
+    reported_store_loss: Option<StoreLoss>,
+}
+
+impl NodeRecordDriver {
+    /// Restores the writer from the state that storage has recovered. Stops the node if that is unreadable.
+    pub fn new(context: &mut ShardContext, schedule: RecordSchedule, disk_status: DiskStatus) -> Self {
+        let state = decode_state(context.storage.get_node_state()).unwrap_or_else(|cause| {
+            context.fail_node(format!("the saved state of the node's record is unreadable: {cause}"));
+            RecordState::default()
+        });
+        let writer = CounterWriter::new(create_config(context, schedule), state, disk_status == DiskStatus::Intact);
+        Self {
+            reported_inactive_reason: writer.get_inactive_reason(),
+            reported_store_loss: None,
+            writer,
+            schedule,
+            nonce_secret: context.random.next_u64(),
+            pending_save: None,
+            held_probe_id: None,
+            single_copy_ack_count: 0,
+        }
+    }
+
+    /// Returns the writer, for its queries.
+    pub fn get_writer(&self) -> &CounterWriter {
+        &self.writer
+    }
+
+    /// Returns the time between two writes of the record.
+    pub fn get_period(&self, context: &ShardContext) -> Duration {
+        self.schedule.get_period(context.metadata.nodes.len())
+    }
+
+    /// Applies the current metadata and format version.
+    pub fn update_config(&mut self, context: &ShardContext) {
+        self.writer.set_config(create_config(context, self.schedule));
+    }
+
+    pub fn handle_pause(&mut self, now: MonotonicTime, pause: Duration) {
+        self.writer.handle_pause(now, pause);
+    }
+
+    pub fn begin_stop(&mut self) {
+        self.writer.begin_stop();
+    }
+
+    /// Returns whether the last write of a graceful stop is in the store, and its confirmation in the WAL.
+    pub fn is_stop_recorded(&self) -> bool {
+        self.writer.is_stop_recorded() && self.pending_save.is_none()
+    }
+}
+
+impl Shard {
+    /// Runs the writer's part of a loop iteration.
+    pub(crate) fn advance_node_record(&mut self) {
+        let (context, driver) = (&mut self.context, &mut self.node_record);
+        let now = context.now.monotonic;
+        if driver.pending_save.take_if(|sequence| *sequence <= context.storage.get_durable_sequence()).is_some() {
+            driver.writer.handle_saves_durable();
+        }
+        if driver.single_copy_ack_count != context.counters.single_copy_acks {
+            driver.single_copy_ack_count = context.counters.single_copy_acks;
+            driver.writer.handle_single_copy_write();
+        }
+        driver.writer.set_disk_full(context.storage.get_pressure().is_disk_full);
+        driver.writer.handle_timeout(now);
+        self.step_writer(CounterWriter::start_due_work);
+    }
+
+    pub(crate) fn handle_record_reply(&mut self, call_id: CounterCallId, reading: Option<RecordReading>) {
+        self.step_writer(|writer, step_context| writer.handle_reply(step_context, call_id, reading));
+    }
+
+    /// Passes on the replies of a batch as far as its reading of the record allows.
+    pub(crate) fn handle_register_batch(
+        &mut self,
+        mut result: BatchResult,
+        call_id: CounterCallId,
+        reading: Option<RecordReading>,
+    ) {
+        let trust = match reading {
+            Some(reading) => {
+                self.step_writer(|writer, step_context| writer.handle_reading(step_context, call_id, reading))
+            }
+            None => RegisterTrust::Unknown,
+        };
+        match trust {
+            RegisterTrust::Trusted => {}
+            RegisterTrust::Unknown => result.replies.clear(),
+            RegisterTrust::StoreLost => result.replies.fill(RegisterReply::Missing),
+        }
+        self.context.registers.complete_batch(self.context.now.monotonic, result);
+    }
+
+    pub(crate) fn handle_probe_result(&mut self, probe_id: ProbeId, is_answered: bool) {
+        if is_answered && !self.node_record.writer.is_probe_sufficient() {
+            self.node_record.held_probe_id = self.node_record.held_probe_id.max(Some(probe_id));
+        } else {
+            self.context.probes.complete_probe(self.context.now.monotonic, probe_id, is_answered);
+        }
+    }
+
+    /// Makes one call on the writer, and acts on its outputs and its new state.
+    fn step_writer<T>(&mut self, call: impl FnOnce(&mut CounterWriter, &mut RecordContext) -> T) -> T {
+        let (now, mut outputs) = (self.context.now, Vec::new());
+        // A machine that is cloned with its memory has the same secret, but not the same nanosecond.
+        let nonce = self.node_record.nonce_secret ^ now.monotonic.0;
+        let mut step_context = RecordContext { now: now.monotonic, unix_ms: now.unix_ms, nonce, outputs: &mut outputs };
+        let result = call(&mut self.node_record.writer, &mut step_context);
+        for output in outputs {
+            match output {
+                RecordOutput::Save(state) => {
+                    self.node_record.pending_save = Some(self.context.storage.save_node_state(encode_state(&state)));
+                }
+                RecordOutput::Call { call_id, request } => {
+                    self.context.outputs.push(Output::RecordCall { call_id, request })
+                }
+                RecordOutput::ReportOutdatedReading { stored_counter, expected_counter } => tracing::warn!(
+                    stored_counter,
+                    expected_counter,
+                    "ignoring an outdated reply of the witness store; unless the store is now reported as lost, a proxy \
+                     or cache has answered in its place"
+                ),
+                RecordOutput::InvalidateDisk(verdict) => self.invalidate_disk(verdict),
+            }
+        }
+        self.apply_writer_state();
+        result
+    }
+
+    fn invalidate_disk(&mut self, verdict: DiskCheckResult) {
+        tracing::error!(
+            ?verdict,
+            "another copy of this disk has written the node's record, so its replicas stop leading and voting"
+        );
+        let context = &mut self.context;
+        self.groups.for_each_group(|group| {
+            group.step_replica(context, |replica, step_context| replica.invalidate_disk(step_context, verdict));
+        });
+    }
+
+    fn apply_writer_state(&mut self) {
+        let (context, driver) = (&mut self.context, &mut self.node_record);
+        if driver.writer.is_probe_sufficient()
+            && let Some(probe_id) = driver.held_probe_id.take()
+        {
+            context.probes.complete_probe(context.now.monotonic, probe_id, true);
+        }
+        let store_loss = driver.writer.get_store_loss();
+        if replace(&mut driver.reported_store_loss, store_loss) != store_loss {
+            match store_loss {
+                Some(cause) => tracing::error!(%cause, "the witness store is lost, and no group can fail over"),
+                None => tracing::info!("the witness store is usable again"),
+            }
+        }
+        let reason = driver.writer.get_inactive_reason();
+        let previous_reason = replace(&mut driver.reported_inactive_reason, reason);
+        if previous_reason.as_ref().map(discriminant) != reason.as_ref().map(discriminant) {
+            match reason {
+                Some(cause) => tracing::error!(%cause, "the node is inactive"),
+                None => tracing::info!("the node's record shows no other running copy, so the node is active"),
+            }
+            context.peers.is_outdated = true;
+        }
+    }
+}
+
+fn create_config(context: &ShardContext, schedule: RecordSchedule) -> RecordConfig {
+    let node_count = context.metadata.nodes.len();
+    RecordConfig {
+        process_id: context.process_id,
+        store_id: StoreId(context.metadata.store_id),
+        period: schedule.get_period(node_count),
+        single_copy_period: schedule.get_single_copy_period(node_count),
+    }
+}
+
+fn encode_state(state: &RecordState) -> Bytes {
+    postcard::to_extend(state, vec![STATE_FORMAT_VERSION]).expect("a vector accepts any state").into()
+}
+
+/// Empty bytes are the state of a disk that has never proposed a stamp.
+fn decode_state(bytes: &[u8]) -> Result<RecordState, String> {
+    match bytes.split_first() {
+        None => Ok(RecordState::default()),
+        Some((&STATE_FORMAT_VERSION, encoded)) => postcard::from_bytes(encoded).map_err(|error| error.to_string()),
+        Some((version, _)) => Err(format!("its format version is {version}, expected {STATE_FORMAT_VERSION}")),
+    }
+}

@@ -1,0 +1,72 @@
+//! Pings a peer that has left a request without any frame.
+//!
+//! The peer's event loop answers a ping without its disk. A link that answers its requests in time carries no ping.
+
+use std::time::Duration;
+
+use twinlog_consensus::MonotonicTime;
+
+use super::timeouts::get_ping_delay;
+use crate::ShardConfig;
+
+/// The wait for the next frame of one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PingTimer {
+    expected_since: Option<MonotonicTime>,
+    ping_sent_at: Option<MonotonicTime>,
+    has_waiting_client: bool,
+}
+
+impl PingTimer {
+    /// Records that a client waits for the peer's next frame.
+    pub fn expect_frame_for_client(&mut self, now: MonotonicTime) {
+        self.has_waiting_client = true;
+        self.expect_frame(now);
+    }
+
+    /// Starts the wait at `start_time`, unless it has started.
+    pub fn expect_frame(&mut self, start_time: MonotonicTime) {
+        self.expected_since.get_or_insert(start_time);
+    }
+
+    pub fn has_waiting_client(&self) -> bool {
+        self.has_waiting_client
+    }
+
+    /// Returns when the ping is due, unless it has been sent or no frame is expected.
+    pub fn get_ping_time(&self, config: &ShardConfig) -> Option<MonotonicTime> {
+        match self.ping_sent_at {
+            None => self.expected_since.map(|since| since + get_ping_delay(config)),
+            Some(_) => None,
+        }
+    }
+
+    /// Returns true once per wait, when the ping must be sent.
+    pub fn poll_ping(&mut self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        let is_due = self.get_ping_time(config).is_some_and(|time| time <= now);
+        if is_due {
+            self.ping_sent_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Returns the age of the unanswered ping.
+    pub fn get_ping_age(&self, now: MonotonicTime) -> Option<Duration> {
+        self.ping_sent_at.map(|sent_at| now.duration_since(sent_at))
+    }
+
+    /// Returns the duration of the wait if the ping is unanswered. A ping that left late does not prolong it.
+    pub fn get_wait_duration(&self, now: MonotonicTime, config: &ShardConfig) -> Option<Duration> {
+        self.get_ping_age(now).map(|age| age + get_ping_delay(config))
+    }
+
+    /// Returns whether the ping has been unanswered for longer than a link without jitter needs.
+    pub fn is_overdue(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        self.get_ping_age(now).is_some_and(|age| age >= get_ping_delay(config))
+    }
+
+    /// Excludes a pause of this process, which ended `now`, from the wait.
+    pub fn record_own_pause(&mut self, now: MonotonicTime, pause: Duration) {
+        self.ping_sent_at = self.ping_sent_at.map(|sent_at| (sent_at + pause).min(now));
+    }
+}

@@ -1,0 +1,147 @@
+//! The status that a node reports to operators and to its metrics endpoint.
+
+use std::collections::BTreeMap;
+
+use twinlog_consensus::{BlockedReason, Generation, GroupState, Role, Status, StopReason, Verification};
+use twinlog_proto::v1 as api;
+use twinlog_storage::{LayoutTotals, MetricKind};
+
+use crate::Shard;
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Shard {
+    pub(crate) fn get_node_status(&self, replicas: Vec<api::ReplicaStatus>, totals: &LayoutTotals) -> api::NodeStatus {
+        let context = &self.context;
+        let peers = context.peers.nodes.iter().map(|(node_id, peer)| api::PeerStatus {
+            node_id: node_id.0,
+            healthy: peer.get_healthy_link().is_some(),
+            silence_ms: peer.detector.get_silence(context.now.monotonic).as_millis() as u64,
+            ..Default::default()
+        });
+        let witness = context.registers.get_statistics();
+        let witness_counters = [
+            ("witness_reads", witness.read_count),
+            ("witness_cas", witness.cas_count),
+            ("witness_unknown", witness.unknown_count),
+        ];
+        let writer = self.get_counter_writer();
+        let gauges = [
+            ("record_counter", writer.get_confirmed_counter()),
+            ("inactive", writer.get_inactive_reason().is_some().into()),
+            ("store_lost", writer.get_store_loss().is_some().into()),
+            ("pending_call_bytes", context.calls.pending_bytes as u64),
+            ("witness_queued_calls", witness.queued_calls as u64),
+            ("witness_calls_in_flight", witness.calls_in_flight as u64),
+            ("witness_window_calls", witness.window_calls as u64),
+            ("witness_round_trip_us", context.registers.get_round_trip().as_micros() as u64),
+            ("probe_round_trip_us", context.probes.get_round_trip().as_micros() as u64),
+        ];
+        let storage_metrics = context.storage.create_metrics(totals);
+        let collect_metrics = |kind, values: &mut dyn Iterator<Item = (&'static str, u64)>| -> BTreeMap<String, u64> {
+            let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
+            values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
+        };
+        let mut status = api::NodeStatus {
+            replicas,
+            peers: peers.collect(),
+            inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
+            store_loss_reason: writer.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),
+            disk_stall_ms: context.peers.get_disk_stall().as_millis() as u64,
+            disk_space: Some(api::DiskSpace {
+                full: context.storage.get_pressure().is_disk_full,
+                spare_bytes: context.storage.get_usable_disk_bytes(),
+                refused_replica_count: context.storage.count_replicas_without_space() as u32,
+            }),
+            counters: collect_metrics(MetricKind::Counter, &mut context.counters.list_values().chain(witness_counters)),
+            gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(context.clock.list_gauges())),
+            ..Default::default()
+        };
+        context.stages.fill_status(&mut status);
+        status
+    }
+}
+
+impl Group {
+    pub fn get_replica_status(&self, context: &ShardContext) -> api::ReplicaStatus {
+        let (status, log) = (self.replica.get_status(), context.get_log(self.id));
+        let role = match status.role {
+            Role::Follower => api::ReplicaRole::Follower,
+            Role::Candidate => api::ReplicaRole::Candidate,
+            Role::Leader => api::ReplicaRole::Leader,
+            Role::Learner => api::ReplicaRole::Learner,
+            Role::Stopped => api::ReplicaRole::Stopped,
+        };
+        let commit_stall = self.describe_commit_stall(context);
+        let state = match status.group_state {
+            _ if commit_stall.is_some() => api::GroupState::Unavailable,
+            GroupState::Unavailable => api::GroupState::Unavailable,
+            GroupState::Paired => api::GroupState::Paired,
+            GroupState::Solo => api::GroupState::Solo,
+            GroupState::CatchingUp => api::GroupState::CatchingUp,
+        };
+        let (commit_index, two_copy_index) = (self.replica.get_commit_index(), self.replica.get_two_copy_index());
+        let exposed_bytes = log.get_bytes_after(two_copy_index).saturating_sub(log.get_bytes_after(commit_index));
+        let register_problem = status.register_error.map(|error| error.to_string());
+        let single_copy_duration_ms = self
+            .reconcile
+            .single_copy_since
+            .map(|since| context.now.monotonic.duration_since(since).as_millis() as u64);
+        api::ReplicaStatus {
+            group: self.id.0,
+            role: role.into(),
+            state: state.into(),
+            generation: status.generation.0,
+            term: status.epoch.term.0,
+            subterm: status.epoch.subterm.0,
+            last_index: log.get_last_index().0,
+            commit_index: commit_index.0,
+            start_offset: log.get_state().get_start_offset(),
+            end_offset: log.get_state().get_next_offset(),
+            two_copy_offset: self.get_two_copy_offset(context),
+            pair_node_ids: status.pair.iter().flat_map(|pair| pair.get_members()).map(|id| id.node_id.0).collect(),
+            single_copy_since_ms: single_copy_duration_ms
+                .map_or(0, |age_ms| context.now.unix_ms.saturating_sub(age_ms)),
+            single_copy_duration_ms,
+            exposed_bytes: if status.role == Role::Leader { exposed_bytes } else { 0 },
+            unverified: status.verification != Verification::Verified,
+            old: status.verification == Verification::RolledBack,
+            commit_stalled: commit_stall.is_some(),
+            stored_bytes: context.storage.get_stored_bytes(log),
+            lacks_disk_space: context.storage.lacks_space_for_snapshot(self.id),
+            blocked_reason: status
+                .blocked_reason
+                .map(|reason| reason.to_string())
+                .or(commit_stall)
+                .or(register_problem)
+                .unwrap_or_default(),
+            learner_node_id: status.learner.map(|learner| learner.node_id.0),
+            register_invalid: status.register_error.is_some(),
+            damaged: context.storage.is_damaged(self.id),
+            lost_ranges: context
+                .storage
+                .list_lost_offsets(self.id)
+                .into_iter()
+                .map(|offsets| api::OffsetRange { start_offset: offsets.start, end_offset: offsets.end })
+                .collect(),
+            log_report: self.replica.create_log_report().map(|report| api::LogReport {
+                store_id: report.store_id.0,
+                last_term: report.last_position.epoch.term.0,
+                last_subterm: report.last_position.epoch.subterm.0,
+                solo: report.is_solo,
+                peer_node_id: report.peer.node_id.0,
+                peer_storage_id: report.peer.storage_id.0,
+            }),
+            superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
+            ..Default::default()
+        }
+    }
+}
+
+/// Returns the generation whose forced recovery has stopped the replica, if any.
+pub(crate) fn get_superseding_generation(status: &Status) -> Option<Generation> {
+    match status.blocked_reason {
+        Some(BlockedReason::Stopped(StopReason::Superseded { generation })) => Some(generation),
+        _ => None,
+    }
+}

@@ -1,0 +1,115 @@
+//! An entry point for fuzzers and property tests of WAL recovery.
+
+use bytes::Bytes;
+use twinlog_consensus::BootId;
+
+use super::format::{FRAME_ALIGNMENT, FrameHeader, seal_records};
+use super::reader::{WalItem, WalReader};
+use crate::WriteSequence;
+use crate::codec::compute_checksum;
+use crate::disk::key_run::KeyHasher;
+use crate::recovery::Replay;
+
+const MAGIC: [u8; 8] = *b"fuzz-wal";
+
+/// Decodes and replays arbitrary bytes, and returns the number of intact records. It must not panic.
+///
+/// `bytes` are read once as a WAL file. A fuzzer cannot guess checksums, so they are then read as the
+/// records of a frame whose checksums have been filled in.
+#[doc(hidden)]
+pub fn replay_wal_bytes(bytes: &[u8]) -> usize {
+    let mut records = bytes.to_vec();
+    seal_records(&mut records);
+    let header = FrameHeader {
+        file_number: 0,
+        boot_id: BootId(1),
+        first_sequence: WriteSequence(1),
+        last_sequence: WriteSequence(1000),
+        records_length: records.len() as u64,
+        records_checksum: compute_checksum(&records),
+    };
+    let mut sealed_file = [&header.encode(MAGIC), records.as_slice()].concat();
+    sealed_file.resize(sealed_file.len().next_multiple_of(FRAME_ALIGNMENT), 0);
+
+    let mut record_count = 0;
+    for file in [Bytes::copy_from_slice(bytes), sealed_file.into()] {
+        let mut replay = Replay::new(KeyHasher::new([0; 16]));
+        let mut reader = WalReader::new(MAGIC, WriteSequence(0), |item| {
+            record_count += usize::from(matches!(item, WalItem::Record(_, (_, Ok(_)))));
+            replay.apply_item(item);
+        });
+        reader.read_file(0, &file);
+        reader.finish(WriteSequence(0), None);
+    }
+    record_count
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use twinlog_consensus::{Entry, EntryPayload, Epoch, EpochStart, GroupId, LogIndex, NodeId, Pair, ReplicaId, Term};
+
+    use super::*;
+    use crate::disk::manifest::StoredReplica;
+    use crate::wal::format::WalRecord;
+    use crate::{DiskStatus, FormatVersion};
+    use twinlog_state_machine::{CommandEncoder, RecordRef};
+
+    const SAMPLE_RECORD_COUNT: usize = 9;
+
+    /// Returns one unsealed record of each kind.
+    fn encode_sample_records() -> Vec<u8> {
+        let (group_id, epoch) = (GroupId(1), Epoch { term: Term(1), ..Epoch::default() });
+        let replica_id = ReplicaId { node_id: NodeId(0), storage_id: Default::default() };
+        let start = EpochStart {
+            pair: Pair::new(replica_id, replica_id),
+            is_solo: false,
+            generation: Default::default(),
+            store_id: Default::default(),
+            two_copy_index: LogIndex(0),
+        };
+        let record = RecordRef { key: b"key", value: b"value", ..RecordRef::default() };
+        let command = CommandEncoder::default().encode_append(
+            twinlog_state_machine::CommandHeader::new(FormatVersion::V1, 1),
+            0,
+            [record].into_iter(),
+        );
+        let entries = [
+            Entry { index: LogIndex(1), epoch, payload: EntryPayload::EpochStart(Box::new(start)) },
+            Entry { index: LogIndex(2), epoch, payload: EntryPayload::Command(command) },
+        ];
+        let records: [WalRecord<&[Entry]>; SAMPLE_RECORD_COUNT] = [
+            WalRecord::Replace(StoredReplica::new_empty(group_id, WriteSequence(1), Bytes::new())),
+            WalRecord::Append { applied_index: LogIndex(1), entries: &entries },
+            WalRecord::Truncate { last_kept_index: LogIndex(1) },
+            WalRecord::HardState(Bytes::from_static(b"state")),
+            WalRecord::Resume { position: entries[0].get_position(), disk_status: DiskStatus::Unverified },
+            WalRecord::Append { applied_index: LogIndex(2), entries: &entries[1..] },
+            WalRecord::Empty,
+            WalRecord::Quarantine,
+            WalRecord::Remove,
+        ];
+        let mut bytes = Vec::new();
+        records.iter().for_each(|record| record.encode(group_id, &mut bytes));
+        bytes
+    }
+
+    #[test]
+    fn sample_records_decode() {
+        assert_eq!(replay_wal_bytes(&encode_sample_records()), SAMPLE_RECORD_COUNT);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, failure_persistence: None, ..ProptestConfig::default() })]
+
+        #[test]
+        fn mutated_records_never_panic(changes in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>(), any::<bool>()), 1..6)) {
+            let mut bytes = encode_sample_records();
+            for (position, byte, is_insertion) in changes {
+                let position = position.index(bytes.len());
+                if is_insertion { bytes.insert(position, byte) } else { bytes[position] = byte }
+            }
+            prop_assert!(replay_wal_bytes(&bytes) <= bytes.len() / 17);
+        }
+    }
+}
