@@ -21,7 +21,7 @@ if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
     print(f"ERROR: unshare(CLONE_NEWNET) failed: {os.strerror(ctypes.get_errno())}")
     sys.exit(2)
 
-from support import (
+from support import (  # noqa: E402
     CHANNEL_OPTIONS,
     TWINLOG,
     create_cluster_directory,

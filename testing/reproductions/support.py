@@ -81,7 +81,7 @@ sys.excepthook = report_exception
 sys.stdout.reconfigure(line_buffering=True)
 signal.signal(signal.SIGTERM, raise_interrupt)
 os.environ.update(GRPC_VERBOSITY="NONE", GRPC_ENABLE_FORK_SUPPORT="0")  # grpc reads these at import.
-import grpc
+import grpc  # noqa: E402
 
 TWINLOG = find_binary("TWINLOG")
 log_pb2, log_pb2_grpc = import_stubs()
