@@ -10,7 +10,7 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
 };
 use twinlog_storage::{DiskStatus, WriteSequence};
-use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, ProbeRoute, RecordSchedule};
 
 use crate::context::ShardContext;
 use crate::{Output, Shard};
@@ -127,6 +127,9 @@ impl Shard {
     }
 
     pub(crate) fn handle_probe_result(&mut self, probe_id: ProbeId, is_answered: bool) {
+        let is_answered = is_answered
+            && (probe_id.route == ProbeRoute::Store
+                || self.node_record.writer.may_use_relay(self.context.now.monotonic));
         if is_answered && !self.node_record.writer.is_probe_sufficient() {
             self.node_record.held_probe_id = self.node_record.held_probe_id.max(Some(probe_id));
         } else {

@@ -74,7 +74,7 @@ impl CounterWriter {
 
     fn may_write_at(&self, now: MonotonicTime) -> bool {
         let is_entitled = match self.standing {
-            Standing::Claiming { .. } | Standing::Claimed { .. } => true,
+            Standing::Claiming { .. } | Standing::Claimed => true,
             Standing::Watching { until: time } | Standing::Superseded { takeover_at: time, .. } => now >= time,
             Standing::Unchecked | Standing::Duplicate => false,
         };

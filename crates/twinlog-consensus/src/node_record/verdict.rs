@@ -16,6 +16,8 @@ const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
 const TAKEOVER_PERIOD_COUNT: u32 = 3;
 /// One change of another copy's record can be a late write of a process that has ended. Two cannot.
 const LIVE_CHANGE_COUNT: u8 = 2;
+/// A reading that more records have overtaken is not trusted. At five records per second, it is 200 s old.
+const MAX_CLAIMED_STAMPS: usize = 1024;
 
 impl CounterWriter {
     /// Handles a reading, and returns how to treat the register replies that came with it.
@@ -39,6 +41,7 @@ impl CounterWriter {
             return RegisterTrust::Unknown;
         }
         self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
+        self.relay_deadline = self.relay_deadline.max(call_id.sent_at + self.config.period * WATCH_PERIOD_COUNT);
         if !reading.has_identity {
             self.rollback_test = None;
             self.store_loss = Some(StoreLoss::IdentityMissing { store_id: call_id.key.store_id });
@@ -61,9 +64,8 @@ impl CounterWriter {
             self.observe_record(context, reading.stored);
         }
         let is_trusted = match self.standing {
-            Standing::Claimed { first_counter } if is_overtaken => {
-                stamp == call_id.newest_stamp && stamp.counter >= first_counter
-            }
+            // A late write on a restored store has this process's boot ID too, but was never confirmed.
+            Standing::Claimed if is_overtaken => self.claimed_stamps.contains(&stamp),
             _ => self.is_claim_settled() && !is_overtaken,
         };
         if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
@@ -137,14 +139,21 @@ impl CounterWriter {
         if let Some(record) = newly_confirmed {
             self.state.confirmed_stamp = record.stamp;
             self.state.proposed_stamps.retain(|stamp| stamp.counter > record.stamp.counter);
-            self.failure_count = 0;
+            (self.failure_count, self.unconfirmed_proposal_count) = (0, 0);
             context.outputs.push(RecordOutput::Save(self.state.clone()));
         }
         let own_write = newly_confirmed.filter(|record| record.boot_id == self.config.process_id.boot_id);
         match (self.standing, own_write) {
-            (Standing::Claimed { .. } | Standing::Duplicate, _) => {}
+            (Standing::Claimed, Some(record)) => {
+                if self.claimed_stamps.len() == MAX_CLAIMED_STAMPS {
+                    self.claimed_stamps.pop_front();
+                }
+                self.claimed_stamps.push_back(record.stamp);
+            }
+            (Standing::Claimed | Standing::Duplicate, _) => {}
             (_, Some(record)) => {
-                self.standing = Standing::Claimed { first_counter: record.stamp.counter };
+                self.standing = Standing::Claimed;
+                self.claimed_stamps = [record.stamp].into();
                 if !self.is_stopping {
                     self.next_write_at = context.now + self.config.period;
                 }

@@ -1,6 +1,6 @@
 //! The state of R17 in one process, and what the node may do in it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use super::{
     CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordRequest, RecordStamp, RecordState,
@@ -25,6 +25,8 @@ pub struct CounterWriter {
     pub(super) standing: Standing,
     /// The newest value that the store has shown to this process.
     pub(super) newest: Option<VersionedRecord>,
+    /// The latest values that the store has held since the process became [`Standing::Claimed`], oldest first.
+    pub(super) claimed_stamps: VecDeque<RecordStamp>,
     /// False if the record must be read before the next write.
     pub(super) is_observation_current: bool,
     pub(super) store_loss: Option<StoreLoss>,
@@ -42,6 +44,8 @@ pub struct CounterWriter {
     pub(super) last_proposal_at: MonotonicTime,
     /// The end of a pause that no reading has followed yet.
     pub(super) resumed_at: Option<MonotonicTime>,
+    /// The time from which the latest reading is too old for a relay's answer to count.
+    pub(super) relay_deadline: MonotonicTime,
     pub(super) is_stopping: bool,
     pub(super) is_disk_full: bool,
 }
@@ -55,8 +59,8 @@ pub(super) enum Standing {
     Watching { until: MonotonicTime },
     /// Nothing speaks against the disk, and the process tries to write the record.
     Claiming { failed_write_count: u8 },
-    /// The store has held only this process's values since `first_counter`.
-    Claimed { first_counter: u64 },
+    /// The store has held only this process's values since its claim.
+    Claimed,
     /// Another copy of the disk has written the record. It was seen to change `change_count` times.
     Superseded { verdict: DiskCheckResult, takeover_at: MonotonicTime, change_count: u8 },
     /// The other copy runs, and has the better claim. Only a restart ends this.
@@ -89,6 +93,7 @@ impl CounterWriter {
                 Standing::Unchecked
             },
             newest: None,
+            claimed_stamps: VecDeque::new(),
             is_observation_current: false,
             store_loss: None,
             proposal: None,
@@ -101,6 +106,7 @@ impl CounterWriter {
             next_write_at: MonotonicTime(0),
             last_proposal_at: MonotonicTime(0),
             resumed_at: None,
+            relay_deadline: MonotonicTime(0),
             is_stopping: false,
             is_disk_full: false,
         };
@@ -116,7 +122,7 @@ impl CounterWriter {
         }
         self.state = RecordState { store_id: config.store_id, ..RecordState::default() };
         self.standing = match self.standing {
-            Standing::Claiming { .. } | Standing::Claimed { .. } => Standing::Claiming { failed_write_count: 0 },
+            Standing::Claiming { .. } | Standing::Claimed => Standing::Claiming { failed_write_count: 0 },
             Standing::Unchecked | Standing::Watching { .. } => Standing::Unchecked,
             // The other copy must get the chance to write the new record first.
             Standing::Superseded { verdict, change_count, .. } => {
@@ -139,7 +145,7 @@ impl CounterWriter {
     /// safely, because each of them waits for its register.
     pub fn get_inactive_reason(&self) -> Option<InactiveReason> {
         match self.standing {
-            Standing::Claiming { .. } | Standing::Claimed { .. } => None,
+            Standing::Claiming { .. } | Standing::Claimed => None,
             Standing::Unchecked | Standing::Watching { .. } => Some(InactiveReason::Checking),
             Standing::Superseded { .. } => Some(InactiveReason::Superseded {
                 stored_counter: self.get_newest_counter(),
@@ -157,6 +163,12 @@ impl CounterWriter {
     /// Returns whether a probe proves contact (R9). After a long pause, the record must be read first.
     pub fn is_probe_sufficient(&self) -> bool {
         self.resumed_at.is_none()
+    }
+
+    /// Returns whether a relay may answer a probe (R9). A node that reaches only a relay cannot read its record, and
+    /// would not notice that a copy has taken over.
+    pub fn may_use_relay(&self, now: MonotonicTime) -> bool {
+        now < self.relay_deadline
     }
 
     /// Returns why the store is lost, as the last reading showed it.
@@ -182,7 +194,7 @@ impl CounterWriter {
 
     /// Returns whether a graceful stop has nothing to wait for: its write has succeeded, or none can.
     pub fn is_stop_recorded(&self) -> bool {
-        let is_claimed = matches!(self.standing, Standing::Claimed { .. });
+        let is_claimed = matches!(self.standing, Standing::Claimed);
         !is_claimed || self.store_loss.is_some() || self.newest.as_ref().is_some_and(|stored| stored.record.is_stopped)
     }
 
@@ -220,7 +232,7 @@ impl CounterWriter {
 
     pub(super) fn is_claim_settled(&self) -> bool {
         match self.standing {
-            Standing::Claimed { .. } => true,
+            Standing::Claimed => true,
             Standing::Claiming { failed_write_count } => failed_write_count == MAX_FAILED_CLAIMS,
             _ => false,
         }

@@ -88,6 +88,16 @@ impl RecordWorld {
         Ok(())
     }
 
+    /// Checks that a fault justifies discarding the register replies of `call`. A delay alone does not.
+    pub(super) fn check_discarded_replies(&mut self, index: usize, call: &Call, store: &Store) -> Result<(), String> {
+        let has_fault = self.was_store_restored || self.was_snapshot_started || call.history.detects_rollback(store);
+        let boot_id = self.get_machine(index).boot_id;
+        if !has_fault && store.writes.last().is_some_and(|write| write.record.boot_id == boot_id) {
+            return Err("false alarm: register replies are discarded although the record is of their process".into());
+        }
+        Ok(())
+    }
+
     /// Checks that the replicas may act on the register replies of `call`, which was executed in `store`.
     pub(super) fn check_trusted_replies(
         &mut self,

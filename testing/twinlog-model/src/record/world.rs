@@ -445,6 +445,8 @@ impl RecordWorld {
         self.perform_outputs(index, outputs);
         if trust == Some(RegisterTrust::Trusted) {
             self.check_trusted_replies(index, &call, store, is_current_store)?;
+        } else if trust.is_some() && is_current_store {
+            self.check_discarded_replies(index, &call, store)?;
         }
         if is_current_store && self.get_machine(index).writer.get_store_loss().is_none() {
             self.get_machine(index).write_disk(|disk| disk.history.record_reading(store));

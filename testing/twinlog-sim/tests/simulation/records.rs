@@ -110,6 +110,20 @@ fn survivor_keeps_acknowledging_while_no_record_write_is_answered() {
 }
 
 #[test]
+fn interval_between_records_does_not_grow_with_uptime() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
+    simulation.set_request_rate(0.0);
+    let get_counter =
+        |simulation: &Simulation| simulation.get_counter_writer(NODE_A).map(|writer| writer.get_confirmed_counter());
+    for _ in 0..300 {
+        let previous_counter = get_counter(&simulation);
+        simulation.run_for(SECOND * 6 / 5)?;
+        assert!(get_counter(&simulation) > previous_counter, "no record follows {previous_counter:?} within 1.2 s");
+    }
+    Ok(())
+}
+
+#[test]
 fn graceful_stop_writes_the_record() -> TestResult {
     let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
     simulation.back_up_disk(NODE_B);

@@ -56,3 +56,15 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
         assert_relay_answers(simulation)
     })
 }
+
+#[test]
+fn node_that_reaches_only_its_relay_stops_acknowledging_after_two_record_periods() -> TestResult {
+    run_relay_script(|simulation| {
+        let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
+        simulation.run_for(SECOND * 2)?;
+        assert!(append_on_node(simulation, NODE_A)?.is_err());
+        simulation.end_fault(cut);
+        simulation.run_for(SECOND * 3)?;
+        assert_relay_answers(simulation)
+    })
+}
