@@ -1,6 +1,6 @@
 //! The data directory on a real file system: its lock, its identity, its format version and the offline reader.
 
-use std::{fs, ops::ControlFlow, path::Path, sync::Arc};
+use std::{fs, ops::ControlFlow, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
@@ -17,6 +17,7 @@ use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 
 const ARCHIVED_GROUP: GroupId = GroupId(2);
 const PAYMENT_GROUP: GroupId = GroupId(3);
+const SEGMENTED_GROUP: GroupId = GroupId(4);
 
 fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
     let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
@@ -65,9 +66,16 @@ fn write_sample_payments(node: &mut TestNode) -> ModelLog {
     log
 }
 
+/// Writes enough segments for the manifest to have a base, which is new in format version 3.
+fn write_sample_segments(node: &mut TestNode) -> ModelLog {
+    let mut log = node.create_group(SEGMENTED_GROUP);
+    node.put_keys(SEGMENTED_GROUP, &mut log, 0..300);
+    log
+}
+
 fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
     let reader = OfflineReader::open(Arc::new(RealFileSystem::open_offline(&directory.join("data")).unwrap())).unwrap();
-    let group_ids = reader.list_group_ids().into_iter().filter(|group_id| *group_id != PAYMENT_GROUP);
+    let group_ids = reader.list_group_ids().into_iter().filter(|group_id| *group_id < PAYMENT_GROUP);
     assert!(group_ids.eq([GROUP, OTHER_GROUP]));
     let (first_index, mut entries) = (reader.get_log(GROUP).unwrap().get_first_index(), Vec::new());
     let mut collect_entry = |entry: &_| {
@@ -107,15 +115,33 @@ fn copy_fixture(version: FormatVersion) -> tempfile::TempDir {
     directory
 }
 
-#[test]
-fn fixture_of_format_version_2_opens() {
-    let directory = copy_fixture(FormatVersion::V2);
+/// Verifies the groups that every fixture from format version 2 on has, and returns the node that has opened them.
+fn verify_fixture(directory: &Path) -> TestNode {
     let mut model_node = TestNode::open(&SimulatedFileSystem::default());
-    verify_sample_data(directory.path(), &write_sample_data(&mut model_node));
+    verify_sample_data(directory, &write_sample_data(&mut model_node));
     let log = write_sample_payments(&mut model_node);
-    let mut node = open_real_node(directory.path(), 0).unwrap();
+    let mut node = open_real_node(directory, 0).unwrap();
     node.storage.commit(PAYMENT_GROUP, log.get_last_index()).unwrap();
     node.verify_group(PAYMENT_GROUP, &log);
+    node
+}
+
+#[test]
+fn fixture_of_format_version_2_opens() {
+    verify_fixture(copy_fixture(FormatVersion::V2).path());
+}
+
+#[test]
+fn fixture_of_format_version_3_opens() {
+    let directory = copy_fixture(FormatVersion::V3);
+    let has_base = |number| directory.path().join(format!("data/manifest-base-{number}")).exists();
+    assert!(has_base(0) || has_base(1));
+    let mut node = verify_fixture(directory.path());
+    let log = write_sample_segments(&mut TestNode::open(&SimulatedFileSystem::default()));
+    node.storage.commit(SEGMENTED_GROUP, log.get_last_index()).unwrap();
+    node.verify_group(SEGMENTED_GROUP, &log);
+    node.run_for(Duration::from_secs(10));
+    assert!(node.get_metric("scrubbed_bytes") > 0 && node.get_metric("detected_damage") == 0);
 }
 
 #[test]
@@ -143,6 +169,7 @@ fn fixture_of_format_version_1_opens() {
 fn write_fixture_of_current_format_version() {
     let disk = SimulatedFileSystem::default();
     let mut node = TestNode::open(&disk);
+    write_sample_segments(&mut node);
     write_sample_data(&mut node);
     write_sample_payments(&mut node);
     let version = FormatVersion::NEWEST;
