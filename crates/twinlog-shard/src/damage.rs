@@ -17,6 +17,8 @@ use crate::peers::frame::Item;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A report that a healthy peer has not repeated for this long has been revoked by a message that was lost.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// A healthy peer with a lost range asks for it again, and then reports its damage, well within this time.
+const PRESUMED_DAMAGE_LIFETIME: Duration = Duration::from_secs(6);
 /// Each group must have a leader for this long before orphaned files are deleted. A stale leader steps down sooner.
 const ORPHAN_DELETION_DELAY: Duration = Duration::from_secs(10);
 
@@ -30,11 +32,28 @@ struct PeerDamage {
     expires_at: MonotonicTime,
 }
 
-/// The damaged replicas of this node, and those that its peers have reported.
+/// How this node knows of a peer's damage.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum DamageEvidence {
+    Reported,
+    /// This replica has restored records after it told the peer that it lacks them too.
+    Presumed,
+}
+
+impl DamageEvidence {
+    fn get_lifetime(self) -> Duration {
+        match self {
+            Self::Reported => REPORT_LIFETIME,
+            Self::Presumed => PRESUMED_DAMAGE_LIFETIME,
+        }
+    }
+}
+
+/// The damaged replicas of this node, and those of its peers.
 #[derive(Default)]
 pub(crate) struct DamageTracker {
     own: BTreeMap<GroupId, OwnDamage>,
-    peers: BTreeMap<(GroupId, NodeId), PeerDamage>,
+    peers: BTreeMap<(GroupId, NodeId, DamageEvidence), PeerDamage>,
     /// Since when every group of this node has had a leader, while the directory has orphaned files.
     all_led_since: Option<MonotonicTime>,
 }
@@ -53,8 +72,12 @@ impl Shard {
             }
         }
         context.storage.start_repair(group_id, &sources);
+        let now = context.now.monotonic;
+        for (node_id, first_offset) in context.storage.list_outdated_refusals(group_id) {
+            let damage = PeerDamage { first_offset, expires_at: now + PRESUMED_DAMAGE_LIFETIME };
+            context.damage.peers.insert((group_id, node_id, DamageEvidence::Presumed), damage);
+        }
         if context.storage.is_damaged(group_id) {
-            let now = context.now.monotonic;
             context.damage.own.entry(group_id).or_insert(OwnDamage { found_at: now, next_report_at: now });
         }
     }
@@ -62,12 +85,13 @@ impl Shard {
     pub(crate) fn handle_damage_report(&mut self, node_id: NodeId, group_id: GroupId, first_offset: Option<u64>) {
         let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
+        let key = (group_id, node_id, DamageEvidence::Reported);
         match first_offset {
             Some(first_offset) => {
                 let expires_at = context.now.monotonic + REPORT_LIFETIME;
-                context.damage.peers.insert((group_id, node_id), PeerDamage { first_offset, expires_at });
+                context.damage.peers.insert(key, PeerDamage { first_offset, expires_at });
             }
-            None => drop(context.damage.peers.remove(&(group_id, node_id))),
+            None => drop(context.damage.peers.remove(&key)),
         }
         group.request_reconcile(context);
     }
@@ -99,15 +123,15 @@ impl Shard {
 
     fn expire_peer_damage(&mut self) {
         let context = &mut self.context;
-        for ((group_id, node_id), mut damage) in std::mem::take(&mut context.damage.peers) {
+        for ((group_id, node_id, evidence), mut damage) in std::mem::take(&mut context.damage.peers) {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
             if context.peers.get_healthy_replica(node_id).is_none() {
                 // Damage does not end because its node is unreachable.
-                damage.expires_at = context.now.monotonic + REPORT_LIFETIME;
+                damage.expires_at = context.now.monotonic + evidence.get_lifetime();
             }
             let is_related = group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id);
             if is_related && context.now.monotonic < damage.expires_at {
-                context.damage.peers.insert((group_id, node_id), damage);
+                context.damage.peers.insert((group_id, node_id, evidence), damage);
             } else {
                 group.request_reconcile(context);
             }
@@ -136,19 +160,33 @@ impl Group {
     /// Returns the lowest offset that this replica or its peer is known to be unable to read.
     pub fn find_first_damaged_offset(&self, context: &ShardContext) -> Option<u64> {
         let own_offset = context.storage.get_first_damaged_offset(self.id);
-        own_offset.into_iter().chain(self.get_peer_damage(context).map(|damage| damage.first_offset)).min()
+        let peer_offsets = [DamageEvidence::Reported, DamageEvidence::Presumed]
+            .map(|evidence| self.get_peer_damage(context, evidence).map(|damage| damage.first_offset));
+        peer_offsets.into_iter().chain([own_offset]).flatten().min()
+    }
+
+    /// Returns whether the peer may lack records that this replica has restored, without reporting that as damage.
+    pub fn is_peer_presumed_damaged(&self, context: &ShardContext) -> bool {
+        self.get_peer_damage(context, DamageEvidence::Presumed).is_some()
+    }
+
+    /// Returns whether both replicas are intact. A peer that has just connected may not have reported its damage yet.
+    pub fn is_pair_known_intact(&self, context: &ShardContext) -> bool {
+        let peer = self.replica.get_peer().and_then(|peer_id| context.peers.nodes.get(&peer_id.node_id));
+        peer.is_some_and(|peer| peer.detector.get_healthy_duration(context.now.monotonic) >= 2 * REPORT_INTERVAL)
+            && self.find_first_damaged_offset(context).is_none()
     }
 
     /// Returns whether this replica should lead instead of its peer, or `None` if damage does not decide that.
     pub fn compare_damage(&self, context: &ShardContext) -> Option<bool> {
-        match (context.damage.own.get(&self.id), self.get_peer_damage(context)) {
+        match (context.damage.own.get(&self.id), self.get_peer_damage(context, DamageEvidence::Reported)) {
             (None, Some(_)) => Some(true),
             (Some(damage), None) if context.now.monotonic >= damage.found_at + REPORT_INTERVAL => Some(false),
             _ => None,
         }
     }
 
-    fn get_peer_damage<'a>(&self, context: &'a ShardContext) -> Option<&'a PeerDamage> {
-        context.damage.peers.get(&(self.id, self.replica.get_peer()?.node_id))
+    fn get_peer_damage<'a>(&self, context: &'a ShardContext, evidence: DamageEvidence) -> Option<&'a PeerDamage> {
+        context.damage.peers.get(&(self.id, self.replica.get_peer()?.node_id, evidence))
     }
 }

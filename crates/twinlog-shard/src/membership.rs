@@ -28,7 +28,7 @@ impl Shard {
             && status.group_state == GroupState::Paired
             && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
             && !self.context.storage.may_need_replica(group_id, node_id)
-            && group.find_first_damaged_offset(&self.context).is_none()
+            && group.is_pair_known_intact(&self.context)
         {
             self.context.peers.send_to_node(
                 node_id,

@@ -10,6 +10,8 @@ use crate::{Output, Shard};
 const REDIRECT_DURATION: Duration = Duration::from_millis(100);
 /// It then waits at most this long for the last write of its record (R17).
 const LAST_RECORD_TIMEOUT: Duration = Duration::from_millis(500);
+/// And at most this long for a manifest with the damage that it has found.
+const LAST_MANIFEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The phases of a node process, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,8 @@ impl Shard {
                 self.groups.for_each_group(|group| group.refuse_parked_calls(context));
                 self.report_to_peers();
             }
+            Lifecycle::Redirecting { deadline }
+                if now < deadline + LAST_MANIFEST_TIMEOUT && self.context.storage.has_unpublished_damage() => {}
             Lifecycle::Redirecting { deadline }
                 if now >= deadline + LAST_RECORD_TIMEOUT
                     || (now >= deadline && self.node_record.is_stop_recorded()) =>

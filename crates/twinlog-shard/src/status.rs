@@ -76,6 +76,7 @@ impl Group {
         let state = match status.group_state {
             _ if commit_stall.is_some() => api::GroupState::Unavailable,
             GroupState::Unavailable => api::GroupState::Unavailable,
+            GroupState::Paired if self.is_peer_presumed_damaged(context) => api::GroupState::CatchingUp,
             GroupState::Paired => api::GroupState::Paired,
             GroupState::Solo => api::GroupState::Solo,
             GroupState::CatchingUp => api::GroupState::CatchingUp,

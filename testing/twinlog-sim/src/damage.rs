@@ -44,10 +44,15 @@ impl Simulation {
         records.chunks(20).map(create_append).collect()
     }
 
+    /// Returns the offsets that the replica on a running node has given up.
+    pub fn list_lost_offsets(&self, node_id: u32, group: u32) -> Vec<Range<u64>> {
+        let storage = self.get_process(node_id).map(|process| process.shard.get_storage());
+        storage.map_or_else(Vec::new, |storage| storage.list_lost_offsets(GroupId(group)))
+    }
+
     /// Returns the lost range of the node's replica that holds `offset`, if the simulation allows one.
     pub(crate) fn find_lost_range(&self, node_id: u32, group: u32, offset: u64) -> Option<Range<u64>> {
-        let process = self.get_process(node_id)?;
-        let ranges = process.shard.get_storage().list_lost_offsets(GroupId(group));
+        let ranges = self.list_lost_offsets(node_id, group);
         ranges.into_iter().find(|offsets| self.config.allows_lost_records && offsets.contains(&offset))
     }
 }

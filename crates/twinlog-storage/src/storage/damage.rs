@@ -3,8 +3,8 @@
 //! A damaged segment is first repaired as a whole. If the other replicas cannot do that, a salvage rewrites it without
 //! its unreadable blocks. Those become lost ranges, which are asked for block by block, again and again.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, sync::Arc};
 
 use twinlog_consensus::{GroupId, NodeId};
 use twinlog_state_machine::AppliedState;
@@ -27,6 +27,18 @@ pub(super) struct GroupDamage {
     has_updated_rows: bool,
     /// The replicas that have left the group and are not removed yet, with their remaining ticks.
     former_replicas: BTreeMap<NodeId, u32>,
+    /// The nodes that have asked for lost entries, and were told that this replica lacks them too.
+    pub refused_node_ids: BTreeSet<NodeId>,
+    unpublished_repair: Option<UnpublishedRepair>,
+}
+
+/// A repair, salvage or fill that a crash would undo, so that the replica still counts as damaged.
+#[derive(Clone, Copy)]
+struct UnpublishedRepair {
+    /// The first offset that was damaged or lost before it.
+    first_offset: u64,
+    /// The first manifest that has it.
+    manifest_number: u64,
 }
 
 impl GroupDamage {
@@ -41,7 +53,7 @@ impl GroupDamage {
     }
 }
 
-/// The replicas that have damaged segments, lost ranges or an incomplete key index.
+/// The replicas that have damaged segments, lost ranges, an incomplete key index or an unpublished repair.
 #[derive(Default)]
 pub(super) struct DamageTable {
     groups: BTreeMap<GroupId, GroupDamage>,
@@ -66,7 +78,21 @@ impl Storage {
         self.get_log(group_id).is_some_and(|log| log.stored.layout.has_damaged_segments())
     }
 
-    /// Returns whether the replica has data that it cannot read, and that a repair may still restore.
+    pub(super) fn has_unpublished_repair(&self, group_id: GroupId) -> bool {
+        self.damage.get(group_id).is_some_and(|damage| damage.unpublished_repair.is_some())
+    }
+
+    /// Returns the nodes that may lack records which this replica has just restored, each with the first such offset.
+    /// Those nodes do not report that as damage until they ask for the records again.
+    pub fn list_outdated_refusals(&self, group_id: GroupId) -> Vec<(NodeId, u64)> {
+        let Some(GroupDamage { unpublished_repair: Some(repair), refused_node_ids, .. }) = self.damage.get(group_id)
+        else {
+            return Vec::new();
+        };
+        refused_node_ids.iter().map(|node_id| (*node_id, repair.first_offset)).collect()
+    }
+
+    /// Returns whether the replica has data that it cannot read, now or after a crash, and that a repair may restore.
     pub fn is_damaged(&self, group_id: GroupId) -> bool {
         self.get_first_damaged_offset(group_id).is_some()
     }
@@ -79,7 +105,8 @@ impl Storage {
         }
         let log = self.get_log(group_id)?;
         let layout = &log.stored.layout;
-        let mut offsets = Vec::new();
+        let unpublished_repair = damage.and_then(|damage| damage.unpublished_repair);
+        let mut offsets = Vec::from_iter(unpublished_repair.map(|repair| repair.first_offset));
         if self.is_wal_damaged() {
             offsets.push(log.get_end_offset_at(log.get_checkpoint_index()));
         }
@@ -109,13 +136,17 @@ impl Storage {
 
     /// Starts the repair of a segment or the rebuild of the key index, if `error` shows damage to data in use.
     pub(super) fn report_read_error(&mut self, group_id: GroupId, error: &ReadError) {
-        let Ok(log) = self.replicas.get_log(group_id) else { return };
-        let layout = &log.stored.layout;
         if !error.is_damage {
             tracing::warn!(%group_id, %error, "a read failed");
-        } else if layout.runs.iter().any(|run| run.extent == error.extent) {
+            return;
+        }
+        self.mark_staged_damage(group_id, error);
+        let Ok(log) = self.replicas.get_log(group_id) else { return };
+        let layout = &log.stored.layout;
+        if layout.runs.iter().any(|run| run.extent == error.extent) {
             tracing::error!(%group_id, %error, "the key index is damaged, and is rebuilt from the log");
             self.update_layout(group_id, Layout::reset_index);
+            self.publisher.request_urgent_manifest();
             self.counters.detected_damage += 1;
             self.watch_replica(group_id);
         } else if let Some(position) = layout.runs.iter().position(|run| run.extent.contains_start_of(error.extent)) {
@@ -130,21 +161,29 @@ impl Storage {
             }
             let is_first = !layout.has_damaged_segments();
             self.update_layout(group_id, |layout| layout.damaged_extents.insert(error.extent));
-            self.publisher.has_new_repair = true;
+            self.publisher.request_urgent_manifest();
             self.counters.detected_damage += 1;
             self.damage.groups.entry(group_id).or_default().repair.restart_rounds();
             if is_first {
                 tracing::error!(%group_id, %error, "a segment is damaged, and is repaired from the peer");
+                self.publisher.has_new_damage = true;
                 self.watch_replica(group_id);
             }
-        } else if log
-            .stored
-            .staged
-            .iter()
-            .any(|staged| staged.layout.get_extents().any(|extent| extent == error.extent))
-        {
+        }
+    }
+
+    /// Applies `error` to the staged snapshot, which shares extents with the layout that its installation replaces.
+    fn mark_staged_damage(&mut self, group_id: GroupId, error: &ReadError) {
+        let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
+        let has_extent = |layout: &Layout| layout.get_extents().any(|extent| extent == error.extent);
+        let Some(staged) = log.stored.staged.as_mut().filter(|staged| has_extent(&staged.layout)) else { return };
+        if !has_extent(&log.stored.layout) {
             tracing::error!(%group_id, %error, "a partly received snapshot is damaged, and is received again");
             self.discard_snapshot(group_id);
+        } else if staged.layout.runs.iter().any(|run| run.extent == error.extent) {
+            Arc::make_mut(staged).layout.reset_index();
+        } else {
+            Arc::make_mut(staged).layout.damaged_extents.insert(error.extent);
         }
     }
 
@@ -156,7 +195,8 @@ impl Storage {
         if !layout.has_damaged_segments() {
             damage.repair = SegmentRepair::default();
         }
-        if layout.has_damaged_segments() || !layout.losses.is_empty() || !layout.is_indexed() {
+        let is_intact = !layout.has_damaged_segments() && layout.losses.is_empty() && layout.is_indexed();
+        if !is_intact || damage.unpublished_repair.is_some() {
             self.damage.groups.insert(group_id, damage);
             self.events.push_back(Event::RepairNeeded { group_id });
         }
@@ -213,14 +253,29 @@ impl Storage {
 
     /// Applies the result of a repair, salvage or fill. Returns false if `apply` does, because its inputs are gone.
     pub(super) fn apply_repair(&mut self, group_id: GroupId, apply: impl FnOnce(&mut Layout) -> bool) -> bool {
+        let lost_range = self.get_log(group_id).and_then(|log| log.stored.layout.losses.get_ranges().first());
+        let lost_offset = lost_range.map(|range| range.offsets.start);
+        let first_offset = self.get_first_damaged_offset(group_id).into_iter().chain(lost_offset).min();
         let is_applied = self.update_layout(group_id, apply) == Some(true);
         if is_applied {
             self.replicas.clear_cache(group_id);
-            self.publisher.has_new_repair = true;
+            let manifest_number = self.publisher.request_urgent_manifest();
+            self.damage.groups.entry(group_id).or_default().unpublished_repair =
+                first_offset.map(|first_offset| UnpublishedRepair { first_offset, manifest_number });
             self.compaction.cancel_pass(group_id);
             self.watch_replica(group_id);
         }
         is_applied
+    }
+
+    /// Ends the repairs that the manifests up to `durable_number` have.
+    pub(super) fn finish_published_repairs(&mut self, durable_number: u64) {
+        let published = self.damage.groups.iter_mut().filter_map(|(group_id, damage)| {
+            damage.unpublished_repair.take_if(|repair| repair.manifest_number <= durable_number).map(|_| *group_id)
+        });
+        for group_id in published.collect::<Vec<_>>() {
+            self.watch_replica(group_id);
+        }
     }
 
     pub(super) fn finish_salvage(&mut self, group_id: GroupId, planned: &Layout, salvaged: Salvaged) {
@@ -256,7 +311,7 @@ impl Storage {
         self.counters.repairs += 1;
         self.finish_found_entries(group_id, true);
         let staged = self.get_log(group_id).and_then(|log| log.stored.staged.as_ref());
-        if staged.is_some_and(|staged| !staged.layout.losses.is_empty()) {
+        if staged.is_some_and(|staged| !staged.layout.losses.is_empty() || staged.layout.has_damaged_segments()) {
             // Its installation would lose the entries again.
             self.discard_snapshot(group_id);
         }

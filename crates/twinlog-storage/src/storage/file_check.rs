@@ -118,8 +118,7 @@ impl Storage {
         }
         if findings.is_manifest_defective {
             tracing::error!("the manifest is missing or too short, and is written again");
-            self.publisher.is_dirty = true;
-            self.publisher.has_new_repair = true;
+            self.publisher.request_urgent_manifest();
         }
     }
 }

@@ -17,8 +17,13 @@ const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Publisher {
     /// True if the next manifest would differ from the last.
     pub is_dirty: bool,
-    /// True if a repair is in no manifest yet. A crash would undo it, and only a read or the scrub would notice.
-    pub has_new_repair: bool,
+    /// The manifests of this process are numbered from 1.
+    created_number: u64,
+    durable_number: u64,
+    /// The first manifest with all damage and repairs. A crash before it undoes them, and only a read would notice.
+    urgent_number: u64,
+    /// True if a replica has become damaged, so that the next manifest does not wait for `interval_timer`.
+    pub has_new_damage: bool,
     wal_start: WalStart,
     durable_wal_start: WalStart,
     /// A manifest that waits for the WAL, and its first protected file ID. It reflects writes that
@@ -43,6 +48,12 @@ impl Publisher {
         (self.wal_start, self.is_dirty) = (wal_start, true);
     }
 
+    /// Requests a manifest without the longer interval, and returns its number.
+    pub fn request_urgent_manifest(&mut self) -> u64 {
+        (self.urgent_number, self.is_dirty) = (self.created_number + 1, true);
+        self.urgent_number
+    }
+
     /// Returns the number below which WAL files can be recycled.
     pub fn get_first_needed_wal_file(&self) -> u64 {
         self.durable_wal_start.file_number
@@ -61,17 +72,24 @@ impl Publisher {
 }
 
 impl Storage {
+    /// Returns whether a restart would forget damage that was found, or undo a repair.
+    pub fn has_unpublished_damage(&self) -> bool {
+        self.publisher.urgent_number > self.publisher.durable_number
+    }
+
     pub(super) fn poll_publisher(&mut self) {
         let publisher = &mut self.publisher;
         let is_idle = !publisher.is_writing && publisher.waiting.is_none() && !self.quarantine.is_writing();
         let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
             || self.space.is_full()
-            || publisher.has_new_repair;
+            || publisher.urgent_number > publisher.durable_number;
         let is_due = publisher.rewrite_timer.poll_ready(self.now) || is_urgent;
-        if publisher.interval_timer.poll_ready(self.now) && is_due && is_idle && std::mem::take(&mut publisher.is_dirty)
-        {
+        let is_ready = publisher.interval_timer.poll_ready(self.now) || publisher.has_new_damage;
+        if is_ready && is_due && is_idle && std::mem::take(&mut publisher.is_dirty) {
+            publisher.created_number += 1;
+            (publisher.has_new_damage, publisher.interval_timer) = (false, Timer::Stopped);
             // If this manifest fails, its successor must not wait for the longer interval either.
-            (publisher.has_new_repair, publisher.rewrite_timer) = (false, Timer::Stopped);
+            publisher.rewrite_timer = Timer::Stopped;
             let writers = [
                 self.checkpoint.first_file_id,
                 self.compaction.first_file_id,
@@ -125,9 +143,11 @@ impl Storage {
                         publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
                         publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 128);
                         (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
+                        publisher.durable_number = publisher.created_number;
                         let move_delay = if is_disk_full { Duration::ZERO } else { storage.disk.config.move_delay };
                         let sparse_files = &mut storage.compaction.sparse_files;
                         sparse_files.set_files(usage.sparse_file_ids, usage.sparse_group_ids, move_delay);
+                        storage.finish_published_repairs(storage.publisher.durable_number);
                     }
                     Err(error) => {
                         publisher.is_dirty = true;

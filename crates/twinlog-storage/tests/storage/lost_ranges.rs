@@ -6,7 +6,8 @@ use bytes::Bytes;
 use twinlog_consensus::NodeId;
 use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef, TimeMarkCommand};
 use twinlog_storage::{
-    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, StorageConfig, StorageError, TransferOutcome,
+    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError,
+    TransferOutcome,
 };
 
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
@@ -313,8 +314,10 @@ fn replica_that_has_lost_unknown_keys_is_damaged_until_its_peer_has_refilled_it(
         pair.nodes[0].put_keys(GROUP, &mut pair.log, 200..200 + new_record_count);
         for _ in 0..500 {
             pair.run_rounds(1);
-            let storage = &mut pair.nodes[0].storage;
-            assert_eq!(storage.may_need_replica(GROUP, NodeId(1)), !storage.list_lost_offsets(GROUP).is_empty());
+            let disk_copy = SimulatedFileSystem::default();
+            disk_copy.restore_image(pair.disks[0].save_image());
+            let is_lost_on_disk = !TestNode::open(&disk_copy).storage.list_lost_offsets(GROUP).is_empty();
+            assert_eq!(pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)), is_lost_on_disk);
         }
         assert!(!pair.nodes[0].storage.is_damaged(GROUP));
         pair.nodes[0].verify_group(GROUP, &pair.log);

@@ -1,6 +1,7 @@
 //! Tests of storage through its public API.
 
 mod catch_up;
+mod damage_durability;
 mod directory;
 mod disk_faults;
 mod key_index;

@@ -50,6 +50,18 @@ impl NodePair {
         }
     }
 
+    /// Runs rounds until `condition` holds, for at most 20 s.
+    #[track_caller]
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        for _ in 0..2000 {
+            if condition(self) {
+                return;
+            }
+            self.run_rounds(1);
+        }
+        panic!("the condition does not hold after 2000 rounds");
+    }
+
     pub fn start_transfer(&mut self) {
         self.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
     }

@@ -13,6 +13,15 @@ use crate::*;
 const RECORD_COUNT: u64 = 60;
 /// The latest record of the key "damaged".
 const DAMAGED_OFFSET: u64 = 10;
+/// The tests wipe a node of a paired group, so a busy machine alone must not make that node fence its peer.
+const SETTINGS: [&str; 6] = [
+    "storage.small_files=true",
+    "storage.scrub_interval=1s",
+    "shard.fence_timeout=10s",
+    "shard.campaign_timeout=20s",
+    "shard.disk_stall_timeout=20s",
+    "shard.link_timeout=20s",
+];
 
 /// Returns a value that is larger than a block, so that each record has a block of its own.
 fn format_value(offset: u64) -> String {
@@ -20,10 +29,23 @@ fn format_value(offset: u64) -> String {
 }
 
 async fn start_cluster() -> (TestCluster, Client) {
-    let cluster =
-        start_with_settings(&["storage.small_files=true", "storage.scrub_interval=1s"], ClusterSetup::default()).await;
+    let cluster = start_with_settings(&SETTINGS, ClusterSetup::default()).await;
     let client = cluster.connect_client().await;
     (cluster, client)
+}
+
+/// Stops a node gracefully, waits until its process has exited, and returns the ID of the fault.
+async fn stop_node(cluster: &TestCluster, node_id: usize) -> u64 {
+    let process = cluster.read_state().unwrap().processes[node_id].find_running_process().unwrap();
+    let fault_id = cluster.inject(&format!("stop --target node:{node_id}")).await;
+    wait_until("the node to exit", CONDITION_TIMEOUT, async || !process.is_running()).await.unwrap();
+    fault_id
+}
+
+async fn get_repair_count(cluster: &TestCluster, node_id: usize) -> u64 {
+    let response = cluster.fetch_monitoring_page(node_id, "/metrics").await;
+    let line = response.lines().find(|line| line.starts_with("twinlog_storage_repairs")).unwrap();
+    line.rsplit(' ').next().unwrap().parse().unwrap()
 }
 
 async fn append_records(client: &Client) {
@@ -103,9 +125,16 @@ fn run_command(cluster: &TestCluster, arguments: &str) -> (bool, String) {
 }
 
 async fn assert_readable(client: &Client, offsets: Range<u64>) {
-    let request = ReadRequest { max_records: (offsets.end - offsets.start) as u32, ..create_read(offsets.start) };
-    let values = list_values(&client.read(request).await.unwrap().records);
-    assert!(values.into_iter().eq(offsets.clone().map(format_value)), "the records {offsets:?} differ");
+    let mut offset = offsets.start;
+    while offset < offsets.end {
+        let request = ReadRequest { max_records: (offsets.end - offset) as u32, ..create_read(offset) };
+        let values = list_values(&client.read(request).await.unwrap().records);
+        assert!(!values.is_empty(), "the read from offset {offset} returns no record");
+        for value in values {
+            assert!(value == format_value(offset), "the record at offset {offset} differs");
+            offset += 1;
+        }
+    }
 }
 
 /// Asserts that the group serves everything but the record at [`DAMAGED_OFFSET`] and its key.
@@ -163,11 +192,12 @@ async fn copies_that_are_damaged_in_different_blocks_lose_nothing() {
     append_records(&client).await;
     wait_for_segment(&cluster, 1, DAMAGED_OFFSET + 1).await;
     wait_for_durable_segment(&cluster, &client, 1).await;
-    cluster.inject("stop --target node:1").await;
+    stop_node(&cluster, 1).await;
     flip_value_bit(&cluster, 1, DAMAGED_OFFSET + 1);
     damage_record(&cluster, 0, DAMAGED_OFFSET).await;
     cluster.heal_faults().await.unwrap();
-    let is_repaired = async || !find_record(&cluster, 1, DAMAGED_OFFSET + 1).is_empty();
+    cluster.wait_for_status("node 1 to answer", |status| status.nodes[1].replica_count == 2).await;
+    let is_repaired = async || get_repair_count(&cluster, 1).await > 0;
     wait_until("node 1 to be repaired", CONDITION_TIMEOUT, is_repaired).await.unwrap();
     let status = cluster.wait_for_status("every group to be paired", |status| status.is_fully_paired()).await;
     assert_eq!(status.lost_records, []);
@@ -181,7 +211,7 @@ async fn node_without_its_data_files_is_no_copy_until_it_is_repaired() {
     let (cluster, client) = start_cluster().await;
     append_records(&client).await;
     wait_for_durable_segment(&cluster, &client, 1).await;
-    let stop = cluster.inject("stop --target node:1").await;
+    let stop = stop_node(&cluster, 1).await;
     delete_files(&cluster, 1, ".data");
     // The WAL and the replication work, but no repair can end.
     let slow_files = cluster.inject("slow_disk --data-files --target node:1 --delay-ms 8000").await;
@@ -257,12 +287,7 @@ async fn damaged_leader_hands_over_until_it_is_repaired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_expiry_without_a_key_index_refuses_the_late_retry_and_serves_new_producers() {
-    let settings = [
-        "storage.small_files=true",
-        "storage.scrub_interval=1s",
-        "shard.producer_idle_timeout=1s",
-        "shard.maintenance_interval=200ms",
-    ];
+    let settings = [&SETTINGS[..], &["shard.producer_idle_timeout=1s", "shard.maintenance_interval=200ms"]].concat();
     let cluster = start_with_settings(&settings, ClusterSetup::default()).await;
     let client = cluster.connect_client().await;
     let payment = AppendRequest {

@@ -119,12 +119,18 @@ impl TestCluster {
 
     /// Returns whether `/readyz` of a node succeeds.
     pub async fn is_node_ready(&self, node_id: usize) -> bool {
+        self.fetch_monitoring_page(node_id, "/readyz").await.starts_with("HTTP/1.1 200")
+    }
+
+    /// Returns the whole HTTP response of a node's monitoring endpoint at `path`.
+    pub async fn fetch_monitoring_page(&self, node_id: usize, path: &str) -> String {
         let address = self.get_layout().processes[node_id].metrics_address.clone().unwrap();
         let mut socket = TcpStream::connect(address).await.unwrap();
-        socket.write_all(b"GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").await.unwrap();
+        let request = format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).await.unwrap();
-        response.starts_with("HTTP/1.1 200")
+        response
     }
 
     /// Runs the binary with `arguments` and this cluster's `--dir`.

@@ -97,18 +97,31 @@ fn drain_of_the_only_intact_copy_loses_nothing() -> TestResult {
 
 #[test]
 fn replaced_peer_that_returns_refills_both_replicas_before_its_removal() -> TestResult {
-    for seed in 0..8 {
+    for (seed, absence_s) in (0..8).flat_map(|seed| [(seed, 0), (seed, 5)]) {
         let mut simulation = start_cluster(SimulationConfig { idempotency_share: 0.4, ..create_config(seed, 4) })?;
         simulation.run_for(SECOND * 10)?;
         simulation.set_request_rate(0.0);
         simulation.run_for(SECOND * 5)?;
         let [leader_id, peer_id] = simulation.find_pair(0).expect("the group is paired");
-        simulation.start_fault(Fault::Kill { node_id: peer_id });
+        let kill = simulation.start_fault(Fault::Kill { node_id: peer_id });
         delete_data_files(&mut simulation, leader_id);
         simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: peer_id }), MoveGoal::default());
         simulation.run_until("a new pair has lost records", SETTLE_TIMEOUT * 2, |simulation| {
             let has_new_pair = simulation.find_pair(0).is_some_and(|pair| !pair.contains(&peer_id));
             Ok(has_new_pair && !simulation.get_cluster_status()?.lost_records.is_empty())
+        })?;
+        let pair = simulation.find_pair(0).expect("the group is paired");
+        simulation.run_for(SECOND * absence_s)?;
+        simulation.end_fault(kill);
+        simulation.run_until("both replicas have every record", SETTLE_TIMEOUT * 2, |simulation| {
+            let lost_offsets = pair.map(|node_id| simulation.list_lost_offsets(node_id, 0));
+            let is_complete = lost_offsets.iter().all(Vec::is_empty);
+            let status = simulation.get_cluster_status()?;
+            let is_shown_complete = status.is_fully_paired() && status.lost_records.is_empty();
+            let former_peer = &status.nodes[peer_id as usize];
+            let is_removed = former_peer.is_reachable && former_peer.replica_count == 0;
+            assert!(is_complete || !(is_shown_complete || is_removed), "seed {seed}: {lost_offsets:?}, {status:?}");
+            Ok(is_complete)
         })?;
         // This requires every record and key on both replicas.
         simulation.finish()?;

@@ -103,7 +103,9 @@ impl Storage {
         if let Some(damage) = self.damage.get_mut(group_id) {
             damage.add_former_replica(node_id);
         }
-        self.has_damaged_segments(group_id) || self.needs_to_ask(group_id, node_id)
+        self.has_damaged_segments(group_id)
+            || self.needs_to_ask(group_id, node_id)
+            || self.has_unpublished_repair(group_id)
     }
 
     /// Returns whether this replica has lost entries that the one on `node_id` is not known to lack too.

@@ -213,6 +213,9 @@ impl Storage {
         };
         if scope == ChunkScope::Available {
             let Some(narrowed_request) = narrow_request(log, request) else {
+                if let Some(damage) = self.damage.get_mut(group_id) {
+                    damage.refused_node_ids.insert(peer);
+                }
                 self.send_message(group_id, peer, &Message::ChunkUnavailable(request));
                 return;
             };

@@ -1,0 +1,75 @@
+//! A replica that reports no damage stays intact through a crash or a snapshot.
+
+use std::time::Duration;
+
+use twinlog_consensus::NodeId;
+use twinlog_storage::{ReadLimits, StorageConfig};
+
+use crate::node::{GROUP, TestNode};
+use crate::node_pair::NodePair;
+
+const DAMAGED_OFFSET: u64 = 20;
+
+/// Returns two complete replicas that no scrub reads. Node 1 has a corrupt block, and does not know it yet.
+fn create_pair_with_corrupt_block() -> NodePair {
+    let config = StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(100, config);
+    pair.transfer_snapshot();
+    pair.damage_record(1, DAMAGED_OFFSET);
+    pair
+}
+
+/// Lets a read find the corrupt block, within 10 ms.
+fn find_corrupt_block(node: &mut TestNode) {
+    node.storage.read_records(GROUP, DAMAGED_OFFSET, ReadLimits { max_records: 1, max_bytes: 1000 }).unwrap();
+    node.run_for(Duration::from_millis(10));
+    assert!(node.storage.is_damaged(GROUP));
+}
+
+#[test]
+fn new_damage_is_published_without_the_interval_between_manifests() {
+    let mut pair = create_pair_with_corrupt_block();
+    // This writes a manifest.
+    pair.nodes[1].storage.discard_snapshot(GROUP);
+    pair.nodes[1].run_for(Duration::from_millis(10));
+    find_corrupt_block(&mut pair.nodes[1]);
+    pair.restart_receiver();
+    assert!(pair.nodes[1].storage.is_damaged(GROUP));
+}
+
+#[test]
+fn replica_is_damaged_until_its_repair_is_durable() {
+    let mut pair = create_pair_with_corrupt_block();
+    find_corrupt_block(&mut pair.nodes[1]);
+    pair.run_until(|pair| !pair.nodes[1].storage.is_damaged(GROUP));
+    pair.restart_receiver();
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn source_of_a_fill_is_needed_until_the_fill_is_durable() {
+    let mut pair = create_pair_with_corrupt_block();
+    find_corrupt_block(&mut pair.nodes[1]);
+    (0..2).for_each(|_| pair.nodes[1].run_for(Duration::from_secs(200)));
+    assert_eq!(pair.nodes[1].get_metric("salvages"), 1);
+    pair.run_until(|pair| {
+        // A manifest is written as often as the interval allows, as on a busy node.
+        pair.nodes[1].storage.discard_snapshot(GROUP);
+        !pair.nodes[1].storage.may_need_replica(GROUP, NodeId(0))
+    });
+    pair.restart_receiver();
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn snapshot_keeps_the_damage_that_was_found_during_its_transfer() {
+    let mut pair = create_pair_with_corrupt_block();
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 100..400);
+    pair.start_transfer();
+    pair.run_rounds(2);
+    find_corrupt_block(&mut pair.nodes[1]);
+    assert_eq!(pair.nodes[1].get_metric("installed_snapshots"), 1);
+    pair.run_until(|pair| !pair.nodes[1].storage.is_damaged(GROUP));
+    assert_eq!(["installed_snapshots", "repairs"].map(|name| pair.nodes[1].get_metric(name)), [2, 1]);
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}

@@ -1,0 +1,14 @@
+# The status hid that only the leader had restored a lost range
+
+- **Found by:** A model-run test of 0.3.0.
+- **Symptom:** For up to 2 s the group was `paired` without lost records, and the former replica was removed, while the follower
+  lacked the records.
+- **Cause:** The follower kept the leader's earlier answer that it lacks them too, so it reported no damage until it asked
+  again.
+- **Fix:** A replica remembers whom it has refused. After a repair or fill it presumes those peers damaged until they have been
+  healthy for 6 s, which is three times their interval between requests. That holds back removals and `two_copy_offset`, and the
+  leader reports `catching_up`. The bound is one of time, because a message for it would need a new format version. Comparing
+  both lists of lost offsets in the status was rejected: equal ranges of a compacted log can have different offsets.
+- **Tests:** The simulation `replaced_peer_that_returns_refills_both_replicas_before_its_removal`, and the reproduction
+  `status_hides_followers_loss`.
+- **Cost:** Such a group is `catching_up` for 6 s.
