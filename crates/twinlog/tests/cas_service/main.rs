@@ -77,7 +77,12 @@ async fn malformed_connections_are_logged_at_a_limited_rate() {
 #[tokio::test]
 #[ignore = "run .ci/test-upgrade"]
 async fn snapshots_pass_between_the_releases() {
-    let previous_program = std::env::var("TWINLOG_PREVIOUS_RELEASE").expect("run .ci/test-upgrade");
+    for variable_name in ["TWINLOG_0_2", "TWINLOG_0_3"] {
+        check_snapshot_exchange(std::env::var(variable_name).expect("run .ci/test-upgrade")).await;
+    }
+}
+
+async fn check_snapshot_exchange(previous_program: String) {
     let mut service = Service::new();
     (0..PROCESS_COUNT).for_each(|index| service.start_process(index, &previous_program));
     let config = WitnessConfig { endpoints: service.get_addresses(), ..WitnessConfig::default() };

@@ -1,4 +1,4 @@
-//! A cluster whose processes each run one of three releases, and which is operated as the runbook says.
+//! A cluster whose processes each run one of four releases, and which is operated as the runbook says.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Output};
@@ -33,14 +33,17 @@ pub enum Release {
     First,
     /// 0.2.0.
     Previous,
+    /// 0.3.0.
+    Third,
     Current,
 }
 
 impl Release {
     fn get_program(self) -> String {
         match self {
-            Self::First => env::var("TWINLOG_FIRST_RELEASE").expect("run .ci/test-upgrade"),
-            Self::Previous => env::var("TWINLOG_PREVIOUS_RELEASE").expect("run .ci/test-upgrade"),
+            Self::First => env::var("TWINLOG_0_1").expect("run .ci/test-upgrade"),
+            Self::Previous => env::var("TWINLOG_0_2").expect("run .ci/test-upgrade"),
+            Self::Third => env::var("TWINLOG_0_3").expect("run .ci/test-upgrade"),
             Self::Current => PROGRAM.to_owned(),
         }
     }

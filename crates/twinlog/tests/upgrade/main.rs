@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cluster::MixedCluster;
-use cluster::Release::{self, Current, First, Previous};
+use cluster::Release::{self, Current, First, Previous, Third};
 use load::Ledger;
 use producers::Producers;
 use rustix::process::Signal;
@@ -34,7 +34,12 @@ async fn start_cluster(
 ) -> (MixedCluster, Arc<Ledger>) {
     let cluster = MixedCluster::start(node_count, release, settings).await;
     cluster.require_success(init_release, &format!("cluster init --groups {GROUP_COUNT} --node-timeout 2m")).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], if release == First { 1 } else { 2 });
+    let expected_version = match release {
+        First => 1,
+        Previous => 2,
+        Third | Current => 3,
+    };
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], expected_version);
     let ledger = Ledger::connect(&cluster.list_endpoints()).await;
     (cluster, ledger)
 }
@@ -71,7 +76,17 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record() {
-    let (mut cluster, ledger) = start_cluster(4, Previous, Previous, &[]).await;
+    check_rolling_upgrade(Previous).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of 0.3.0"]
+async fn rolling_upgrade_from_0_3_with_a_step_back_fails_no_write_and_keeps_every_record() {
+    check_rolling_upgrade(Third).await;
+}
+
+async fn check_rolling_upgrade(old_release: Release) {
+    let (mut cluster, ledger) = start_cluster(4, old_release, old_release, &[]).await;
     let producers = Producers::create(&ledger.client, "previous").await;
     let load = ledger.start_load();
     wait_for_new_files(&cluster, &ledger).await;
@@ -83,7 +98,7 @@ async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record(
     let load = ledger.start_load();
     wait_for_new_files(&cluster, &ledger).await;
     load.stop().await;
-    roll_cluster(&mut cluster, &ledger, &producers, Previous).await;
+    roll_cluster(&mut cluster, &ledger, &producers, old_release).await;
     roll_cluster(&mut cluster, &ledger, &producers, Current).await;
 
     let load = ledger.start_load();
@@ -103,7 +118,7 @@ async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record(
     cluster.assert_no_decoding_failure();
 
     // Clients of the earlier releases keep working.
-    for release in [First, Previous] {
+    for release in [First, old_release] {
         cluster.require_success(release, &format!("append --group 0 --key {release:?} value")).await;
         assert!(cluster.require_success(release, &format!("get --group 0 {release:?}")).await.contains("value"));
     }
@@ -112,12 +127,26 @@ async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn each_release_catches_up_from_the_segments_of_the_other() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &[]).await;
+    check_catch_up(Previous).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of 0.3.0"]
+async fn release_0_3_and_the_current_one_catch_up_from_each_other() {
+    check_catch_up(Third).await;
+}
+
+async fn check_catch_up(old_release: Release) {
+    let (mut cluster, ledger) = start_cluster(2, old_release, old_release, &[]).await;
     let producers = Producers::create(&ledger.client, "previous").await;
     // In the last step, the previous release also recovers the WAL of a crashed process of the current one.
-    for (node_id, is_wiped, release) in
-        [(0, false, Current), (1, false, Previous), (1, true, Previous), (0, true, Current), (0, false, Previous)]
-    {
+    for (node_id, is_wiped, release) in [
+        (0, false, Current),
+        (1, false, old_release),
+        (1, true, old_release),
+        (0, true, Current),
+        (0, false, old_release),
+    ] {
         let load = ledger.start_load();
         cluster.stop_node(node_id, Signal::KILL).await;
         if is_wiped {
@@ -138,8 +167,18 @@ async fn each_release_catches_up_from_the_segments_of_the_other() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn previous_release_replays_the_whole_wal_of_the_current_one() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &["storage.small_files=false"]).await;
-    for (is_wiped, release) in [(true, Current), (false, Current), (false, Previous)] {
+    check_wal_replay(Previous).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of 0.3.0"]
+async fn release_0_3_replays_the_whole_wal_of_the_current_one() {
+    check_wal_replay(Third).await;
+}
+
+async fn check_wal_replay(old_release: Release) {
+    let (mut cluster, ledger) = start_cluster(2, old_release, old_release, &["storage.small_files=false"]).await;
+    for (is_wiped, release) in [(true, Current), (false, Current), (false, old_release)] {
         cluster.stop_node(0, Signal::KILL).await;
         if is_wiped {
             fs::remove_dir_all(&cluster.nodes[0].data_directory).unwrap();
