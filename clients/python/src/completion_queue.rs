@@ -16,14 +16,14 @@ use crate::replies::convert_result;
 pub struct CompletionQueue(Arc<SharedQueue>);
 
 struct SharedQueue {
-    completions: Mutex<Vec<(Py<PyAny>, Option<CallResult>)>>,
+    completions: Mutex<Vec<(Py<PyAny>, CallResult)>>,
     reader: UnixStream,
     writer: UnixStream,
 }
 
 impl CompletionQueue {
     /// Returns the function that queues the result of `future`, on any thread.
-    pub fn create_callback(&self, future: Py<PyAny>) -> impl FnOnce(Option<CallResult>) + Send + use<> {
+    pub fn create_callback(&self, future: Py<PyAny>) -> impl FnOnce(CallResult) + Send + use<> {
         let queue = self.0.clone();
         move |result| {
             let mut completions = queue.completions.lock().unwrap_or_else(PoisonError::into_inner);
@@ -56,16 +56,22 @@ impl CompletionQueue {
         // This comes first, so that a later result finds the list empty and writes another byte.
         let _would_block = (&self.0.reader).read(&mut [0; 64]);
         let completions = std::mem::take(&mut *self.0.completions.lock().unwrap_or_else(PoisonError::into_inner));
+        // A signal handler can raise inside any of these calls, and the other futures still need their results.
+        let mut first_result = Ok(());
         for (future, result) in completions {
-            let future = future.into_bound(python);
-            if future.call_method0(intern!(python, "cancelled"))?.is_truthy()? {
-                continue;
-            }
-            match result.map(|result| convert_result(python, result)).transpose() {
-                Ok(reply) => future.call_method1(intern!(python, "set_result"), (reply,))?,
-                Err(error) => future.call_method1(intern!(python, "set_exception"), (error,))?,
-            };
+            first_result = first_result.and(complete_future(future.into_bound(python), result));
         }
-        Ok(())
+        first_result
     }
+}
+
+fn complete_future(future: Bound<'_, PyAny>, result: CallResult) -> PyResult<()> {
+    let python = future.py();
+    if !future.call_method0(intern!(python, "cancelled"))?.is_truthy()? {
+        match convert_result(python, result) {
+            Ok(reply) => future.call_method1(intern!(python, "set_result"), (reply,))?,
+            Err(error) => future.call_method1(intern!(python, "set_exception"), (error,))?,
+        };
+    }
+    Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use twinlog_client::{self as api, CallResult, Client, ClientConfig, Network, TlsOptions};
 
 use crate::completion_queue::CompletionQueue;
@@ -59,8 +59,7 @@ impl Connection {
 
     fn submit_request(&self, request: &Request, queue: &CompletionQueue, future: Py<PyAny>) -> PyResult<()> {
         let (client, _) = self.0.get_with_runtime()?;
-        let callback = queue.create_callback(future);
-        client.submit(request.message.clone(), get_timeout(client, request), |result| callback(Some(result)));
+        client.submit(request.message.clone(), get_timeout(client, request), queue.create_callback(future));
         Ok(())
     }
 
@@ -68,7 +67,9 @@ impl Connection {
         let (client, runtime) = self.0.get_with_runtime()?;
         let subscription =
             client.subscribe(api::SubscribeRequest { group, from_offset, generation, ..Default::default() });
-        Ok(Subscription(ProcessLocal::new(runtime, Arc::new(Mutex::new(subscription)))))
+        let state = SubscriptionState { subscription, undelivered_reply: None, final_error: None };
+        let handle = SubscriptionHandle { state: Arc::new(Mutex::new(state)), drop_sender: watch::Sender::new(()) };
+        Ok(Subscription(ProcessLocal::new(runtime, handle)))
     }
 }
 
@@ -81,26 +82,56 @@ fn get_timeout(client: &Client, request: &Request) -> Duration {
 }
 
 #[pyclass(frozen)]
-pub struct Subscription(ProcessLocal<Arc<Mutex<api::Subscription>>>);
+pub struct Subscription(ProcessLocal<SubscriptionHandle>);
 
-async fn receive_result(subscription: Arc<Mutex<api::Subscription>>) -> Option<CallResult> {
-    let result = subscription.lock().await.receive_records().await?;
-    Some(result.map_or_else(CallResult::Error, CallResult::Read))
+struct SubscriptionHandle {
+    state: Arc<Mutex<SubscriptionState>>,
+    /// Its drop ends the tasks that wait for a reply.
+    drop_sender: watch::Sender<()>,
+}
+
+struct SubscriptionState {
+    subscription: api::Subscription,
+    /// A reply that arrived during a call which a signal handler has interrupted.
+    undelivered_reply: Option<Py<PyAny>>,
+    final_error: Option<api::Error>,
+}
+
+impl SubscriptionState {
+    /// Repeats a final error, because the end of an iterator would look like the end of the log.
+    async fn receive_result(&mut self) -> CallResult {
+        match self.subscription.receive_records().await {
+            Some(Ok(reply)) => CallResult::Read(reply),
+            Some(Err(error)) => CallResult::Error(self.final_error.insert(error).clone()),
+            None => CallResult::Error(self.final_error.clone().expect("a subscription ends only after an error")),
+        }
+    }
 }
 
 #[pymethods]
 impl Subscription {
     fn receive_reply(&self, python: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
-        let (subscription, runtime) = self.0.get_with_runtime()?;
-        let result = runtime.block_on(python, receive_result(subscription.clone()))?;
-        result.map(|result| convert_result(python, result)).transpose()
+        let (handle, runtime) = self.0.get_with_runtime()?;
+        let mut state = runtime.block_on(python, handle.state.lock())?;
+        if state.undelivered_reply.is_none() {
+            let result = runtime.block_on(python, state.receive_result())?;
+            state.undelivered_reply = Some(convert_result(python, result)?);
+        }
+        // Otherwise a pending handler would raise after the return, before the caller has stored the reply.
+        python.check_signals()?;
+        Ok(state.undelivered_reply.take())
     }
 
     fn request_reply(&self, queue: &CompletionQueue, future: Py<PyAny>) -> PyResult<()> {
-        let (subscription, runtime) = self.0.get_with_runtime()?;
+        let (handle, runtime) = self.0.get_with_runtime()?;
         let callback = queue.create_callback(future);
-        let result = receive_result(subscription.clone());
-        runtime.spawn_task(async { callback(result.await) });
+        let (state, mut drop_receiver) = (handle.state.clone(), handle.drop_sender.subscribe());
+        runtime.spawn_task(async move {
+            tokio::select! {
+                result = async { state.lock().await.receive_result().await } => callback(result),
+                _closed = drop_receiver.changed() => {}
+            }
+        });
         Ok(())
     }
 }

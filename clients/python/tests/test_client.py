@@ -1,17 +1,22 @@
 """Tests of the installed package on a local cluster with TLS. $TWINLOG names the server binary."""
 
 import asyncio
+import gc
 import json
 import os
 import pickle
 import signal
 import subprocess
 import tempfile
+import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 from twinlog_client import AsyncClient, Client, Condition, NewRecord, TwinlogError
+from twinlog_client._native import CompletionQueue, Request
 from twinlog_client._options import ConnectOptions
 
 DIRECTORY = tempfile.TemporaryDirectory()
@@ -25,7 +30,7 @@ def run_local_command(*arguments: str) -> None:
 
 
 def setUpModule() -> None:
-    run_local_command("up", "--nodes", "2", "--groups", "8", "--tls", "--detach")
+    run_local_command("up", "--nodes", "2", "--groups", "16", "--tls", "--detach")
     cluster = json.loads(Path(DIRECTORY.name, "cluster.json").read_text())
     ENDPOINTS.extend(cluster["endpoints"])
     OPTIONS.update(
@@ -97,6 +102,43 @@ class ClientTest(unittest.TestCase):
         self.client.append([NewRecord.put("", "first")], group=2)
         self.assertEqual(next(record.value for reply in subscription for record in reply.records), b"first")
 
+    def test_reply_that_arrives_while_a_signal_is_pending_is_delivered(self) -> None:
+        def interrupt_and_append() -> None:
+            time.sleep(0.01)
+            signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)
+            self.client.append([NewRecord.put("", "value")], group=6)
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.default_int_handler))
+        subscription = self.client.subscribe(6, 0)
+        for expected_offset in range(0, 20, 2):
+            writer = threading.Thread(target=interrupt_and_append)
+            with self.assertRaises(KeyboardInterrupt):
+                writer.start()
+                next(subscription)
+            writer.join()
+            self.client.append([NewRecord.put("", "value")], group=6)
+            offsets: list[int] = []
+            while expected_offset + 1 not in offsets:
+                offsets += [record.offset for record in next(subscription).records]
+            self.assertEqual(offsets, [expected_offset, expected_offset + 1])
+
+    def test_failed_iterator_never_ends_as_if_it_were_complete(self) -> None:
+        for iterator in self.client.subscribe(0, 0, generation=7), self.client.scan(99):
+            for _ in range(2):
+                with self.assertRaises(TwinlogError):
+                    next(iterator)
+
+    def test_equal_appends_of_forked_workers_all_apply(self) -> None:
+        for _ in range(3):
+            process_id = os.fork()
+            if process_id == 0:
+                try:
+                    Client.connect(ENDPOINTS, **OPTIONS).append([NewRecord.add_to_balance("dave", 1)], group=7)
+                finally:
+                    os._exit(0)
+            os.waitpid(process_id, 0)
+        self.assertEqual([record.balance for record in self.client.read(7, 0).records], [1, 2, 3])
+
     def test_forked_process_needs_and_gets_its_own_client(self) -> None:
         process_id = os.fork()
         if process_id == 0:
@@ -130,6 +172,39 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(
             await anext(record.value async for reply in subscription for record in reply.records), b"first"
         )
+
+    async def test_scan_continues_after_a_cancelled_wait(self) -> None:
+        await self.client.append([NewRecord.put("key", "value")], group=8)
+        scan = self.client.scan(8)
+        wait = asyncio.ensure_future(anext(scan))
+        await asyncio.sleep(0)
+        wait.cancel()
+        with self.assertRaises(asyncio.CancelledError):
+            await wait
+        self.assertEqual([record.key async for page in scan for record in page.records], [b"key"])
+
+    async def test_exception_at_one_future_loses_no_other_result(self) -> None:
+        queue, futures = CompletionQueue(), [mock.Mock(cancelled=lambda: False) for _ in range(3)]
+        futures[0].set_exception.side_effect = InterruptedError
+        for future in futures:
+            # The client refuses a get without keys before this call returns.
+            self.client._get_connection().submit_request(Request.create_get([]), queue, future)
+        with self.assertRaises(InterruptedError):
+            queue.complete_futures()
+        self.assertEqual([future.set_exception.call_count for future in futures], [1, 1, 1])
+
+    async def test_dropped_subscription_releases_the_connections_of_its_closed_client(self) -> None:
+        await self.client.get(["key"])
+        initial_count = len(os.listdir("/proc/self/fd"))
+        for _ in range(20):
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                await client.get(["key"], group=9)
+                with self.assertRaises(TimeoutError):
+                    await asyncio.wait_for(anext(client.subscribe(9, 0)), 0.01)
+        async with asyncio.timeout(60):
+            while len(os.listdir("/proc/self/fd")) > initial_count:
+                gc.collect()
+                await asyncio.sleep(0.1)
 
     async def test_payments_and_a_subscription_continue_through_a_rack_cut(self) -> None:
         self.addCleanup(run_local_command, "heal")

@@ -14,8 +14,9 @@ const READ_WAIT_MS: u32 = 1000;
 
 /// The committed records of a group in offset order, without gaps or repeats.
 ///
-/// Each item has at least one record. The next one is requested only when the stream is polled, so
-/// a slow consumer holds no memory on the node or in the client. The stream waits through any outage.
+/// An item has no record only if it reports that delivered records have gained their second copy.
+/// The next one is requested only when the stream is polled, so a slow consumer holds no memory on
+/// the node or in the client. The stream waits through any outage, and for the repair of damaged data.
 /// It ends after a permanent error, such as `OFFSET_OUT_OF_RANGE` or `GENERATION_MISMATCH`.
 ///
 /// ```no_run
@@ -64,18 +65,24 @@ impl Stream for Subscription {
     }
 }
 
-/// Reads at `cursor` until a reply has records, and advances `cursor` past them.
+/// Reads at `cursor` until a reply has records, or a higher `two_copy_offset` for delivered records, and advances `cursor`.
 async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<ReadReply, Error> {
     loop {
         match client.read(*cursor).await {
             Ok(reply) => {
                 cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
-                if let Some(last_record) = reply.records.last() {
-                    cursor.from_offset = last_record.offset + 1;
+                cursor.from_offset = reply.records.last().map_or(cursor.from_offset, |record| record.offset + 1);
+                let has_more_copies = cursor.known_two_copy_offset.is_some_and(|offset| offset < reply.two_copy_offset);
+                if has_more_copies || !reply.records.is_empty() {
+                    cursor.known_two_copy_offset =
+                        Some(reply.two_copy_offset).filter(|&offset| offset < cursor.from_offset);
                     return Ok(reply);
                 }
             }
-            Err(error) if matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) => {
+            Err(error)
+                if error.repair_pending
+                    || matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) =>
+            {
                 tracing::warn!(group = cursor.group, %error, "the subscription is waiting for its group");
             }
             Err(error) => return Err(error),

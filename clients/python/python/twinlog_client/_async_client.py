@@ -3,7 +3,7 @@ import weakref
 from collections.abc import AsyncIterator, Sequence
 from typing import Self, TypeVar, Unpack
 
-from ._client import BaseClient
+from ._client import BaseClient, BaseScan
 from ._native import (
     AppendReply,
     CompletionQueue,
@@ -59,15 +59,9 @@ class AsyncClient(BaseClient):
         """See `Client.trim`."""
         return await self._execute_request(Request.create_trim(group, before_offset, **options))
 
-    async def scan(self, group: int, **options: Unpack[ScanOptions]) -> AsyncIterator[ScanReply]:
+    def scan(self, group: int, **options: Unpack[ScanOptions]) -> AsyncIterator[ScanReply]:
         """See `Client.scan`."""
-        cursor = None
-        while True:
-            page = await self._execute_request(Request.create_scan(group, cursor, **options))
-            yield page
-            cursor = page.next_cursor
-            if cursor is None:
-                return
+        return _AsyncScan(self, group, options)
 
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> AsyncIterator[ReadReply]:
         """See `Client.subscribe`. After a cancelled wait, the iterator continues without a gap."""
@@ -88,10 +82,25 @@ class AsyncClient(BaseClient):
         self.close()
 
 
+class _AsyncScan(BaseScan, AsyncIterator[ScanReply]):
+    def __init__(self, client: AsyncClient, group: int, options: ScanOptions) -> None:
+        super().__init__(group, options)
+        self._client = client
+        self._lock = asyncio.Lock()
+
+    async def __anext__(self) -> ScanReply:
+        async with self._lock:
+            if self._next_request is None:
+                raise StopAsyncIteration
+            page = await self._client._execute_request(self._next_request)
+            self._next_request = self._create_next_request(page)
+        return page
+
+
 class _AsyncSubscription(AsyncIterator[ReadReply]):
     def __init__(self, subscription: Subscription) -> None:
         self._subscription = subscription
-        self._next_reply: asyncio.Future[ReadReply | None] | None = None
+        self._next_reply: asyncio.Future[ReadReply] | None = None
         self._lock = asyncio.Lock()
 
     async def __anext__(self) -> ReadReply:
@@ -102,6 +111,4 @@ class _AsyncSubscription(AsyncIterator[ReadReply]):
                 self._subscription.request_reply(_get_completion_queue(loop), self._next_reply)
             reply = await asyncio.shield(self._next_reply)
             self._next_reply = None
-        if reply is None:
-            raise StopAsyncIteration
         return reply

@@ -55,13 +55,7 @@ class Client(BaseClient):
 
     def scan(self, group: int, **options: Unpack[ScanOptions]) -> Iterator[ScanReply]:
         """Yields pages whose records, applied in order, give the latest record of every key of `group`."""
-        cursor = None
-        while True:
-            page = self._get_connection().execute_request(Request.create_scan(group, cursor, **options))
-            yield page
-            cursor = page.next_cursor
-            if cursor is None:
-                return
+        return _Scan(self, group, options)
 
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
         """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
@@ -73,3 +67,28 @@ class Client(BaseClient):
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+
+class BaseScan:
+    """The position of a scan. It is no generator, because an exception would end that as if the scan were complete."""
+
+    def __init__(self, group: int, options: ScanOptions) -> None:
+        self._group = group
+        self._options = options
+        self._next_request: Request[ScanReply] | None = Request.create_scan(group, None, **options)
+
+    def _create_next_request(self, page: ScanReply) -> "Request[ScanReply] | None":
+        return None if page.next_cursor is None else Request.create_scan(self._group, page.next_cursor, **self._options)
+
+
+class _Scan(BaseScan, Iterator[ScanReply]):
+    def __init__(self, client: Client, group: int, options: ScanOptions) -> None:
+        super().__init__(group, options)
+        self._client = client
+
+    def __next__(self) -> ScanReply:
+        if self._next_request is None:
+            raise StopIteration
+        page = self._client._get_connection().execute_request(self._next_request)
+        self._next_request = self._create_next_request(page)
+        return page

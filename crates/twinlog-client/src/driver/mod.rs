@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use rand::{Rng, TryRngCore, rngs::OsRng};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
@@ -38,9 +39,11 @@ pub struct Driver {
 impl Driver {
     /// Starts the tasks. `endpoints` are sources of metadata in addition to the nodes of `metadata`.
     pub fn start(metadata: Arc<ClusterMetadata>, endpoints: Vec<String>, config: ClientConfig) -> Arc<Self> {
+        // Children of `fork` share the state of `rand::rng()`, and would get equal producer IDs from it.
+        let seed = OsRng.unwrap_err().random();
         let driver = Arc::new(Self {
             capacity: Semaphore::new(config.max_pending_bytes as usize),
-            dispatcher: Mutex::new(Dispatcher::new(metadata, &config, rand::random())),
+            dispatcher: Mutex::new(Dispatcher::new(metadata, &config, seed)),
             config,
             connections: Mutex::default(),
             start_time: Instant::now(),

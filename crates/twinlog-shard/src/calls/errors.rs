@@ -66,5 +66,6 @@ pub(super) fn convert_storage_error(error: StorageError) -> api::Error {
         StorageError::Damaged { .. } | StorageError::Lost { .. } => ErrorCode::DataDamaged,
         _ => ErrorCode::Unavailable,
     };
-    api::Error::not_applied(code, error.to_string())
+    let repair_pending = matches!(error, StorageError::Damaged { .. });
+    api::Error { repair_pending, ..api::Error::not_applied(code, error.to_string()) }
 }

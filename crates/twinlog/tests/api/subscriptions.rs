@@ -25,6 +25,20 @@ async fn receive_records(
 }
 
 #[tokio::test]
+async fn client_subscription_reports_the_second_copy_of_a_delivered_record() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    cluster.inject("kill --target node:1").await;
+    assert_eq!(client.append(create_put("key", "value")).await.unwrap().copies, 1);
+    let mut subscription = client.subscribe(SubscribeRequest::default());
+    let reply = subscription.next().await.unwrap().unwrap();
+    assert_eq!((reply.records.len(), reply.two_copy_offset), (1, 0));
+    cluster.heal_faults().await.unwrap();
+    let reply = tokio::time::timeout(CONDITION_TIMEOUT, subscription.next()).await.unwrap().unwrap().unwrap();
+    assert_eq!((reply.records.len(), reply.two_copy_offset), (0, 1));
+}
+
+#[tokio::test]
 async fn subscriptions_have_no_gap_or_repeat_across_failovers() {
     let cluster = TestCluster::start(4, 4).await;
     let client = cluster.connect_client().await;

@@ -1,0 +1,13 @@
+# A raising signal handler made a Python subscription skip records
+
+- **Found by:** a model-run test of 0.3.0.
+- **Symptom:** With SIGALRM as a timeout, 27 of 60 offsets were missing. A scan that an exception had interrupted ended as if it
+  were complete.
+- **Cause:** Signals were checked every 100 ms. A reply that arrived in between was returned, and the handler raised before the
+  caller had stored it. An exception finishes a generator.
+- **Fix:** The subscription keeps a reply until a last check for signals has passed. Scans are iterator classes that repeat the
+  failed step, and a subscription repeats its final error. As with any Python call, a signal in the instructions between the
+  return and the caller's assignment still discards the value.
+- **Test:** `test_reply_that_arrives_while_a_signal_is_pending_is_delivered`,
+  `test_failed_iterator_never_ends_as_if_it_were_complete` and `test_scan_continues_after_a_cancelled_wait` in
+  `clients/python/tests`.
