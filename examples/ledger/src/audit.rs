@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use twinlog_client::{GetRequest, Record, ScanRequest};
 
-use crate::{ACCOUNT_PREFIX, Ledger, PENDING_PREFIX, PendingTransfer};
+use crate::{ACCOUNT_PREFIX, DEBIT_COUNT_PREFIX, Ledger, PENDING_PREFIX, PendingTransfer, Transfer};
 
 /// The number of groups that are scanned at a time.
 const CONCURRENCY: usize = 32;
@@ -31,17 +31,8 @@ impl Audit {
 struct GroupKeys {
     /// By the rest of the key.
     records: BTreeMap<String, Record>,
+    generation: u64,
     two_copy_offset: u64,
-}
-
-impl GroupKeys {
-    fn parse_pending_transfers(&self) -> anyhow::Result<Vec<PendingTransfer>> {
-        let parse_record = |(name, record): (&String, &Record)| {
-            let transfer = serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))?;
-            Ok(PendingTransfer { transfer, offset: record.offset })
-        };
-        self.records.iter().map(parse_record).collect()
-    }
 }
 
 impl Ledger {
@@ -53,7 +44,7 @@ impl Ledger {
             audit.balances.insert(account, balance);
         }
         for keys in self.scan_groups(PENDING_PREFIX).await? {
-            for pending in keys.parse_pending_transfers()? {
+            for pending in self.fetch_pending_transfers(&keys).await? {
                 let group = Some(self.find_account_group(&pending.transfer.to)?);
                 let request = GetRequest { group, ..GetRequest::new([pending.format_credit_key()]) };
                 if self.client.get(request).await?.results[0].record.is_none() {
@@ -69,7 +60,7 @@ impl Ledger {
     pub async fn recover_transfers(&self) -> anyhow::Result<usize> {
         let (mut completed_count, mut failures) = (0, Vec::new());
         for keys in self.scan_groups(PENDING_PREFIX).await? {
-            for pending in keys.parse_pending_transfers()? {
+            for pending in self.fetch_pending_transfers(&keys).await? {
                 let result = async {
                     ensure!(pending.offset < keys.two_copy_offset, "its debit has one copy");
                     self.complete_transfer(&pending).await
@@ -82,6 +73,29 @@ impl Ledger {
         }
         ensure!(failures.is_empty(), "completed {completed_count} transfers, but not:\n{}", failures.join("\n"));
         Ok(completed_count)
+    }
+
+    /// Returns the transfers of `keys` that are still pending, with their counters.
+    async fn fetch_pending_transfers(&self, keys: &GroupKeys) -> anyhow::Result<Vec<PendingTransfer>> {
+        let mut transfers = Vec::new();
+        for (name, record) in &keys.records {
+            let transfer: Transfer =
+                serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))?;
+            let group = self.find_account_group(&transfer.from)?;
+            let request =
+                GetRequest::new([PENDING_PREFIX, DEBIT_COUNT_PREFIX].map(|prefix| transfer.format_key(prefix)));
+            let reply = self.client.get(GetRequest { group: Some(group), ..request }).await?;
+            let generation = reply.header.unwrap_or_default().generation;
+            ensure!(
+                generation == keys.generation,
+                "group {group} had a forced recovery after its scan: run the command again"
+            );
+            if reply.results[0].record.as_ref().is_some_and(|current| current.offset == record.offset) {
+                let debit_number = reply.results[1].record.as_ref().and_then(Record::parse_balance);
+                transfers.push(PendingTransfer { transfer, offset: record.offset, generation, debit_number });
+            }
+        }
+        Ok(transfers)
     }
 
     async fn scan_groups(&self, prefix: &'static str) -> anyhow::Result<Vec<GroupKeys>> {
@@ -101,7 +115,11 @@ impl Ledger {
             request.cursor = page.next_cursor;
             if request.cursor.is_none() {
                 records.retain(|_, record| !record.tombstone);
-                return Ok(GroupKeys { records, two_copy_offset: page.two_copy_offset });
+                return Ok(GroupKeys {
+                    records,
+                    generation: page.header.unwrap_or_default().generation,
+                    two_copy_offset: page.two_copy_offset,
+                });
             }
         }
     }

@@ -6,7 +6,7 @@
 //! | Accounts | Appends |
 //! |---|---|
 //! | In one group | Debit and credit, atomically. |
-//! | In two groups | 1. Debit, and a pending record. 2. Credit, and a credit record. 3. Deletion of the pending record. |
+//! | In two groups | 1. Debit, a pending record and a counter. 2. Credit, and a credit record. 3. Deletion of the pending record. |
 //!
 //! Steps 1 and 2 need two copies before the next one starts. Otherwise a lost disk could undo a step and leave its
 //! successor, which creates or destroys money. After a crash between the steps, executing the transfer again or
@@ -27,8 +27,9 @@ pub const EXTERNAL_ACCOUNT: &str = "external";
 
 const ACCOUNT_PREFIX: &str = "account/";
 const PENDING_PREFIX: &str = "pending/";
+const DEBIT_COUNT_PREFIX: &str = "debits/";
 const CREDIT_PREFIX: &str = "credit/";
-/// An account name, an ID and an offset fit in an idempotency key.
+/// An account name, an ID and a number fit in an idempotency key.
 const MAX_NAME_BYTES: usize = 48;
 
 /// An order to move money.
@@ -63,6 +64,10 @@ struct PendingTransfer {
     transfer: Transfer,
     /// The offset of the pending record.
     offset: u64,
+    /// The generation in which `offset` was read.
+    generation: u64,
+    /// Counts the debits with this ID and source, from 1. Release 0.3.0 wrote no counter.
+    debit_number: Option<i64>,
 }
 
 impl Transfer {
@@ -82,9 +87,11 @@ impl Transfer {
 }
 
 impl PendingTransfer {
-    /// The offset tells two debits apart that used one ID more than an idempotency window apart.
+    /// The number tells two debits apart that used one ID more than an idempotency window apart. Unlike an offset, it
+    /// survives an export and an import.
     fn format_credit_key(&self) -> String {
-        format!("{}/{}", self.transfer.format_key(CREDIT_PREFIX), self.offset)
+        let suffix = self.debit_number.map_or_else(|| self.offset.to_string(), |number| format!("#{number}"));
+        format!("{}/{suffix}", self.transfer.format_key(CREDIT_PREFIX))
     }
 }
 
@@ -144,6 +151,7 @@ impl Ledger {
             let pending_key = transfer.format_key(PENDING_PREFIX);
             request.conditions.push(Condition::require_absent(pending_key.clone()));
             request.records.push(NewRecord::put(pending_key, serde_json::to_vec(transfer)?));
+            request.records.push(NewRecord::add_to_balance(transfer.format_key(DEBIT_COUNT_PREFIX), 1, None));
             request.min_copies = 2;
         }
         let reply = match self.client.append(request).await {
@@ -156,7 +164,12 @@ impl Ledger {
             },
         };
         if !is_local {
-            let pending = PendingTransfer { transfer: transfer.clone(), offset: reply.first_offset + 1 };
+            let pending = PendingTransfer {
+                transfer: transfer.clone(),
+                offset: reply.first_offset + 1,
+                generation: reply.header.unwrap_or_default().generation,
+                debit_number: reply.balances.last().copied(),
+            };
             let result = self.complete_transfer(&pending).await;
             result.context("the source account has paid, so repeat the transfer or run recover")?;
         }
@@ -174,12 +187,23 @@ impl Ledger {
             min_copies: 2,
             ..AppendRequest::new([transfer.create_credit(), NewRecord::put(credit_key, transfer.amount.to_string())])
         };
-        match self.client.append(credit).await {
-            Err(error) if error.code() != ErrorCode::ConditionFailed => return Err(error.into()),
-            _ => {}
+        self.append_unless_done(credit).await?;
+        // Another process may have completed this transfer, and the key may now belong to a newer one.
+        let pending_key = transfer.format_key(PENDING_PREFIX);
+        let deletion = AppendRequest {
+            group: Some(self.find_account_group(&transfer.from)?),
+            conditions: vec![Condition::require_version(pending_key.clone(), pending.offset)],
+            generation: pending.generation,
+            ..AppendRequest::new([NewRecord::delete(pending_key)])
+        };
+        self.append_unless_done(deletion).await
+    }
+
+    /// Appends a step whose condition fails only if that step is already done.
+    async fn append_unless_done(&self, request: AppendRequest) -> anyhow::Result<()> {
+        match self.client.append(request).await {
+            Err(error) if error.code() != ErrorCode::ConditionFailed => Err(error.into()),
+            _ => Ok(()),
         }
-        let deletion = AppendRequest::new([NewRecord::delete(transfer.format_key(PENDING_PREFIX))]);
-        self.client.append(AppendRequest { group: Some(self.find_account_group(&transfer.from)?), ..deletion }).await?;
-        Ok(())
     }
 }

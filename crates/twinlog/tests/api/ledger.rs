@@ -310,3 +310,21 @@ async fn repeated_transfer_credits_nothing_while_its_logged_debit_has_one_copy()
     assert_eq!(ledger.execute_transfer(&transfer).await.unwrap(), TransferResult::Completed);
     assert_eq!(ledger.get_balance(&payee).await.unwrap(), 5);
 }
+
+#[tokio::test]
+async fn credited_transfer_is_not_credited_again_after_its_pending_record_gets_another_offset() {
+    let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    let client = cluster.connect_client().await;
+    let ledger = Ledger::new(client.clone());
+    let source_group = ledger.find_account_group(EXTERNAL_ACCOUNT).unwrap();
+    let payee = find_account(&ledger, 0, |group| group != source_group);
+    assert_eq!(
+        run_ledger(&cluster, &format!("transfer --id a --from external --to {payee} --amount 5")).await,
+        "completed"
+    );
+    let pending = read_log(&client, source_group).await.swap_remove(1);
+    let imported_record = AppendRequest::new([NewRecord::put(pending.key, pending.value)]);
+    client.append(AppendRequest { group: Some(source_group), ..imported_record }).await.unwrap();
+    assert_eq!(ledger.recover_transfers().await.unwrap(), 1);
+    assert_eq!(ledger.get_balance(&payee).await.unwrap(), 5);
+}
