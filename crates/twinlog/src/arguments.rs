@@ -9,6 +9,17 @@ use twinlog_net::{Network, TlsOptions};
 
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 
+/// Invalid arguments that the parser does not detect. The exit status is 2, as for those that it does.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(String);
+
+impl UsageError {
+    pub fn new(message: impl ToString) -> Self {
+        Self(message.to_string())
+    }
+}
+
 /// The part of a local cluster's description that a client needs.
 #[derive(serde::Deserialize)]
 pub struct ClusterFile {
@@ -47,9 +58,12 @@ impl ClusterArguments {
             Some(directory) => ClusterFile::read_from(directory)?.endpoints,
             None => self.endpoints.iter().map(|text| text.trim().to_owned()).filter(|text| !text.is_empty()).collect(),
         };
-        ensure!(!endpoints.is_empty(), "no cluster is selected: set --endpoints, TWINLOG_ENDPOINTS or --dir");
+        ensure!(
+            !endpoints.is_empty(),
+            UsageError::new("no cluster is selected: set --endpoints, TWINLOG_ENDPOINTS or --dir")
+        );
         for endpoint in &endpoints {
-            twinlog_net::parse_address(endpoint)?;
+            twinlog_net::parse_address(endpoint).map_err(UsageError::new)?;
         }
         Ok(endpoints)
     }

@@ -27,7 +27,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<arguments::UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
         }
     }
 }

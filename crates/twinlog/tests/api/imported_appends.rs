@@ -122,3 +122,40 @@ async fn null_fields_and_any_line_end_give_the_same_records() {
         assert_eq!(shell.get_text(&format!("read --group {group}")), "0\ta\t1\n1\ta\t(tombstone)\n");
     }
 }
+
+#[tokio::test]
+async fn export_that_lacks_any_line_of_its_first_append_is_refused() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let lines = export_transfers(&shell, &client).await;
+    for missing_index in 0..3 {
+        write_records_file(&shell, &(lines[..missing_index].concat() + &lines[missing_index + 1..].concat()));
+        shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
+    }
+    write_records_file(&shell, &shell.get_text("export --group 0 --from 1"));
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
+    assert_whole_transfers(&client, 1, 0).await;
+
+    write_records_file(
+        &shell,
+        &(shell.get_text("export --group 0 --to 1") + &shell.get_text("export --group 0 --from 1")),
+    );
+    shell.get_text(&format!("{IMPORT_FILE} 1"));
+    assert_whole_transfers(&client, 1, 3 * TRANSFER_COUNT).await;
+    shell.get_text("trim --group 0 --before 1");
+    write_records_file(&shell, &shell.get_text("export --group 0"));
+    assert_eq!(shell.get_json(&format!("{IMPORT_FILE} 2"))["record_count"], 3 * TRANSFER_COUNT - 1);
+}
+
+#[tokio::test]
+async fn lines_before_the_first_marker_are_one_append_or_an_error() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let format_line = |size| format!("{{\"value\":\"{}\"}}\n", "x".repeat(size));
+    let marked_line = "{\"value\":\"c\",\"last_in_append\":true}\n";
+    write_records_file(&shell, &(format_line(600_000).repeat(2) + marked_line));
+    shell.get_text(&format!("{IMPORT_FILE} 0"));
+    assert_whole_transfers(&client, 0, 3).await;
+    write_records_file(&shell, &(format_line(1).repeat(1024) + marked_line));
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "line 1025 is the first with last_in_append");
+}

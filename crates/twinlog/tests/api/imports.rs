@@ -188,3 +188,89 @@ async fn run_does_not_continue_over_the_gap_that_a_forced_recovery_has_left() {
     shell.assert_fails(APPEND_FILE, "the group had a forced recovery");
     assert_log_values(&client, 0..0).await;
 }
+
+#[tokio::test]
+async fn run_without_further_lines_fails_after_a_forced_recovery() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    shell.cluster.inject("kill --target node:1").await;
+    let child = start_piped_append(&shell, &client, APPEND_PIPE).await;
+    shell.recover_group_from_node_1().await;
+    assert_failure(&child.wait_with_output().unwrap(), "the group had a forced recovery");
+    let output = shell.run_with_input(&format!("{APPEND_PIPE} --resume"), format_lines(0..10).as_bytes());
+    assert_failure(&output, "the group had a forced recovery");
+}
+
+#[tokio::test]
+async fn input_is_refused_while_another_process_appends_it() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let child = start_piped_append(&shell, &client, APPEND_PIPE).await;
+    write_records_file(&shell, &format_lines(0..20));
+    shell.assert_fails(APPEND_FILE, "another process is appending this input");
+    kill_child(child);
+    shell.get_text(APPEND_FILE);
+    assert_log_values(&client, 0..20).await;
+}
+
+/// Leaves an interrupted run of `records.jsonl`, which has appended the lines 0 to 2047.
+fn interrupt_file_run(shell: &Shell) {
+    write_records_file(shell, &(format_lines(0..3000) + "invalid"));
+    shell.assert_fails(APPEND_FILE, "the first 2048 lines");
+}
+
+#[tokio::test]
+async fn rewritten_file_of_an_interrupted_run_is_refused() {
+    let shell = Shell::start().await;
+    interrupt_file_run(&shell);
+    let reformatted_lines = format_lines(0..3000).replace(':', ": ");
+    for text in [&reformatted_lines, &format_lines(1..3000)] {
+        write_records_file(&shell, text);
+        shell.assert_fails(APPEND_FILE, "this input differs");
+    }
+    fs::write(shell.directory.path().join("copy.jsonl"), reformatted_lines).unwrap();
+    shell.assert_fails(&APPEND_FILE.replace("records.jsonl", "copy.jsonl"), "this input differs");
+    assert_log_values(&shell.cluster.connect_client().await, 0..2048).await;
+}
+
+#[tokio::test]
+async fn restart_keeps_the_progress_of_another_file_with_the_same_first_line() {
+    let shell = Shell::start().await;
+    interrupt_file_run(&shell);
+    fs::write(shell.directory.path().join("other.jsonl"), format_lines(0..5)).unwrap();
+    shell.get_text(&APPEND_FILE.replace("records.jsonl", "other.jsonl --restart"));
+    write_records_file(&shell, &format_lines(0..3000));
+    shell.get_text(APPEND_FILE);
+    assert_log_values(&shell.cluster.connect_client().await, (0..2048).chain(0..5).chain(2048..3000)).await;
+}
+
+#[tokio::test]
+async fn complete_run_supersedes_an_interrupted_run_whose_lines_it_repeats() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    shell.get_bytes(APPEND_PIPE, format_lines(0..20).as_bytes());
+    write_records_file(&shell, &format_lines(0..20));
+    shell.get_text(APPEND_FILE);
+    assert_log_values(&client, (0..10).chain(0..20).chain(0..20)).await;
+}
+
+#[tokio::test]
+async fn pipe_whose_writer_has_ended_early_continues_only_with_resume() {
+    let shell = Shell::start().await;
+    shell.get_bytes(APPEND_PIPE, format_lines(0..10).as_bytes());
+    for line_count in [20, 30, 30] {
+        shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..line_count).as_bytes());
+    }
+    assert_eq!(shell.run_with_input(APPEND_PIPE, format_lines(0..30).as_bytes()).stderr, b"");
+    assert_log_values(&shell.cluster.connect_client().await, (0..30).chain(0..30)).await;
+}
+
+#[tokio::test]
+async fn run_without_a_writable_state_directory_appends_nothing() {
+    let shell = Shell::start().await;
+    write_records_file(&shell, &format_lines(0..10));
+    let output = shell.create_command(APPEND_FILE).env("XDG_STATE_HOME", "/dev/null").output().unwrap();
+    assert_failure(&output, "set XDG_STATE_HOME");
+    assert_log_values(&shell.cluster.connect_client().await, 0..0).await;
+}

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -11,10 +11,12 @@ use bytes::Bytes;
 use serde_json::json;
 use twinlog_client::limits::MAX_VALUE_BYTES;
 use twinlog_client::{AppendReply, AppendRequest, Condition, Header, NewRecord};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::import::{InputOptions, InputReader, Resumption};
 use super::record_format::create_json_reply;
 use super::{CommonArguments, convert_to_bytes, import};
+use crate::arguments::UsageError;
 use crate::output::{print_json, print_line};
 
 /// Append a record, and wait until it is durable
@@ -115,16 +117,16 @@ impl Arguments {
         }
     }
 
-    fn select_resumption(&self, input: &File) -> io::Result<Resumption> {
-        Ok(if self.resume {
+    fn select_resumption(&self, is_regular_file: bool) -> Resumption {
+        if self.resume {
             Resumption::Required
         } else if self.restart {
             Resumption::Discarded
-        } else if input.metadata()?.is_file() {
+        } else if is_regular_file {
             Resumption::Automatic
         } else {
             Resumption::Offered
-        })
+        }
     }
 
     fn create_record(&self, key: Bytes) -> anyhow::Result<NewRecord> {
@@ -144,17 +146,27 @@ fn parse_header(text: &str) -> anyhow::Result<Header> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    ensure!(arguments.minimum.is_none() || arguments.add.is_some(), "--minimum requires --add");
+    ensure!(arguments.minimum.is_none() || arguments.add.is_some(), UsageError::new("--minimum requires --add"));
     // An unset shell variable must not turn the command into one that appends again.
-    ensure!(arguments.idempotency_key.as_ref().is_none_or(|key| !key.is_empty()), "--idempotency-key is empty");
-    ensure!(arguments.producer_id.as_ref().is_none_or(|id| !id.is_empty()), "--producer-id is empty");
+    ensure!(
+        arguments.idempotency_key.as_ref().is_none_or(|key| !key.is_empty()),
+        UsageError::new("--idempotency-key is empty")
+    );
+    ensure!(arguments.producer_id.as_ref().is_none_or(|id| !id.is_empty()), UsageError::new("--producer-id is empty"));
     let key = arguments.key.as_ref().map(convert_to_bytes).unwrap_or_default();
     let mut request = arguments.create_empty_request(&key);
     let is_json = arguments.common.output.json;
     if let Some(path) = &arguments.records_file {
         let input = open_input(path)?;
-        let resumption = arguments.select_resumption(&input)?;
+        let is_regular_file = input.metadata()?.is_file();
+        let resumption = arguments.select_resumption(is_regular_file);
+        // This also resolves a redirected standard input. A deleted file has no path.
+        let canonical_path = std::fs::canonicalize(format!("/proc/self/fd/{}", input.as_raw_fd())).ok();
         let options = InputOptions {
+            is_regular_file,
+            path_hash: canonical_path
+                .filter(|_| is_regular_file)
+                .map(|path| xxh3_64(path.as_os_str().as_encoded_bytes())),
             required_group: arguments.group.filter(|_| !arguments.allow_other_groups),
             allow_partial_appends: arguments.allow_partial_appends,
         };
@@ -163,10 +175,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .common
             .run_with_client(async |client| import::append_records(client, input, request, resumption, is_json).await);
     }
-    ensure!(!arguments.resume && !arguments.restart, "--resume and --restart require --records-file");
+    ensure!(!arguments.resume && !arguments.restart, UsageError::new("--resume and --restart require --records-file"));
     ensure!(
         !arguments.allow_other_groups && !arguments.allow_partial_appends,
-        "--allow-other-groups and --allow-partial-appends require --records-file"
+        UsageError::new("--allow-other-groups and --allow-partial-appends require --records-file")
     );
     request.records.push(arguments.create_record(key)?);
     arguments.common.run_with_client(async |client| {

@@ -11,7 +11,7 @@ use twinlog_client::{Client, Record, ReplyHeader, ScanRequest};
 use super::CommonArguments;
 use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
-use super::record_format::write_json_line;
+use super::record_format::write_export_line;
 use super::scan_reader::ScanReader;
 use crate::output::{convert_incomplete_output_error, open_buffered_stdout, print_json, print_line, sync_stdout};
 
@@ -63,20 +63,33 @@ async fn write_export(
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} records, {per_sec}, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
     let mut record_count = 0;
-    let mut write_page = |header: Option<ReplyHeader>, records: &[Record], remaining_count: u64| {
-        let header = header.unwrap_or_default();
-        records.iter().try_for_each(|record| write_json_line(writer, &header, record)).map_err(&convert_error)?;
-        record_count += records.len() as u64;
-        progress.set_length(record_count + remaining_count);
-        progress.set_position(record_count);
-        Ok(())
-    };
+    let mut write_page =
+        |header: Option<ReplyHeader>, records: &[Record], starts_append: bool, remaining_count: u64| {
+            let (header, mut is_first_in_append) = (header.unwrap_or_default(), starts_append);
+            for record in records {
+                write_export_line(writer, &header, record, is_first_in_append).map_err(&convert_error)?;
+                is_first_in_append = record.last_in_append;
+            }
+            record_count += records.len() as u64;
+            progress.set_length(record_count + remaining_count);
+            progress.set_position(record_count);
+            Ok(())
+        };
+    let mut trim_offset = None;
     if range.from.is_none() {
         range = write_trimmed_keys(&client, range, &mut write_page).await?;
+        trim_offset = range.from;
     }
     let mut reader = RangeReader::start(client, &range).await?;
     while let Some(page) = reader.read_page().await? {
-        write_page(page.header, &page.records, reader.get_remaining_count())?;
+        // The trimmed keys hold all that is left of the start of an append that a trim has split.
+        let follows_trimmed_keys = page.records.first().map(|record| record.offset) == trim_offset;
+        write_page(
+            page.header,
+            &page.records,
+            !page.starts_inside_append || follows_trimmed_keys,
+            reader.get_remaining_count(),
+        )?;
     }
     progress.finish_and_clear();
     writer.flush().map_err(convert_error)?;
@@ -89,11 +102,11 @@ async fn write_export(
 async fn write_trimmed_keys(
     client: &Client,
     mut range: RangeArguments,
-    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], u64) -> anyhow::Result<()>,
+    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], bool, u64) -> anyhow::Result<()>,
 ) -> anyhow::Result<RangeArguments> {
     let offsets = client.get_offset_range(range.group).await?;
-    range.from = Some(offsets.start);
     range.check_bounds(offsets.clone())?;
+    range.from = Some(offsets.start);
     if offsets.start == 0 {
         return Ok(range);
     }
@@ -115,7 +128,7 @@ async fn write_trimmed_keys(
             page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
             *count -= page.records.len() as u64;
         }
-        write_page(page.header, &page.records, offsets.end - offsets.start)?;
+        write_page(page.header, &page.records, true, offsets.end - offsets.start)?;
         (range.from, range.generation) = (Some(page.start_offset), Some(generation));
         if range.count == Some(0) || page.next_cursor.is_none_or(|cursor| cursor.next_offset >= page.start_offset) {
             break;

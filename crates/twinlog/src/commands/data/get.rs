@@ -9,6 +9,7 @@ use twinlog_client::{GetReply, GetRequest, Record};
 
 use super::record_format::{JSON_RECORDS_END, escape_text, start_json_records, write_json_record};
 use super::{CommonArguments, convert_to_bytes};
+use crate::arguments::UsageError;
 use crate::output::{convert_stdout_error, open_buffered_stdout, print_line};
 
 /// Print the latest value of one or more keys of one group
@@ -31,7 +32,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let key_count = arguments.keys.len();
-    ensure!(!arguments.raw || key_count == 1, "--raw takes 1 key, not {key_count}");
+    ensure!(!arguments.raw || key_count == 1, UsageError::new(format!("--raw takes 1 key, not {key_count}")));
     let request = GetRequest { group: arguments.group, ..GetRequest::new(arguments.keys.iter().map(convert_to_bytes)) };
     arguments.common.run_with_client(async |client| {
         let reply = client.get(request.clone()).await?;

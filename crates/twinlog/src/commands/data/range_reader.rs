@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use tokio::task::JoinHandle;
 use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
 use twinlog_client::{Client, Error, ReadReply, ReadRequest};
 
 use super::record_format::{warn_of_partial_end, warn_of_partial_start};
+use crate::arguments::UsageError;
 
 /// Selects a range of one group's records.
 #[derive(Clone, Copy, clap::Args)]
@@ -33,6 +34,9 @@ impl RangeArguments {
     /// Fails if `to` is outside `offsets`, which go from the first offset to the end of the log.
     pub fn check_bounds(&self, Range { start, end }: Range<u64>) -> anyhow::Result<()> {
         let Some(to) = self.to else { return Ok(()) };
+        if let Some(from) = self.from.filter(|&from| from > to) {
+            bail!(UsageError::new(format!("--to is {to}, which is below --from {from}")));
+        }
         ensure!(start <= to, "--to is {to}, which is below the first offset {start}");
         ensure!(to <= end, "--to is {to}, but the log of group {} ends at offset {end}", self.group);
         Ok(())

@@ -30,6 +30,7 @@ struct JsonLine {
     writer: IgnoredAny,
     delta: IgnoredAny,
     previous_offset: IgnoredAny,
+    first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
     end_offset: IgnoredAny,
     two_copy_offset: IgnoredAny,
@@ -60,6 +61,7 @@ pub struct RecordLine {
     pub group: Option<u64>,
     pub offset: Option<u64>,
     pub has_timestamp: bool,
+    pub first_in_append: Option<bool>,
     pub last_in_append: Option<bool>,
 }
 
@@ -106,6 +108,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
         group: decode_integer("group", line.group)?,
         offset: decode_integer("offset", line.offset)?,
         has_timestamp: line.timestamp.is_some(),
+        first_in_append: line.first_in_append.map(|flag| flag.0),
         last_in_append: line.last_in_append.map(|flag| flag.0),
     }))
 }
@@ -153,6 +156,12 @@ pub const JSON_RECORDS_END: &[u8] = b"]}\n";
 
 /// Writes one JSON object. A key or value that is not UTF-8 is in a field with the suffix `_base64`.
 pub fn write_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
+    start_json_record(writer, header, record)?;
+    writer.write_all(b"}")
+}
+
+/// Writes [`write_json_record`] without its closing brace.
+fn start_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
     write!(writer, r#"{{"group":{},"generation":{},"offset":{}"#, header.group, header.generation, record.offset)?;
     if !record.key.is_empty() {
         write_json_field(writer, "key", &record.key)?;
@@ -162,8 +171,7 @@ pub fn write_json_record(writer: &mut impl Write, header: &ReplyHeader, record: 
     } else {
         write_json_field(writer, "value", &record.value)?;
     }
-    write_json_attributes(writer, record)?;
-    writer.write_all(b"}")
+    write_json_attributes(writer, record)
 }
 
 /// Writes the timestamp, and each other attribute that is set.
@@ -223,6 +231,20 @@ fn print_warning(message: std::fmt::Arguments<'_>) {
 pub fn write_json_line(writer: &mut impl Write, header: &ReplyHeader, record: &Record) -> io::Result<()> {
     write_json_record(writer, header, record)?;
     writer.write_all(b"\n")
+}
+
+/// Writes [`write_json_line`], with `first_in_append` if the append of `record` has other records.
+pub fn write_export_line(
+    writer: &mut impl Write,
+    header: &ReplyHeader,
+    record: &Record,
+    is_first_in_append: bool,
+) -> io::Result<()> {
+    start_json_record(writer, header, record)?;
+    if !(is_first_in_append && record.last_in_append) {
+        write!(writer, r#","first_in_append":{is_first_in_append}"#)?;
+    }
+    writer.write_all(b"}\n")
 }
 
 /// Writes the offset, the key and the value, separated by tabs, and a line feed.

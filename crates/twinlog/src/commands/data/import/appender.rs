@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord};
+use twinlog_client::{AppendRequest, Client, Error, ErrorCode, NewRecord, ReadRequest};
 
 use super::input::Batch;
 use super::progress::{PendingBatch, Progress, ProgressFile};
@@ -16,6 +16,8 @@ use crate::commands::data::range_reader::{RangeArguments, RangeReader};
 
 /// After this long without an append, a run asks for the end of the log again. That keeps a search of the log short.
 const OFFSET_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const FORCED_RECOVERY_ADVICE: &str = "the group had a forced recovery, which may have lost appended lines: compare the \
+                                      group with the input, and append what it lacks with --restart";
 
 /// What one run has appended.
 #[derive(Clone, Copy, Default, serde::Serialize)]
@@ -110,10 +112,7 @@ impl BatchAppender {
         }
         match error.code() {
             ErrorCode::ProducerExpired => self.search_log(batch).await,
-            ErrorCode::GenerationMismatch => Err(error).context(
-                "the group had a forced recovery, which may have lost appended lines: compare the group with the \
-                 input, and append what it lacks with --restart",
-            ),
+            ErrorCode::GenerationMismatch => Err(error).context(FORCED_RECOVERY_ADVICE),
             _ if is_refused && attempt == Attempt::Repeated => Ok(false),
             _ => Err(error.into()),
         }
@@ -154,9 +153,24 @@ impl BatchAppender {
         self.appended.copies = Some(self.appended.copies.map_or(copies, |lowest| lowest.min(copies)));
     }
 
+    /// Fails if a forced recovery may have lost appended lines.
+    pub async fn check_generation(&self) -> anyhow::Result<()> {
+        let (group, expected_generation) = (self.get_group(), self.progress.generation);
+        let generation = get_log_end(&self.client, group).await?.generation;
+        anyhow::ensure!(
+            generation == expected_generation,
+            "group {group} is in generation {generation}, not {expected_generation}: {FORCED_RECOVERY_ADVICE}"
+        );
+        Ok(())
+    }
+
     /// Ends a run that has appended its whole input.
-    pub fn finish_run(self) -> anyhow::Result<()> {
-        self.file.delete_file()
+    pub fn finish_run(self, is_regular_file: bool) -> anyhow::Result<()> {
+        if is_regular_file {
+            return self.file.delete_file();
+        }
+        self.file.save_progress(&self.progress)?;
+        self.file.mark_ended()
     }
 
     /// Ends a run before the end of its input. Returns whether it has left something to continue.
@@ -185,8 +199,8 @@ pub struct LogEnd {
 }
 
 pub async fn get_log_end(client: &Client, group: u32) -> Result<LogEnd, Error> {
-    // Any get reveals both.
-    let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
+    let from_offset = client.get_offset_range(group).await?.end;
+    let reply = client.read(ReadRequest { group, from_offset, max_records: 1, ..Default::default() }).await?;
     Ok(LogEnd { generation: reply.header.unwrap_or_default().generation, offset: reply.end_offset })
 }
 

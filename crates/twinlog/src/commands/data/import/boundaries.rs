@@ -15,18 +15,22 @@ const MAX_KEY_HASH_COUNT: usize = 1 << 20;
 pub struct Boundaries {
     pub starts_append: bool,
     pub ends_append: bool,
+    /// The line has the first `last_in_append` of its input, so the lines before it belong to its append.
+    pub continues_unmarked_lines: bool,
 }
 
 /// Classifies the record lines of one input, in order.
 ///
 /// The latest records of keys, as `scan` writes them, are fragments of appends, and have gaps in their offsets. In a
-/// range of the log, a gap inside an append is a missing line. Only a range of the log can have a tombstone, a record
-/// without a key, or one key twice.
+/// range of the log, a gap inside an append is a missing line. Only a range of the log can have `first_in_append`, a
+/// tombstone, a record without a key, or one key twice.
 #[derive(Default)]
 pub struct BoundaryDetector {
     is_inside_append: bool,
     /// Set once a line that is not from an export has `last_in_append`. Until then, each such line is an append.
     has_manual_markers: bool,
+    /// The previous line was taken for an append of its own only because `has_manual_markers` was false.
+    is_after_unmarked_line: bool,
     previous_offset: Option<u64>,
     /// Whether the lines since the last gap are known to be a range of the log.
     is_log_range: bool,
@@ -35,8 +39,13 @@ pub struct BoundaryDetector {
 }
 
 impl BoundaryDetector {
+    pub fn is_after_unmarked_line(&self) -> bool {
+        self.is_after_unmarked_line
+    }
+
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
+        let was_after_unmarked_line = self.is_after_unmarked_line;
         if let Some(previous_offset) = std::mem::replace(&mut self.previous_offset, line.offset)
             && line.offset != previous_offset.checked_add(1)
         {
@@ -47,6 +56,11 @@ impl BoundaryDetector {
             *self =
                 Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
         }
+        ensure!(
+            self.is_inside_append || line.first_in_append != Some(false),
+            "the first record of an append is missing"
+        );
+        self.is_log_range |= line.first_in_append.is_some();
         if !self.is_log_range {
             let key_hash = xxh3_64(&line.record.key);
             self.is_log_range =
@@ -57,9 +71,12 @@ impl BoundaryDetector {
         }
         // An export omits `last_in_append` where it is false. One of 0.1.0 has neither that field nor `timestamp`.
         let is_exported = line.offset.is_some() && line.has_timestamp;
-        self.has_manual_markers |= !is_exported && line.last_in_append.is_some();
-        let ends_append = line.last_in_append.unwrap_or(!is_exported && !self.has_manual_markers);
+        self.has_manual_markers |= !is_exported && line.last_in_append.or(line.first_in_append).is_some();
+        self.is_after_unmarked_line = !is_exported && !self.has_manual_markers;
+        let continues_unmarked_lines =
+            was_after_unmarked_line && self.has_manual_markers && line.first_in_append.is_none();
+        let ends_append = line.last_in_append.unwrap_or(self.is_after_unmarked_line);
         let starts_append = !std::mem::replace(&mut self.is_inside_append, !ends_append);
-        Ok(Boundaries { starts_append, ends_append })
+        Ok(Boundaries { starts_append, ends_append, continues_unmarked_lines })
     }
 }

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, anyhow, ensure};
 use twinlog_client::NewRecord;
 use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADER_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::boundaries::{Boundaries, BoundaryDetector};
 use super::lines::{InputPosition, LineReader};
@@ -24,6 +26,9 @@ pub struct InputOptions {
     pub required_group: Option<u32>,
     /// Treats each line as an append of its own.
     pub allow_partial_appends: bool,
+    pub is_regular_file: bool,
+    /// Covers the canonical path of a regular file.
+    pub path_hash: Option<u64>,
 }
 
 /// Consecutive records of the input, which are appended atomically.
@@ -59,6 +64,8 @@ pub struct InputReader {
     open_append_line_number: u64,
     /// The whole appends that are in no batch yet.
     closed_appends: VecDeque<Batch>,
+    /// True while no record is in a batch of this or an earlier run.
+    is_at_start: bool,
 }
 
 impl InputReader {
@@ -70,14 +77,27 @@ impl InputReader {
             open_append: Batch::default(),
             open_append_line_number: 0,
             closed_appends: VecDeque::new(),
+            is_at_start: true,
         }
     }
 
-    /// Returns the hash of the next line that is not blank, without consuming it, or `None` at the end of the input.
-    pub fn hash_next_line(&mut self) -> anyhow::Result<Option<u64>> {
+    pub fn get_options(&self) -> InputOptions {
+        self.options
+    }
+
+    /// See [`LineReader::watch_prefix`].
+    pub fn watch_prefix(&mut self, prefix: InputPosition) -> Arc<AtomicBool> {
+        self.lines.watch_prefix(prefix)
+    }
+
+    /// Returns the hashes of the text and of the record of the next line that is not blank, without consuming it, or
+    /// `None` at the end of the input.
+    pub fn hash_next_line(&mut self) -> anyhow::Result<Option<(u64, u64)>> {
         while let Some(text) = self.lines.peek_line()? {
             if !text.is_empty() {
-                return Ok(Some(xxh3_64(text)));
+                let (text_hash, line) = (xxh3_64(text), parse_json_line(text).ok().flatten());
+                let record_hash = line.map(|line| xxh3_64_with_seed(&line.record.value, xxh3_64(&line.record.key)));
+                return Ok(Some((text_hash, record_hash.unwrap_or(text_hash))));
             }
             self.lines.consume_line();
         }
@@ -86,6 +106,10 @@ impl InputReader {
 
     /// Returns the next batch, or `None` at the end of the input.
     pub fn read_batch(&mut self) -> anyhow::Result<Option<Batch>> {
+        if self.is_at_start {
+            self.read_leading_unmarked_lines()?;
+            self.is_at_start = false;
+        }
         let mut batch = Batch::default();
         while !batch.is_full() {
             if let Some(mut append) = self.closed_appends.pop_front() {
@@ -113,6 +137,22 @@ impl InputReader {
         Ok((!batch.records.is_empty()).then_some(batch))
     }
 
+    /// Reads ahead while a first `last_in_append` could still show that all lines so far are one append.
+    fn read_leading_unmarked_lines(&mut self) -> anyhow::Result<()> {
+        while self.lines.peek_line()?.is_some() {
+            self.assemble_line()?;
+            let has_records = !self.closed_appends.is_empty() || !self.open_append.records.is_empty();
+            let byte_count = self.closed_appends.iter().map(|append| append.byte_count).sum();
+            let can_continue = self.detector.is_after_unmarked_line()
+                && is_within_append_limits(self.closed_appends.len() + 1, byte_count)
+                && (self.options.is_regular_file || !self.lines.is_buffer_empty());
+            if has_records && !can_continue {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Skips the lines up to `end`, which an earlier run has read. Returns false if they differ.
     pub fn skip_lines(&mut self, end: InputPosition) -> anyhow::Result<bool> {
         Ok(self.reread_lines(end, drop)? || end.line_count == 0)
@@ -129,6 +169,7 @@ impl InputReader {
         while self.lines.get_line_count() < end.line_count && self.lines.peek_line()?.is_some() {
             if let Ok(Some(line)) = parse_json_line(self.lines.consume_line()) {
                 let _accepted_earlier = self.detector.classify_line(&line);
+                self.is_at_start = false;
                 visit_record(line.record);
             }
         }
@@ -150,12 +191,23 @@ impl InputReader {
             return Ok(());
         };
         let boundaries = if self.options.allow_partial_appends {
-            Boundaries { starts_append: true, ends_append: true }
+            Boundaries { starts_append: true, ends_append: true, continues_unmarked_lines: false }
         } else {
             let result = self.detector.classify_line(&line);
             result.map_err(|error| anyhow!("before line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}"))?
         };
-        if boundaries.starts_append {
+        if boundaries.continues_unmarked_lines {
+            ensure!(
+                self.is_at_start,
+                "line {line_number} is the first with last_in_append, and the lines before it were taken for separate \
+                 appends: set that field to true or false in the first line, or pass --allow-partial-appends to \
+                 ignore it"
+            );
+            self.open_append_line_number = 1;
+            for record in self.closed_appends.drain(..).flat_map(|append| append.records) {
+                self.open_append.push_record(record);
+            }
+        } else if boundaries.starts_append {
             self.close_append();
         }
         if self.open_append.records.is_empty() {

@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -29,12 +31,28 @@ pub struct LineReader {
     is_line_peeked: bool,
     line_count: u64,
     hasher: Xxh3,
+    /// The prefixes to look for. Each flag is set once the input has matched its prefix.
+    watched_prefixes: Vec<(InputPosition, Arc<AtomicBool>)>,
 }
 
 impl LineReader {
     pub fn new(input: File) -> Self {
         let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, input);
-        Self { input, line: Vec::new(), is_line_peeked: false, line_count: 0, hasher: Xxh3::new() }
+        Self {
+            input,
+            line: Vec::new(),
+            is_line_peeked: false,
+            line_count: 0,
+            hasher: Xxh3::new(),
+            watched_prefixes: Vec::new(),
+        }
+    }
+
+    /// Returns a flag that is set once the consumed lines equal `prefix`.
+    pub fn watch_prefix(&mut self, prefix: InputPosition) -> Arc<AtomicBool> {
+        let is_matched = Arc::<AtomicBool>::default();
+        self.watched_prefixes.push((prefix, is_matched.clone()));
+        is_matched
     }
 
     pub fn get_line_count(&self) -> u64 {
@@ -70,6 +88,11 @@ impl LineReader {
         self.line_count += 1;
         self.hasher.update(text);
         self.hasher.update(b"\n");
+        for (prefix, is_matched) in &self.watched_prefixes {
+            if prefix.line_count == self.line_count && *prefix == self.get_position() {
+                is_matched.store(true, Ordering::Relaxed);
+            }
+        }
         text
     }
 

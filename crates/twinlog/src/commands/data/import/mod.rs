@@ -6,20 +6,22 @@ mod input;
 mod lines;
 mod progress;
 
+use std::sync::atomic::Ordering;
+
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
 use twinlog_client::{AppendRequest, Client};
 use twinlog_net::listen_for_termination;
 
-use self::appender::{AppendedRecords, BatchAppender, get_log_end};
+use self::appender::{AppendedRecords, BatchAppender, LogEnd, get_log_end};
 use self::input::Batch;
 pub use self::input::{InputOptions, InputReader};
 use self::lines::InputPosition;
-use self::progress::{InputIdentity, Progress, ProgressFile, create_progress_directory};
+use self::progress::{InputIdentity, Progress, ProgressDirectory, ProgressFile};
 use crate::output::{print_json, print_line};
 
-/// What a run does about an interrupted run that had the same group and first line.
+/// What a run does about an interrupted run that had the same group, and the same path or first record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Resumption {
     /// Continues it.
@@ -28,7 +30,7 @@ pub enum Resumption {
     Required,
     /// Only mentions it. A pipe can deliver new records that equal earlier ones, and skipping those would lose them.
     Offered,
-    /// Deletes its progress.
+    /// Ignores it, and deletes its progress if it had the same path.
     Discarded,
 }
 
@@ -64,13 +66,26 @@ pub async fn append_records(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let group = template.group.unwrap_or_default();
-    let Some(first_line_hash) = reader.hash_next_line()? else {
+    let Some((first_line_hash, first_record_hash)) = reader.hash_next_line()? else {
         ensure!(resumption != Resumption::Required, "--resume: the input is empty");
         return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
     };
-    let identity = InputIdentity { cluster_id: client.get_metadata().cluster_id, group, first_line_hash };
-    let (file, progress) = open_run(&client, identity, template.generation, resumption).await?;
-    let pending_batch = skip_appended_lines(&mut reader, &progress)?;
+    let InputOptions { is_regular_file, path_hash, .. } = reader.get_options();
+    let identity = InputIdentity {
+        cluster_id: client.get_metadata().cluster_id,
+        group,
+        first_line_hash,
+        first_record_hash,
+        path_hash,
+    };
+    let log_end = get_log_end(&client, group).await.context("this run has appended no line")?;
+    let generation = if template.generation == 0 { log_end.generation } else { template.generation };
+    let directory = ProgressDirectory::open()?;
+    let (file, progress) = open_run(&directory, identity, LogEnd { generation, ..log_end }, resumption)?;
+    let other_prefixes = directory.list_interrupted(identity)?.into_iter().map(|progress| progress.get_sent_end());
+    let mut other_prefixes: Vec<_> = other_prefixes.map(|prefix| (prefix, reader.watch_prefix(prefix))).collect();
+    drop(directory);
+    let pending_batch = skip_appended_lines(&mut reader, &file, &progress)?;
     let skipped_line_count = progress.appended.line_count;
 
     let mut appender = BatchAppender::new(client, template, file, progress);
@@ -80,49 +95,67 @@ pub async fn append_records(
     // If this fails, the progress file stays, so that a repeated command appends nothing.
     let summary = ImportSummary { group, appended: appender.get_appended_records(), skipped_line_count };
     summary.print(is_json).context("every line is appended")?;
-    appender.finish_run()
+    other_prefixes.retain(|(_, is_matched)| is_matched.load(Ordering::Relaxed));
+    let repeated_prefixes: Vec<_> = other_prefixes.iter().map(|(prefix, _)| *prefix).collect();
+    let finish_run = || {
+        let directory = ProgressDirectory::open()?;
+        directory.delete_superseded(identity, &repeated_prefixes)?;
+        appender.finish_run(is_regular_file)
+    };
+    finish_run().context("every line is appended")
 }
 
-/// Returns the progress of the run to continue, or that of a new run in `generation` (0 for the current one).
-async fn open_run(
-    client: &Client,
+/// Returns the progress of the run to continue, or that of a new run which starts at `log_end`.
+fn open_run(
+    directory: &ProgressDirectory,
     identity: InputIdentity,
-    generation: u64,
+    log_end: LogEnd,
     resumption: Resumption,
 ) -> anyhow::Result<(ProgressFile, Progress)> {
-    let directory = create_progress_directory()?;
-    match (ProgressFile::find_interrupted(&directory, identity)?, resumption) {
-        (Some(run), Resumption::Automatic | Resumption::Required) => return Ok(run),
-        (Some((_, progress)), Resumption::Offered) => eprintln!(
-            "warning: an interrupted run with the same first line has appended {} lines; without --resume, this run \
-             starts at line 1",
-            progress.appended.line_count
-        ),
-        (Some((file, _)), Resumption::Discarded) => file.delete_file()?,
-        (None, Resumption::Required) => bail!(
-            "--resume: {} has no interrupted run with this first line in group {}",
-            directory.display(),
-            identity.group
-        ),
-        (None, _) => {}
+    match resumption {
+        Resumption::Automatic => {
+            if let Some(run) = directory.find_interrupted(identity)? {
+                return Ok(run);
+            }
+        }
+        Resumption::Required => {
+            return directory.find_resumable(identity)?.with_context(|| {
+                let path = directory.get_path().display();
+                format!("--resume: {path} has no interrupted run with this first line in group {}", identity.group)
+            });
+        }
+        Resumption::Offered => {
+            if let Some(progress) = directory.list_interrupted(identity)?.pop() {
+                eprintln!(
+                    "warning: an interrupted run with the same first line has appended {} lines; without --resume, \
+                     this run starts at line 1",
+                    progress.appended.line_count
+                );
+            }
+        }
+        Resumption::Discarded => directory.delete_superseded(identity, &[])?,
     }
-    let log_end = get_log_end(client, identity.group).await.context("stopped after appending the first 0 lines")?;
     let progress = Progress {
-        generation: if generation == 0 { log_end.generation } else { generation },
+        generation: log_end.generation,
         appended: InputPosition::default(),
         min_next_offset: log_end.offset,
         pending: None,
     };
-    Ok((ProgressFile::create(&directory, identity)?, progress))
+    Ok((directory.create_file(identity)?, progress))
 }
 
 /// Moves `reader` past the lines that earlier runs have sent, and returns the batch whose outcome is unknown.
-fn skip_appended_lines(reader: &mut InputReader, progress: &Progress) -> anyhow::Result<Option<Batch>> {
+fn skip_appended_lines(
+    reader: &mut InputReader,
+    file: &ProgressFile,
+    progress: &Progress,
+) -> anyhow::Result<Option<Batch>> {
     let describe_mismatch = || {
         format!(
             "an interrupted run {}, but this input differs in those lines: restore them, or pass --restart to append \
-             every line of this input",
-            describe_progress(progress)
+             every line of this input; the progress file of that run is {}",
+            describe_progress(progress),
+            file.get_path().display()
         )
     };
     ensure!(reader.skip_lines(progress.appended)?, describe_mismatch());
@@ -161,7 +194,7 @@ async fn append_batches(
             () = &mut termination => bail!("interrupted by a signal"),
             result = receiver.recv() => result.context("the thread that reads the records has failed")?,
         };
-        let Some(batch) = result? else { return Ok(()) };
+        let Some(batch) = result? else { return appender.check_generation().await };
         let first_line_number = appender.get_progress().appended.line_count + 1;
         let describe_lines = || format!("lines {first_line_number} to {}", batch.end.line_count);
         appender.append_batch(&batch).await.with_context(describe_lines)?;
