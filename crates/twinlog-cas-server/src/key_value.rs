@@ -7,8 +7,7 @@ use prost::Message;
 use twinlog_proto::v1::{
     WitnessOperation, WitnessOperations, WitnessOutcome, WitnessOutcomes, witness_operation::Kind, witness_outcome,
 };
-use twinlog_witness::cas::MAX_FRAME_BYTES;
-use xxhash_rust::xxh3::xxh3_128;
+use twinlog_witness::cas::{MAX_FRAME_BYTES, compute_version};
 
 const MAX_OPERATIONS: usize = 1024;
 const MAX_KEY_BYTES: usize = 512;
@@ -102,8 +101,4 @@ fn get_entry_bytes(key: &str, value: &[u8]) -> usize {
 
 fn create_outcome(kind: witness_outcome::Kind) -> WitnessOutcome {
     WitnessOutcome { kind: kind.into(), ..WitnessOutcome::default() }
-}
-
-fn compute_version(value: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&xxh3_128(value).to_le_bytes())
 }

@@ -34,10 +34,14 @@ fn encode_with_layout<T: Serialize>(layout_version: u8, contents: &T) -> Bytes {
     buffer.into()
 }
 
+pub(crate) fn has_valid_checksum(value: &[u8]) -> bool {
+    value.split_last_chunk().is_some_and(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(*checksum))
+}
+
 /// Decodes the `value` that is stored under `key`.
 pub(crate) fn decode_value<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Result<T, WitnessError> {
     let create_error = |reason: String| WitnessError::InvalidValue { key: key.clone(), reason };
-    let (body, checksum) = value
+    let (body, _checksum) = value
         .split_last_chunk::<8>()
         .filter(|(body, _)| body.len() > NONCE_BYTES)
         .ok_or_else(|| create_error(format!("its {} bytes are fewer than the header", value.len())))?;
@@ -45,7 +49,7 @@ pub(crate) fn decode_value<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Resu
     if !supported_versions.contains(&body[0]) {
         return Err(create_error(format!("layout version {} is not one of {supported_versions:?}", body[0])));
     }
-    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
+    if !has_valid_checksum(value) {
         return Err(create_error("its checksum does not match".into()));
     }
     postcard::from_bytes(&body[1 + NONCE_BYTES..]).map_err(|error| create_error(error.to_string()))

@@ -73,14 +73,21 @@ pub struct WitnessConfig {
 
 pub(crate) struct Credentials {
     pub username: String,
-    password_file: PathBuf,
+    pub password_file: PathBuf,
 }
 
 impl Credentials {
     pub fn read_password(&self) -> Result<String, String> {
         let path = self.password_file.display();
-        let text = fs::read_to_string(&self.password_file)
-            .map_err(|error| format!("cannot read password_file {path}: {error}"))?;
+        let contents =
+            fs::read(&self.password_file).map_err(|error| format!("cannot read password_file {path}: {error}"))?;
+        self.parse_password(&contents)
+    }
+
+    /// Returns the password in the `contents` of `password_file`.
+    pub fn parse_password(&self, contents: &[u8]) -> Result<String, String> {
+        let path = self.password_file.display();
+        let text = str::from_utf8(contents).map_err(|error| format!("cannot read password_file {path}: {error}"))?;
         match text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']) {
             "" => Err(format!("password_file {path} is empty")),
             password => Ok(password.into()),

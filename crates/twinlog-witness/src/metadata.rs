@@ -21,6 +21,7 @@ use crate::{
 };
 
 const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_KEY_PREFIX: &str = "metadata-chunks/";
 
 /// The fields that identify one version of the metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +82,24 @@ struct StoredHead {
 impl Head {
     fn list_chunk_keys(&self) -> impl Iterator<Item = Key> + use<> {
         let upload_id = self.upload_id;
-        (0..self.chunk_count).map(move |index| Key::Named(format!("metadata-chunks/{upload_id:032x}-{index}")))
+        (0..self.chunk_count).map(move |index| Key::Named(format!("{CHUNK_KEY_PREFIX}{upload_id:032x}-{index}")))
+    }
+
+    /// Returns whether a store that has held the head `other_value` can never hold this one afterwards. An earlier
+    /// head proves nothing, because a cache can return it after this one was written.
+    fn is_superseded_by(&self, other_value: &[u8]) -> bool {
+        decode_value::<Self>(&get_head_key(), other_value).is_ok_and(|other| {
+            other.upload_id != self.upload_id
+                && other.summary.store_id == self.summary.store_id
+                && other.summary.version >= self.summary.version
+        })
+    }
+}
+
+impl Key {
+    /// A chunk has no checksum of its own. The head has that of all chunks.
+    pub(crate) fn is_metadata_chunk(&self) -> bool {
+        matches!(self, Self::Named(name) if name.starts_with(CHUNK_KEY_PREFIX))
     }
 }
 
@@ -174,10 +192,11 @@ impl Witness {
             Some(Outcome::Written(version)) if self.check_identity(store_id).await? => {
                 Ok(Some(StoredMetadata { metadata, head: StoredHead { head, version }, unknown_field_bytes: 0 }))
             }
-            _ => {
+            Some(Outcome::Found(stored)) if head.is_superseded_by(&stored.value) => {
                 self.delete_chunks(&head).await;
                 Ok(None)
             }
+            _ => Ok(None),
         }
     }
 

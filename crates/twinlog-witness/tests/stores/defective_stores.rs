@@ -1,7 +1,7 @@
 //! The typed layer on stores that lose replies or ignore conditions.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering},
 };
 
@@ -19,6 +19,9 @@ enum Defect {
     LosesReplies,
     /// Every third request reports a conflict for each write, like status 409 of S3.
     ReportsFalseConflicts,
+    /// Each later compare-and-swap is applied and returns the value that the first one replaced, like a lost reply and
+    /// then a cached one.
+    ReturnsCachedValue,
     IgnoresVersions,
     OverwritesOnCreate,
     /// Checks the condition and writes in two steps.
@@ -33,10 +36,16 @@ struct DefectiveStore {
     inner: MemoryStore,
     defect: Defect,
     request_count: AtomicUsize,
+    cached_outcome: OnceLock<Outcome>,
 }
 
 fn create_witness(inner: &MemoryStore, defect: Defect) -> Witness {
-    Witness::new(Arc::new(DefectiveStore { inner: inner.clone(), defect, request_count: AtomicUsize::new(0) }))
+    Witness::new(Arc::new(DefectiveStore {
+        inner: inner.clone(),
+        defect,
+        request_count: AtomicUsize::new(0),
+        cached_outcome: OnceLock::new(),
+    }))
 }
 
 impl DefectiveStore {
@@ -55,6 +64,11 @@ impl DefectiveStore {
             {
                 tokio::task::yield_now().await;
                 value
+            }
+            (Defect::ReturnsCachedValue, operation @ Operation::CompareAndSwap { .. }, previous) => {
+                let outcome = self.execute_correctly(&key, operation).await;
+                let cached_outcome = self.cached_outcome.get_or_init(|| previous.clone());
+                return if *cached_outcome == previous { outcome } else { cached_outcome.clone() };
             }
             (_, operation, _) => return self.execute_correctly(&key, operation).await,
         };
@@ -113,6 +127,15 @@ async fn retried_writes_recognize_their_own_bytes() {
         let second = witness.replace_metadata(&first, create_metadata(2, 1)).await.unwrap().unwrap();
         assert_eq!(witness.get_metadata().await, Ok(Some(second)));
     }
+}
+
+#[tokio::test]
+async fn cached_head_does_not_delete_the_chunks_of_the_stored_one() {
+    let witness = create_witness(&MemoryStore::default(), Defect::ReturnsCachedValue);
+    let first = witness.create_metadata(create_metadata(1, 1)).await.unwrap().unwrap();
+    let second = witness.replace_metadata(&first, create_metadata(2, 1)).await.unwrap().unwrap();
+    assert_eq!(witness.replace_metadata(&second, create_metadata(3, 1)).await, Ok(None));
+    assert_eq!(witness.get_metadata().await.unwrap().unwrap().metadata, create_metadata(3, 1));
 }
 
 #[tokio::test]

@@ -9,12 +9,13 @@ use std::{
     time::SystemTime,
 };
 
+use md5::{Digest, Md5};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 use tokio_util::task::AbortOnDropHandle;
-use twinlog_witness::{Key, Operation, Outcome};
+use twinlog_witness::{Key, Operation, Outcome, ValueVersion};
 
 use super::*;
 use crate::servers::{MinioServer, add_credentials};
@@ -23,6 +24,8 @@ use crate::servers::{MinioServer, add_credentials};
 enum ProxyAction {
     /// The status line and the headers of a response without a body.
     Respond(String),
+    /// The same, and a body.
+    RespondWithBody(String, Vec<u8>),
     /// Responds as S3 does for an absent key.
     RespondNoSuchKey,
     /// Passes the whole connection to this address.
@@ -47,6 +50,13 @@ impl Proxy {
                     head.push(socket.read_u8().await.unwrap().into());
                 }
                 match select_action(&head) {
+                    ProxyAction::RespondWithBody(status, body) => {
+                        let head =
+                            format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len());
+                        socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+                        // Closing a socket with an unread request body would reset the connection.
+                        tokio::spawn(async move { socket.read_to_end(&mut Vec::new()).await });
+                    }
                     ProxyAction::Respond(status) => {
                         let response = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
                         socket.write_all(response.as_bytes()).await.unwrap();
@@ -133,6 +143,144 @@ async fn status_404_of_a_proxy_is_neither_an_absent_key_nor_contact() {
         );
     }
     assert!(witness.probe().await.unwrap_err().to_string().contains("404"));
+}
+
+const PAGE: &str = "<html>maintenance</html>";
+const LAST_MODIFIED: &str = "Last-Modified: Fri, 01 Jan 2027 00:00:00 GMT";
+
+fn create_response(status: &str, body: &str) -> ProxyAction {
+    ProxyAction::RespondWithBody(status.into(), body.into())
+}
+
+/// Returns status 200 with `body`, and with the digest of `stored_value` as its ETag.
+fn create_object_response(stored_value: &str, body: &str) -> ProxyAction {
+    create_response(&format!("200 OK\r\n{LAST_MODIFIED}\r\nETag: \"{}\"", hex::encode(Md5::digest(stored_value))), body)
+}
+
+fn create_error_response(status: &str, code: &str) -> ProxyAction {
+    create_response(status, &format!("<Error><Code>{code}</Code></Error>"))
+}
+
+async fn execute_operation(witness: &Witness, operation: Operation) -> Outcome {
+    witness.get_store().execute(vec![(Key::Named("key".into()), operation)]).await.unwrap().remove(0)
+}
+
+fn list_writes() -> [Operation; 2] {
+    [None, Some(ValueVersion("\"1\"".into()))].map(|version| Operation::new_conditional_write(version, "value".into()))
+}
+
+#[tokio::test]
+async fn response_of_a_proxy_is_an_unknown_outcome_of_every_operation() {
+    let directory = TempDir::new().unwrap();
+    let statuses = ["200", "201", "202", "301", "302", "303", "307", "308", "400", "404", "409", "412", "502"];
+    let other_key_error = "<Error><Code>NoSuchKey</Code><Key>page.html</Key></Error>";
+    let responses = statuses.into_iter().flat_map(|status| [(status, PAGE), (status, "")]);
+    for (status, body) in responses.chain([("304", ""), ("404", other_key_error)]) {
+        let is_origin_up = Arc::new(AtomicBool::new(true));
+        let proxy_is_origin_up = is_origin_up.clone();
+        let proxy = Proxy::start(&create_config(&directory), move |head| {
+            // The target of a redirect may be another bucket.
+            if proxy_is_origin_up.load(Ordering::Relaxed) || head.contains(" /page.html ") {
+                return create_error_response("404 Not Found", "NoSuchKey");
+            }
+            create_response(&format!("{status} Status\r\n{LAST_MODIFIED}\r\nETag: \"1\"\r\nLocation: /page.html"), body)
+        })
+        .await;
+        let witness = connect(&proxy.config);
+        assert!(witness.get_store().refuses_cas_on_absent_key().await);
+        is_origin_up.store(false, Ordering::Relaxed);
+        for operation in list_writes().into_iter().chain([Operation::Read, Operation::Delete]) {
+            let outcome = execute_operation(&witness, operation.clone()).await;
+            assert!(matches!(outcome, Outcome::Unknown(_)), "{status} {body:?} to {operation:?}: {outcome:?}");
+        }
+        assert!(witness.probe().await.is_err(), "{status} {body:?} answers a probe");
+        assert!(!connect(&proxy.config).get_store().refuses_cas_on_absent_key().await, "{status} {body:?}");
+    }
+}
+
+#[tokio::test]
+async fn response_with_a_mark_of_the_store_decides_a_write() {
+    let directory = TempDir::new().unwrap();
+    let digest_version = ValueVersion("\"2063c1608d6e0baf80249c42e2be5804\"".into());
+    let cases: [(fn() -> ProxyAction, Outcome); 4] = [
+        (|| create_object_response("value", ""), Outcome::Written(digest_version)),
+        (
+            || create_response("200 OK\r\nETag: 2\r\nx-amz-request-id: 3", ""),
+            Outcome::Written(ValueVersion("2".into())),
+        ),
+        (|| create_error_response("412 Precondition Failed", "PreconditionFailed"), Outcome::Conflict),
+        (|| create_error_response("409 Conflict", "ConditionalRequestConflict"), Outcome::Conflict),
+    ];
+    for (create_action, expected_outcome) in cases {
+        let proxy = Proxy::start(&create_config(&directory), move |head| {
+            if head.contains("/checks/") {
+                create_error_response("404 Not Found", "NoSuchKey")
+            } else {
+                create_action()
+            }
+        })
+        .await;
+        for write in list_writes() {
+            assert_eq!(execute_operation(&connect(&proxy.config), write).await, expected_outcome);
+        }
+    }
+}
+
+#[tokio::test]
+async fn invalid_value_is_returned_only_if_the_store_holds_it() {
+    let directory = TempDir::new().unwrap();
+    for (body, is_origin_up, is_expected) in [("stored", true, true), ("stoRed", true, false), ("stored", false, false)]
+    {
+        let proxy = Proxy::start(&create_config(&directory), move |head| {
+            let is_absent = is_origin_up && head.contains("/checks/");
+            if is_absent { ProxyAction::RespondNoSuchKey } else { create_object_response("stored", body) }
+        })
+        .await;
+        match execute_operation(&connect(&proxy.config), Operation::Read).await {
+            Outcome::Found(stored) if is_expected => assert_eq!(stored.value, "stored"),
+            Outcome::Unknown(_) if !is_expected => {}
+            outcome => panic!("body {body:?}, is_origin_up {is_origin_up}: {outcome:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn conflict_of_a_resent_write_does_not_pass_the_test_of_absent_keys() {
+    let directory = TempDir::new().unwrap();
+    let proxy = Proxy::start(&create_config(&directory), |head| match head.split(' ').next() {
+        Some("PUT") => create_error_response("412 Precondition Failed", "PreconditionFailed"),
+        Some("GET") => create_object_response("check", "check"),
+        _ => create_response("204 No Content", ""),
+    })
+    .await;
+    assert!(!connect(&proxy.config).get_store().refuses_cas_on_absent_key().await);
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn running_client_reloads_its_ca_file_and_its_password_file() {
+    let directory = TempDir::new().unwrap();
+    let authorities = ["a", "b"].map(|name| CertificateAuthority::create(&directory.path().join(name), 1).unwrap());
+    let [tls, other_tls] = authorities.map(|authority| issue_certificate(&authority, "minio", Role::Node));
+    let server = MinioServer::start(Some(tls)).await;
+    let witness = connect(&server.config);
+    let other_ca = std::fs::read(other_tls.ca.unwrap()).unwrap();
+    for (path, wrong_contents, expected_text) in [
+        (&server.config.tls.ca, other_ca, "invalid peer certificate"),
+        (&server.config.password_file, "wrong-secret".into(), "SignatureDoesNotMatch"),
+    ] {
+        let path = path.as_ref().unwrap();
+        let contents = std::fs::read(path).unwrap();
+        std::fs::write(path, "").unwrap();
+        sleep(Duration::from_millis(1100)).await;
+        assert_eq!(witness.probe().await, Ok(()), "the empty file {path:?} replaced valid contents");
+        std::fs::write(path, wrong_contents).unwrap();
+        let has_expected_error =
+            async || witness.probe().await.is_err_and(|error| error.to_string().contains(expected_text));
+        wait_until(expected_text, has_expected_error).await;
+        std::fs::write(path, contents).unwrap();
+        wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
+    }
 }
 
 /// The proxy makes the client adopt a time that MinIO refuses. The client then has to correct it.

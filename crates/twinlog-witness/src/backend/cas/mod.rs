@@ -7,6 +7,7 @@ mod session;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 pub use framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
 pub use session::{HealthCheck, Session};
 use tokio::sync::watch;
@@ -15,6 +16,7 @@ use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessStatus, witness_operation,
     witness_outcome, witness_reply, witness_request,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig};
 
@@ -25,6 +27,11 @@ pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<
         witness_reply::Kind::Status(status) => Ok(status),
         _ => Err(StoreError::new_mismatch()),
     }
+}
+
+/// Returns the version that the service gives to `value`.
+pub fn compute_version(value: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&xxh3_128(value).to_le_bytes())
 }
 
 pub(crate) struct CasStore {
@@ -101,6 +108,10 @@ impl Store for CasStore {
 fn decode_outcome(outcome: WitnessOutcome) -> Outcome {
     use witness_outcome::Kind;
     match Kind::try_from(outcome.kind) {
+        // A write on the condition of this version would replace a value that the caller has not seen.
+        Ok(Kind::Found) if compute_version(&outcome.value) != outcome.version => {
+            Outcome::Unknown(StoreError::Unavailable("a value in the reply does not match its version".into()))
+        }
         Ok(Kind::Found) => Outcome::Found(StoredValue { value: outcome.value, version: ValueVersion(outcome.version) }),
         Ok(Kind::Absent) => Outcome::Absent,
         Ok(Kind::Written) => Outcome::Written(ValueVersion(outcome.version)),
@@ -108,5 +119,20 @@ fn decode_outcome(outcome: WitnessOutcome) -> Outcome {
             Outcome::Unknown(StoreError::Refused("the store or the reply has reached its size limit".into()))
         }
         Err(_) => Outcome::Unknown(StoreError::new_mismatch()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn value_that_does_not_match_its_version_is_an_unknown_outcome() {
+        let decode_value = |value: &'static str| {
+            let kind = witness_outcome::Kind::Found.into();
+            decode_outcome(WitnessOutcome { kind, value: value.into(), version: compute_version(b"stored") })
+        };
+        assert!(matches!(decode_value("stored"), Outcome::Found(stored) if stored.value == "stored"));
+        assert!(matches!(decode_value("stoRed"), Outcome::Unknown(_)));
     }
 }

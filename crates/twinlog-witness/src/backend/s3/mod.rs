@@ -1,33 +1,64 @@
 //! The S3 backend: one object per key, with `If-Match` and `If-None-Match` as the conditions.
+//!
+//! A proxy can answer any request with any status. So a response counts only if it has an S3 error code, a valid
+//! checksum or another mark of the store. Every other response is an unknown outcome.
 
+mod files;
+mod http_client;
 mod resolver;
 mod transport;
 
-use std::{path::Path as FilePath, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use md5::{Digest, Md5};
 use object_store::{
-    Certificate, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut},
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, S3ConditionalPut},
     path::Path,
 };
 use tokio::sync::OnceCell;
 use twinlog_net::FaultInjector;
 use url::Url;
 
-use self::{resolver::Resolver, transport::Transport};
+use self::{
+    files::ReloadingFile,
+    http_client::{HttpSettings, parse_certificates},
+    resolver::Resolver,
+    transport::Transport,
+};
 use super::describe_error;
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, config::Credentials,
+    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, codec::has_valid_checksum,
+    config::Credentials,
 };
 
 /// The most HTTP requests in flight for one call of `execute`.
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const DEFAULT_REGION: &str = "us-east-1";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The error codes of a conditional write that was not applied: a failed condition, an absent key, and two for a race
+/// with another write.
+const CONFLICT_CODES: [&str; 4] = ["PreconditionFailed", "NoSuchKey", "ConditionalRequestConflict", "OperationAborted"];
+
+type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
+/// The MD5 digest of a value, which is the ETag of an object without encryption.
+#[derive(Clone)]
+struct ContentDigest(String);
+
+impl ContentDigest {
+    fn new(value: &[u8]) -> Self {
+        Self(hex::encode(Md5::digest(value)))
+    }
+
+    fn matches_e_tag(&self, e_tag: &[u8]) -> bool {
+        String::from_utf8_lossy(e_tag).trim_matches('"').eq_ignore_ascii_case(&self.0)
+    }
+}
 
 pub(crate) struct S3Store {
     client: AmazonS3,
@@ -44,7 +75,7 @@ impl S3Store {
         credentials: Option<Credentials>,
         faults: FaultInjector,
     ) -> Result<Self, String> {
-        let mut options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_connect_timeout(CONNECT_TIMEOUT);
+        let mut options = ClientOptions::new();
         let environment = AmazonS3Builder::from_env();
         let region = config.region.clone().or_else(|| environment.get_config_value(&AmazonS3ConfigKey::Region));
         let region = region.unwrap_or(DEFAULT_REGION.into());
@@ -57,7 +88,6 @@ impl S3Store {
         let url = url.ok_or_else(|| format!("the s3 endpoint {endpoint:?} is not an http:// or https:// URL"))?;
         let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default().unwrap_or_default());
         let address = format!("{host}:{port}");
-        options = options.with_dns_resolver(Arc::new(Resolver::new(host.into(), port)));
         if url.scheme() == "http" && !config.endpoints.is_empty() {
             // Loading the system's certificates takes time, and fails on a host without any.
             options = options.with_allow_http(true).with_no_system_certificates(true);
@@ -66,17 +96,13 @@ impl S3Store {
         if let Some(endpoint) = config.endpoints.first() {
             builder = builder.with_endpoint(endpoint.trim_end_matches('/'));
         }
-        if let Some(path) = &config.tls.ca {
-            let certificates =
-                load_certificates(path).map_err(|reason| format!("cannot use {}: {reason}", path.display()))?;
-            options = certificates
-                .into_iter()
-                .fold(options.with_no_system_certificates(true), ClientOptions::with_root_certificate);
-        }
+        let ca_file =
+            config.tls.ca.as_ref().map(|path| ReloadingFile::load_file(path, parse_certificates)).transpose()?;
         // The HTTP client takes its TLS implementation from this process-wide setting.
         #[allow(deprecated, reason = "twinlog-net uses ring as well")]
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
-        let transport = Transport::new(region.clone());
+        let transport =
+            Transport::new(region.clone(), HttpSettings { resolver: Resolver::new(host.into(), port), ca_file });
         let client = builder
             .with_region(region)
             .with_http_connector(transport.clone())
@@ -108,14 +134,14 @@ impl S3Store {
     async fn execute_operation(&self, key: Key, operation: Operation) -> Result<Outcome, StoreError> {
         let path = self.get_path(&key);
         match operation {
-            Operation::Read => self.get_object(&path).await,
+            Operation::Read => self.get_verified_object(&key).await,
             Operation::Create { value } => self.put_object(&path, value, PutMode::Create).await,
             Operation::Delete => self.delete_object(&path).await,
             Operation::CompareAndSwap { expected_version, value } => {
                 // This read covers a key that is already absent. `Witness::check_identity` covers a
                 // store that is emptied between the read and the write.
                 if !self.refuses_cas_on_absent_key().await {
-                    match self.get_object(&path).await? {
+                    match self.get_verified_object(&key).await? {
                         Outcome::Found(stored) if stored.version == expected_version => {}
                         outcome => return Ok(outcome),
                     }
@@ -123,6 +149,33 @@ impl S3Store {
                 self.put_object(&path, value, create_update_mode(&expected_version.0)).await
             }
         }
+    }
+
+    /// Returns a value with a wrong checksum only if the store is shown to hold those bytes, because the caller may
+    /// overwrite it or treat it as lost.
+    async fn get_verified_object(&self, key: &Key) -> Result<Outcome, StoreError> {
+        let path = self.get_path(key);
+        let outcome = self.get_object(&path).await?;
+        if let Outcome::Found(stored) = &outcome
+            && !key.is_metadata_chunk()
+            && !has_valid_checksum(&stored.value)
+        {
+            if !ContentDigest::new(&stored.value).matches_e_tag(&stored.version.0) {
+                return Err(StoreError::Unavailable(format!(
+                    "the {} bytes returned for {path} match neither their checksum nor their ETag: a proxy has \
+                     answered, or the response or the object is corrupt",
+                    stored.value.len()
+                )));
+            }
+            // A proxy's page can have its digest as its ETag too.
+            self.probe().await?;
+            if self.get_object(&path).await? != outcome {
+                return Err(StoreError::Unavailable(format!(
+                    "a second read of {path} does not repeat its invalid value"
+                )));
+            }
+        }
+        Ok(outcome)
     }
 
     async fn get_object(&self, path: &Path) -> Result<Outcome, StoreError> {
@@ -138,10 +191,11 @@ impl S3Store {
     }
 
     async fn put_object(&self, path: &Path, value: Bytes, mode: PutMode) -> Result<Outcome, StoreError> {
-        match self.send_request(self.client.put_opts(path, value.into(), mode.into())).await {
+        let mut options = PutOptions::from(mode);
+        options.extensions.insert(ContentDigest::new(&value));
+        match self.send_request(self.client.put_opts(path, value.into(), options)).await {
             Ok(response) => Ok(Outcome::Written(convert_e_tag(response.e_tag)?)),
-            // Status 412, 404 for an absent key, or 409 for a race with another write.
-            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(Outcome::Conflict),
+            Err(error) if CONFLICT_CODES.iter().any(|code| has_error_code(&error, code)) => Ok(Outcome::Conflict),
             Err(error) => Err(convert_error(&error)),
         }
     }
@@ -162,7 +216,10 @@ impl S3Store {
         }
         let path = self.get_path(&Key::new_temporary());
         let mode = create_update_mode(b"\"00000000000000000000000000000000\"");
-        if self.put_object(&path, Bytes::from_static(b"check"), mode).await? == Outcome::Conflict {
+        // If a proxy resends the write, the second one conflicts with the key that the first has created.
+        if self.put_object(&path, Bytes::from_static(b"check"), mode).await? == Outcome::Conflict
+            && self.get_object(&path).await? == Outcome::Absent
+        {
             return Ok(true);
         }
         tracing::info!("the S3 store ignores If-Match on an absent key, so each call is guarded by further reads");
@@ -184,8 +241,13 @@ impl Store for S3Store {
     /// A signed `GET` of a key that no request has named before, so no cache has an answer to it. The reply to a `HEAD`
     /// has no body that tells it from a proxy's. Each request in flight has its own connection.
     async fn probe(&self) -> Result<(), StoreError> {
-        self.get_object(&self.get_path(&Key::new_temporary())).await?;
-        Ok(())
+        let path = self.get_path(&Key::new_temporary());
+        match self.get_object(&path).await? {
+            Outcome::Absent => Ok(()),
+            _ => {
+                Err(StoreError::Unavailable(format!("a proxy has answered with status 200 for the absent key {path}")))
+            }
+        }
     }
 
     async fn refuses_cas_on_absent_key(&self) -> bool {
@@ -203,8 +265,12 @@ fn create_builder(
     use_instance_credentials: bool,
 ) -> Result<AmazonS3Builder, String> {
     if let Some(credentials) = credentials {
-        let password = credentials.read_password()?;
-        return Ok(AmazonS3Builder::new().with_access_key_id(credentials.username).with_secret_access_key(password));
+        let path = credentials.password_file.clone();
+        let provider = ReloadingFile::load_file(&path, move |contents| {
+            let secret_key = credentials.parse_password(contents)?;
+            Ok(AwsCredential { key_id: credentials.username.clone(), secret_key, token: None })
+        })?;
+        return Ok(AmazonS3Builder::new().with_credentials(Arc::new(provider)));
     }
     let sources: [&[AmazonS3ConfigKey]; 4] = [
         &[AmazonS3ConfigKey::AccessKeyId],
@@ -222,31 +288,39 @@ fn create_builder(
         .into())
 }
 
-fn load_certificates(path: &FilePath) -> Result<Vec<Certificate>, String> {
-    let bundle = std::fs::read(path).map_err(|error| error.to_string())?;
-    let certificates = Certificate::from_pem_bundle(&bundle).map_err(|error| describe_error(&error))?;
-    if certificates.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(certificates) }
-}
-
 fn create_update_mode(e_tag: &[u8]) -> PutMode {
     PutMode::Update(UpdateVersion { e_tag: Some(String::from_utf8_lossy(e_tag).into()), version: None })
 }
 
 fn convert_e_tag(e_tag: Option<String>) -> Result<ValueVersion, StoreError> {
-    e_tag.map(|e_tag| ValueVersion(e_tag.into())).ok_or_else(|| StoreError::Refused("the response has no ETag".into()))
+    e_tag
+        .map(|e_tag| ValueVersion(e_tag.into()))
+        .ok_or_else(|| StoreError::Unavailable("the response has no ETag".into()))
 }
 
 /// A proxy without a route and a store without the bucket answer with status 404 too, but not with this error code.
 fn is_key_absent(error: &Error) -> bool {
-    matches!(error, Error::NotFound { source, .. } if source.to_string().contains("<Code>NoSuchKey</Code>"))
+    has_error_code(error, "NoSuchKey")
+}
+
+/// Returns whether `error` has status 404, 409 or 412, and the S3 error code `code`.
+fn has_error_code(error: &Error, code: &str) -> bool {
+    let (Error::NotFound { path, source }
+    | Error::Precondition { path, source }
+    | Error::AlreadyExists { path, source }) = error
+    else {
+        return false;
+    };
+    let text = source.to_string();
+    let find_element = |name: &str| Some(text.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+    // A proxy can fetch its error page from another bucket, which then reports the page's key as absent.
+    find_element("Code") == Some(code) && find_element("Key").is_none_or(|key| key.is_empty() || key.ends_with(path))
 }
 
 fn convert_error(error: &Error) -> StoreError {
     match error {
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => StoreError::Refused(describe_error(error)),
-        Error::NotFound { source, .. } if source.to_string().contains("<Code>NoSuchBucket</Code>") => {
-            StoreError::Refused(describe_error(error))
-        }
+        _ if has_error_code(error, "NoSuchBucket") => StoreError::Refused(describe_error(error)),
         _ => StoreError::Unavailable(describe_error(error)),
     }
 }

@@ -5,13 +5,12 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
-    panic::AssertUnwindSafe,
     sync::Arc,
     time::Duration,
 };
 
-use object_store::client::{DnsError, DnsFuture, DnsResolver};
 use rand::seq::SliceRandom;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::{
     net::lookup_host,
     sync::Mutex,
@@ -19,13 +18,13 @@ use tokio::{
 };
 use twinlog_net::Network;
 
-use super::CONNECT_TIMEOUT;
+use super::{BoxedError, CONNECT_TIMEOUT};
 
 /// For how long new connections use an address without another test.
 const ADDRESS_LIFETIME: Duration = Duration::from_secs(1);
 
-#[derive(Debug)]
-pub(super) struct Resolver(AssertUnwindSafe<Arc<Endpoint>>);
+#[derive(Clone, Debug)]
+pub(super) struct Resolver(Arc<Endpoint>);
 
 #[derive(Debug)]
 struct Endpoint {
@@ -37,19 +36,19 @@ struct Endpoint {
 
 impl Resolver {
     pub fn new(host: String, port: u16) -> Self {
-        Self(AssertUnwindSafe(Arc::new(Endpoint { host, port, preferred_address: Mutex::new(None) })))
+        Self(Arc::new(Endpoint { host, port, preferred_address: Mutex::new(None) }))
     }
 }
 
-impl DnsResolver for Resolver {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let (endpoint, host) = (self.0.clone(), host.to_owned());
-        Box::pin(async move { endpoint.resolve_host(&host).await })
+impl Resolve for Resolver {
+    fn resolve(&self, host: Name) -> Resolving {
+        let endpoint = self.0.clone();
+        Box::pin(async move { endpoint.resolve_host(host.as_str()).await })
     }
 }
 
 impl Endpoint {
-    async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, DnsError> {
+    async fn resolve_host(&self, host: &str) -> Result<Addrs, BoxedError> {
         let mut addresses: Vec<_> = lookup_host((host, self.port)).await?.collect();
         // Spreads the nodes over the store's servers.
         addresses.shuffle(&mut rand::rng());
@@ -58,10 +57,11 @@ impl Endpoint {
             let preferred_address = self.select_address(&addresses).await?;
             addresses.sort_by_key(|address| address.ip() != preferred_address);
         }
-        Ok(addresses.iter().map(SocketAddr::ip).collect())
+        // The client replaces port 0 with that of the URL.
+        Ok(Box::new(addresses.into_iter().map(|address| SocketAddr::new(address.ip(), 0))))
     }
 
-    async fn select_address(&self, addresses: &[SocketAddr]) -> Result<IpAddr, DnsError> {
+    async fn select_address(&self, addresses: &[SocketAddr]) -> Result<IpAddr, BoxedError> {
         let mut preferred_address = self.preferred_address.lock().await;
         if let Some((address, test_time)) = *preferred_address
             && test_time.elapsed() < ADDRESS_LIFETIME

@@ -1,4 +1,5 @@
-//! The HTTP layer below the S3 client: it bypasses caches, and signs with the store's time.
+//! The HTTP layer below the S3 client: it bypasses caches, rejects a success that is not the store's, and signs
+//! with the store's time.
 //!
 //! S3 refuses a request whose signature is more than 15 minutes off its own clock. The refusal carries
 //! the store's time and applies nothing, so the request is signed again with that time and resent.
@@ -19,13 +20,16 @@ use aws_sigv4::{
 use object_store::{
     ClientOptions, CredentialProvider,
     aws::{AwsCredential, AwsCredentialProvider},
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
-    StatusCode,
-    header::{AUTHORIZATION, CACHE_CONTROL, DATE, HeaderValue},
+    Method, StatusCode,
+    header::{AUTHORIZATION, CACHE_CONTROL, DATE, ETAG, HeaderValue},
+};
+
+use super::{
+    BoxedError, ContentDigest,
+    http_client::{HttpSettings, ReloadingClient},
 };
 
 /// Far below S3's limit, and far above the latency of a request.
@@ -34,11 +38,12 @@ const MAX_RESEND_COUNT: usize = 2;
 /// The headers that a new signature replaces.
 const SIGNATURE_HEADERS: [&str; 4] = ["authorization", "x-amz-date", "x-amz-content-sha256", "x-amz-security-token"];
 
-type BoxedError = Box<dyn std::error::Error + Send + Sync>;
-
 /// Creates the HTTP clients of one store. Clones share their state.
 #[derive(Clone, Debug)]
-pub(super) struct Transport(Arc<Signer>);
+pub(super) struct Transport {
+    signer: Arc<Signer>,
+    settings: Arc<HttpSettings>,
+}
 
 #[derive(Debug)]
 struct Signer {
@@ -50,20 +55,22 @@ struct Signer {
 }
 
 impl Transport {
-    pub fn new(region: String) -> Self {
-        Self(Arc::new(Signer { region, credentials: OnceLock::new(), store_clock: Mutex::new(None) }))
+    pub fn new(region: String, settings: HttpSettings) -> Self {
+        let signer = Signer { region, credentials: OnceLock::new(), store_clock: Mutex::new(None) };
+        Self { signer: Arc::new(signer), settings: Arc::new(settings) }
     }
 
     /// Call it before the first request.
     pub fn set_credentials(&self, credentials: &AwsCredentialProvider) {
-        self.0.credentials.get_or_init(|| Arc::downgrade(credentials));
+        self.signer.credentials.get_or_init(|| Arc::downgrade(credentials));
     }
 }
 
 impl HttpConnector for Transport {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Service { client, signer: self.0.clone() }))
+        let client = ReloadingClient::new(self.settings.clone(), options.clone())
+            .map_err(|error| object_store::Error::Generic { store: "HTTP client", source: error.into() })?;
+        Ok(HttpClient::new(Service { client, signer: self.signer.clone() }))
     }
 }
 
@@ -109,7 +116,7 @@ impl Signer {
 
 #[derive(Debug)]
 struct Service {
-    client: HttpClient,
+    client: ReloadingClient,
     signer: Arc<Signer>,
 }
 
@@ -118,7 +125,7 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // A request for credentials passes through here too, and has no signature.
         if !request.headers().get(AUTHORIZATION).is_some_and(|value| value.as_bytes().starts_with(b"AWS4-")) {
-            return self.client.execute(request).await;
+            return self.client.get_client().execute(request).await;
         }
         let mut resend_count = 0;
         loop {
@@ -131,14 +138,40 @@ impl HttpService for Service {
             // It stays outside the signature, because a proxy may change it.
             attempt.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
             let signature_time = store_time.unwrap_or_else(SystemTime::now);
-            let response = self.client.execute(attempt).await?;
+            let response = self.client.get_client().execute(attempt).await?;
             match find_differing_time(&response, signature_time) {
                 Some(time) if resend_count < MAX_RESEND_COUNT => self.signer.set_store_time(time),
-                _ => return Ok(response),
+                _ => return check_success(&request, response).await,
             }
             resend_count += 1;
         }
     }
+}
+
+/// Fails if `response` reports a success that may be a proxy's page. The caller checks the body of a `GET`, and the
+/// error code of a failure.
+async fn check_success(request: &HttpRequest, response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (method, status) = (request.method(), response.status());
+    if !status.is_success()
+        || matches!((method, status), (&Method::GET, StatusCode::OK) | (&Method::DELETE, StatusCode::NO_CONTENT))
+    {
+        return Ok(response);
+    }
+    let (parts, body) = response.into_parts();
+    let body = body.bytes().await?;
+    // The ETag of an encrypted object is not its digest, and some stores send no request ID.
+    let digest_and_e_tag = request.extensions().get::<ContentDigest>().zip(parts.headers.get(ETAG));
+    let is_from_store = parts.headers.contains_key("x-amz-request-id")
+        || digest_and_e_tag.is_some_and(|(digest, e_tag)| digest.matches_e_tag(e_tag.as_bytes()));
+    if status == StatusCode::OK && body.is_empty() && is_from_store {
+        return Ok(HttpResponse::from_parts(parts, body.into()));
+    }
+    let reason = format!(
+        "a response with status {status} and {} bytes is not the store's: expected status 200, no body, and either \
+         x-amz-request-id or the value's MD5 digest as the ETag",
+        body.len()
+    );
+    Err(HttpError::new_boxed(HttpErrorKind::Decode, reason.into()))
 }
 
 /// Returns the store's time, if it has refused a request whose `signature_time` is far from it.
