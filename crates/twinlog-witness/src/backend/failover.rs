@@ -69,7 +69,7 @@ struct Supervisor<C: Connector> {
     current: watch::Sender<Result<SharedLink<C>, StoreError>>,
     link_needed: Notify,
     /// By endpoint, the cause of its last failure since there was a link.
-    failure_reasons: Mutex<BTreeMap<usize, String>>,
+    failure_reasons: Mutex<BTreeMap<usize, StoreError>>,
 }
 
 /// A connection and its activity.
@@ -80,6 +80,7 @@ struct Link<T> {
     closed: CancellationToken,
     call_started: Notify,
     pending_call_count: AtomicUsize,
+    /// Counts only successes, because one process can refuse what the others accept.
     answer_count: AtomicU64,
 }
 
@@ -139,7 +140,7 @@ impl<C: Connector> Failover<C> {
             let address = &self.supervisor.endpoints[link.endpoint_index];
             Err(StoreError::Unavailable(format!("the connection to {address} has ended or failed a health check")))
         });
-        link.answer_count.fetch_add(u64::from(!matches!(result, Err(StoreError::Unavailable(_)))), Ordering::Relaxed);
+        link.answer_count.fetch_add(u64::from(result.is_ok()), Ordering::Relaxed);
         result
     }
 
@@ -283,32 +284,33 @@ impl<C: Connector> Supervisor<C> {
         }
     }
 
-    fn lock_failure_reasons(&self) -> MutexGuard<'_, BTreeMap<usize, String>> {
+    fn lock_failure_reasons(&self) -> MutexGuard<'_, BTreeMap<usize, StoreError>> {
         self.failure_reasons.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Makes `error` part of the result of the calls that find no link. A process that is down must not
-    /// hide the reason that another one gives.
+    /// hide the reason that another one gives, and a refusal is final only if every process gives one.
     fn report_failure(&self, endpoint_index: usize, error: StoreError) {
         if is_open(&self.current.borrow()) {
             return;
         }
         let mut reasons = self.lock_failure_reasons();
-        reasons.insert(endpoint_index, error.get_reason().into());
-        let error = match error {
-            StoreError::Unavailable(_) => StoreError::Unavailable(self.join_failure_reasons(&reasons)),
-            refusal => refusal,
-        };
+        reasons.insert(endpoint_index, error);
+        let refusal_count = reasons.values().filter(|error| matches!(error, StoreError::Refused(_))).count();
+        let create_error =
+            if refusal_count == self.endpoints.len() { StoreError::Refused } else { StoreError::Unavailable };
+        let error = create_error(self.join_failure_reasons(&reasons));
         self.current.send_modify(|current| *current = Err(error));
     }
 
     /// Omits a reason that differs from an earlier one only in the address at its start.
-    fn join_failure_reasons(&self, reasons: &BTreeMap<usize, String>) -> String {
+    fn join_failure_reasons(&self, reasons: &BTreeMap<usize, StoreError>) -> String {
         let mut causes = BTreeSet::new();
         let mut distinct_reasons = Vec::new();
-        for (endpoint_index, reason) in reasons {
+        for (endpoint_index, error) in reasons {
+            let reason = error.get_reason();
             if causes.insert(reason.trim_start_matches(&self.endpoints[*endpoint_index])) {
-                distinct_reasons.push(reason.as_str());
+                distinct_reasons.push(reason);
             }
         }
         distinct_reasons.join("; ")
@@ -336,3 +338,6 @@ impl<C: Connector> Supervisor<C> {
         timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or_else(|_| Err(create_silence_error(address)))
     }
 }
+
+#[cfg(test)]
+mod tests;

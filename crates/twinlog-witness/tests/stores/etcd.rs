@@ -5,7 +5,7 @@ use std::{path::Path, process::Command};
 use twinlog_witness::{Key, Operation, Outcome};
 
 use super::*;
-use crate::servers::{EtcdCluster, wait_until_serving};
+use crate::servers::{EtcdCluster, add_credentials, wait_until_serving};
 
 fn run_openssl(directory: &Path, arguments: &str) {
     let output = Command::new("openssl").args(arguments.split(' ')).current_dir(directory).output().unwrap();
@@ -125,6 +125,35 @@ async fn running_client_survives_every_change_to_authentication() {
             }
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn running_client_replaces_a_token_whose_index_the_store_has_lost() {
+    let cluster = EtcdCluster::start(1, None).await;
+    // Raises the Raft index above what the empty store reaches.
+    for _ in 0..3 {
+        connect(&cluster.config).check_conditional_writes().await.unwrap();
+    }
+    let directory = TempDir::new().unwrap();
+    let config = cluster.enable_authentication("twinlog", "secret");
+    let witness = connect(&add_credentials(config, &directory, "twinlog", "secret"));
+    assert_eq!(witness.get_metadata_summary().await, Ok(None));
+    let cluster = cluster.replace_with_empty_store().await;
+    cluster.enable_authentication("twinlog", "secret");
+    wait_until("a read succeeds", async || witness.get_metadata_summary().await == Ok(None)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn running_client_with_a_certificate_logs_in_after_auth_enable() {
+    let directory = TempDir::new().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    let cluster = EtcdCluster::start(1, Some(issue_certificate(&authority, "etcd", Role::Node))).await;
+    let witness = connect(&add_credentials(cluster.config.clone(), &directory, "twinlog", "secret"));
+    assert_eq!(witness.get_metadata_summary().await, Ok(None));
+    cluster.enable_authentication("twinlog", "secret");
+    assert_eq!(witness.get_metadata_summary().await, Ok(None));
 }
 
 #[tokio::test]

@@ -75,8 +75,22 @@ impl EtcdCluster {
 
     /// Starts the members with further `arguments`, and does not wait for them.
     pub fn spawn(member_count: usize, tls: Option<TlsOptions>, arguments: &[&str]) -> Self {
+        Self::spawn_at(find_free_addresses(2 * member_count), tls, arguments)
+    }
+
+    /// Replaces the only member by an empty one at the same endpoint.
+    pub async fn replace_with_empty_store(self) -> Self {
+        let addresses = [self.config.endpoints.clone(), find_free_addresses(1)].concat();
+        drop(self);
+        let cluster = Self::spawn_at(addresses, None, &[]);
+        wait_until_serving(&cluster.config).await;
+        cluster
+    }
+
+    /// `endpoints` has the client address of each member, and then the peer address of each.
+    fn spawn_at(mut endpoints: Vec<String>, tls: Option<TlsOptions>, arguments: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
-        let mut endpoints = find_free_addresses(2 * member_count);
+        let member_count = endpoints.len() / 2;
         let peer_urls: Vec<_> = endpoints.drain(member_count..).map(|address| format!("http://{address}")).collect();
         let initial_cluster: Vec<_> =
             peer_urls.iter().enumerate().map(|(index, url)| format!("{index}={url}")).collect();
@@ -128,6 +142,9 @@ impl EtcdCluster {
     pub fn run_etcdctl(&self, arguments: &[&str], input: &str) {
         let mut command = Command::new("etcdctl");
         command.args(["--endpoints", &self.config.endpoints[0]]).args(arguments);
+        if let TlsOptions { ca: Some(ca), cert: Some(cert), key: Some(key) } = &self.config.tls {
+            command.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
+        }
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
         child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
         assert!(child.wait().unwrap().success(), "etcdctl {arguments:?} failed");

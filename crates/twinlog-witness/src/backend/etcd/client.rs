@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use prost::Message;
-use tokio::sync::Mutex;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 use tonic::{
     Code, Request, Status,
@@ -30,6 +33,8 @@ const TOKEN_REJECTIONS: [&str; 4] =
 const AUTHENTICATION_DISABLED: &str = "authentication is not enabled";
 /// Each change to etcd's users or roles can invalidate a token, and an operator makes several in a row.
 const MAX_TOKEN_RENEWALS: usize = 3;
+/// A health check that is unanswered for this long is compared with a call without a token.
+const TOKEN_CHECK_DELAY: Duration = Duration::from_millis(250);
 
 /// The result of a login.
 #[derive(Clone, Default)]
@@ -38,6 +43,13 @@ struct Login {
     sequence: u64,
     /// `None` if etcd does not use authentication.
     token: Option<AsciiMetadataValue>,
+}
+
+impl Login {
+    fn is_rejected_by(&self, status: &Status) -> bool {
+        // Without a token, etcd takes the common name of a client certificate as the user.
+        is_token_rejection(status) || (self.token.is_none() && status.code() == Code::PermissionDenied)
+    }
 }
 
 pub(super) struct EtcdClient {
@@ -89,8 +101,8 @@ impl EtcdClient {
         let exchange = async {
             let mut login = self.get_login_after(connection, 0).await?;
             for _ in 0..MAX_TOKEN_RENEWALS {
-                match call_method(connection, path, message.clone(), login.token).await {
-                    Err(status) if self.credentials.is_some() && is_token_rejection(&status) => {
+                match call_method(connection, path, message.clone(), login.token.clone()).await {
+                    Err(status) if self.credentials.is_some() && login.is_rejected_by(&status) => {
                         login = self.get_login_after(connection, login.sequence).await?;
                     }
                     result => return result,
@@ -99,6 +111,28 @@ impl EtcdClient {
             call_method(connection, path, message, login.token).await
         };
         exchange.await.map_err(|status| convert_status(&connection.address, &status))
+    }
+
+    /// Returns the sequence of the cached login once etcd has answered a later call without a token. If a call with the
+    /// token is still pending then, the token blocks it.
+    ///
+    /// A simple token contains the Raft index of its login, and etcd waits for that index before it checks the token. A
+    /// restored or emptied etcd may not reach it for days. Silence alone is no reason to log in, because the password
+    /// checks of all nodes would keep a saturated etcd saturated.
+    async fn wait_until_overtaken(&self, connection: &EtcdConnection) -> u64 {
+        loop {
+            let login = self.login.lock().await.clone();
+            sleep(TOKEN_CHECK_DELAY).await;
+            if login.token.is_none() {
+                continue;
+            }
+            let (start_time, request) = (Instant::now(), RangeRequest { key: self.probe_key.clone(), revision: 0 });
+            let result = call_method::<_, RangeResponse>(connection, RANGE_PATH, request, None).await;
+            if result.err().is_none_or(|status| Login::default().is_rejected_by(&status)) {
+                sleep(start_time.elapsed().max(TOKEN_CHECK_DELAY)).await;
+                return login.sequence;
+            }
+        }
     }
 
     /// Returns the cached login if it is later than `rejected_sequence`, and otherwise logs in.
@@ -129,6 +163,13 @@ impl Connector for Arc<EtcdClient> {
     }
 
     async fn check_health(&self, connection: &EtcdConnection) -> Result<(), StoreError> {
+        let blocking_sequence = tokio::select! {
+            biased;
+            result = self.send_probe(connection) => return result,
+            sequence = self.wait_until_overtaken(connection) => sequence,
+        };
+        let login = self.get_login_after(connection, blocking_sequence).await;
+        login.map_err(|status| convert_status(&connection.address, &status))?;
         self.send_probe(connection).await
     }
 }
