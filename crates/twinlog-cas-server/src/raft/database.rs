@@ -90,7 +90,7 @@ impl DatabaseFile {
         if !path.try_exists()? {
             create_file(directory)?;
         }
-        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other)?;
+        let database = open_verified_file(&path)?;
         commit_changes(&database, []).map_err(io::Error::other)?;
         // A power loss must not undo the creation of the file or of its directory.
         for path in directory.canonicalize()?.ancestors().take(2) {
@@ -124,6 +124,18 @@ impl DatabaseFile {
         thread::Builder::new().name("witness-writer".into()).spawn(move || run_writer(database, marker, queue))?;
         Ok(Database { messages })
     }
+}
+
+/// By default redb verifies its checksums only after a crash, and stored values have none of their own. After a crash it
+/// drops a last commit that is corrupt, which the restart marker then shows as a rollback.
+fn open_verified_file(path: &Path) -> io::Result<redb::Database> {
+    let result = redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+    result.map_err(|error| match error {
+        redb::DatabaseError::Storage(redb::StorageError::Corrupted(reason)) => io::Error::other(format!(
+            "{FILE_NAME} is corrupt ({reason}); start this process on an empty directory while both others are ready"
+        )),
+        error => io::Error::other(error),
+    })
 }
 
 /// redb refuses a file whose creation was interrupted, so only a complete one gets the final name.
@@ -239,4 +251,37 @@ fn read_tables(database: &redb::Database) -> Result<(Rows<String>, Rows<u64>), r
         entries.insert(index.value(), entry.value().to_vec());
     }
     Ok((fields, entries))
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const VALUE: &[u8] = b"the value of a fence";
+
+    #[test]
+    fn file_with_a_flipped_bit_is_refused_at_every_start() {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        let (file, _) = DatabaseFile::open(directory.path(), 0).unwrap();
+        commit_changes(&file.database, [&Change::SetField(Field::Snapshot, VALUE.into())]).unwrap();
+        commit_changes(&file.database, []).unwrap();
+        let contents_after_crash = fs::read(&path).unwrap();
+        drop(file);
+        for mut contents in [contents_after_crash, fs::read(&path).unwrap()] {
+            fs::write(&path, &contents).unwrap();
+            assert_eq!(DatabaseFile::open(directory.path(), 0).unwrap().0.fields["snapshot"], VALUE);
+            // Free pages can hold further copies.
+            while let Some(offset) = contents.windows(VALUE.len()).position(|bytes| bytes == VALUE) {
+                contents[offset] ^= 1;
+            }
+            fs::write(&path, contents).unwrap();
+            for _ in 0..2 {
+                let error = DatabaseFile::open(directory.path(), 0).map(drop).unwrap_err();
+                assert!(error.to_string().contains("witness.redb is corrupt"), "{error}");
+            }
+        }
+    }
 }
