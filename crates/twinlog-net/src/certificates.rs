@@ -91,7 +91,7 @@ impl CertificateAuthority {
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if matches!(role, Role::Node | Role::Witness) {
+        if matches!(role, Role::Node | Role::Witness | Role::Relay) {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let key = KeyPair::generate_for(KEY_ALGORITHM).map_err(create_tls_error)?;

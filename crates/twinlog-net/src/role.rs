@@ -19,6 +19,8 @@ pub enum Role {
     Node,
     /// A process of the CAS service.
     Witness,
+    /// A relay, which only probes the CAS service.
+    Relay,
 }
 
 /// A class of requests.
@@ -38,7 +40,7 @@ pub enum Permission {
     UpdateMetadata,
     /// Connecting to a node's peer listener.
     Replicate,
-    /// Reading, writing and probing the witness store.
+    /// Reading, writing and probing the witness store. The roles `witness` and `relay` may probe without it.
     UseWitness,
     /// The replication calls among the processes of the CAS service.
     ReplicateWitness,
@@ -54,7 +56,7 @@ pub struct PermissionDenied {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] = [Self::ReadOnly, Self::Client, Self::Operator, Self::Node, Self::Witness];
+    pub const ALL: [Self; 6] = [Self::ReadOnly, Self::Client, Self::Operator, Self::Node, Self::Witness, Self::Relay];
 
     /// Returns the subject alternative name that gives a certificate this role.
     pub fn get_dns_name(self) -> String {
@@ -64,7 +66,7 @@ impl Role {
     /// Returns whether this role may make the requests of `permission`.
     pub fn has_permission(self, permission: Permission) -> bool {
         match permission {
-            Permission::Read => self != Self::Witness,
+            Permission::Read => !matches!(self, Self::Witness | Self::Relay),
             Permission::Append => matches!(self, Self::Client | Self::Operator | Self::Node),
             Permission::Trim | Permission::Inspect | Permission::UpdateMetadata | Permission::UseWitness => {
                 matches!(self, Self::Operator | Self::Node)
@@ -84,6 +86,7 @@ impl fmt::Display for Role {
             Self::Operator => "operator",
             Self::Node => "node",
             Self::Witness => "witness",
+            Self::Relay => "relay",
         })
     }
 }

@@ -53,6 +53,8 @@ pub enum ServerIdentity {
     Node,
     /// The role `witness`.
     Witness,
+    /// The role `relay`.
+    Relay,
     /// The host of the address, for a server that is not part of twinlog.
     Host,
 }
@@ -62,6 +64,7 @@ impl ServerIdentity {
         let name = match self {
             Self::Node => Role::Node.get_dns_name(),
             Self::Witness => Role::Witness.get_dns_name(),
+            Self::Relay => Role::Relay.get_dns_name(),
             Self::Host => parse_address(address).map_err(io::Error::other)?.0.to_owned(),
         };
         ServerName::try_from(name).map_err(io::Error::other)

@@ -46,6 +46,7 @@ async fn each_role_has_exactly_its_permissions() {
         (Role::Operator, "read append batch_append trim batch_trim status metadata retire recover witness"),
         (Role::Node, "read append batch_append trim batch_trim status metadata witness peer"),
         (Role::Witness, ""),
+        (Role::Relay, ""),
     ];
     for (role, expected) in expected_permissions {
         let network = cluster.create_network(role);

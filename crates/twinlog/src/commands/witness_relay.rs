@@ -57,7 +57,7 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
     initialize_logging(&flags.log.merge_with(file.log))?;
     raise_open_file_limit();
     let network = Network::new(&flags.tls.merge_with(file.tls))?.with_insecure(flags.insecure || file.insecure);
-    network.check_own_role(Role::Witness)?;
+    network.check_own_role(Role::Relay)?;
 
     // One thread answers a whole batch without waking another. A machine with more cores runs more relays.
     super::block_on(async {

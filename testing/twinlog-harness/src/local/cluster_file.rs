@@ -195,7 +195,8 @@ impl ClusterFile {
             processes.push(entry);
         }
         for (index, address) in (0..).zip(&witness.relays) {
-            let command = build_command(options, RACK_NAMES.len(), "witness-relay", &witness_tls);
+            let relay_tls = issue_certificate(&format!("relay-{index}"), Role::Relay)?;
+            let command = build_command(options, RACK_NAMES.len(), "witness-relay", &relay_tls);
             let mut entry = ProcessEntry::new(directory, Endpoint::Relay(index), "witness", command);
             let metrics_address = allocate_address(RACK_NAMES.len());
             entry.set_flag("--config", node_config_path.display());

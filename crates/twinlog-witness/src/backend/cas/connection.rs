@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    io::ErrorKind,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicU64, Ordering},
@@ -60,8 +61,20 @@ impl Drop for PendingCall<'_> {
 
 impl CallConnection {
     /// Connects to `address`, and cancels `closed` when the connection ends. The caller sets the timeout.
-    pub async fn open(network: &Network, address: &str, closed: CancellationToken) -> Result<Self, StoreError> {
-        let stream = network.connect(address, ServerIdentity::Witness).await;
+    pub async fn open(
+        network: &Network,
+        address: &str,
+        identity: ServerIdentity,
+        closed: CancellationToken,
+    ) -> Result<Self, StoreError> {
+        let mut stream = network.connect(address, identity).await;
+        // A relay of release 0.3.0 has the role `witness`, which may answer probes anyway.
+        if identity == ServerIdentity::Relay
+            && stream.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData)
+            && let Ok(witness_stream) = network.connect(address, ServerIdentity::Witness).await
+        {
+            stream = Ok(witness_stream);
+        }
         let stream =
             stream.map_err(|error| StoreError::Unavailable(format!("cannot connect to {address}: {error}")))?;
         let (reader, writer) = tokio::io::split(stream);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 pub use framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
 pub use session::{HealthCheck, Session};
 use tokio::sync::watch;
-use twinlog_net::Network;
+use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessStatus, witness_operation,
     witness_outcome, witness_reply, witness_request,
@@ -22,7 +22,8 @@ use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersio
 
 /// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
 pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
-    let connection = connection::CallConnection::open(network, address, Default::default()).await?;
+    let connection =
+        connection::CallConnection::open(network, address, ServerIdentity::Witness, Default::default()).await?;
     match connection.send_request(witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
         witness_reply::Kind::Status(status) => Ok(status),
         _ => Err(StoreError::new_mismatch()),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio_util::sync::CancellationToken;
-use twinlog_net::Network;
+use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
 
 use super::connection::CallConnection;
@@ -19,7 +19,7 @@ pub enum HealthCheck {
     Majority,
     /// It answers. For the processes of the service, which establish the majority.
     Reachable,
-    /// It answers a probe. For the clients of relays.
+    /// It is a relay, and answers a probe.
     Probe,
 }
 
@@ -64,7 +64,9 @@ impl Connector for CasConnector {
     const SILENCE_INTERVAL: Duration = Duration::from_millis(40);
 
     async fn open_connection(&self, address: &str, closed: CancellationToken) -> Result<Self::Connection, StoreError> {
-        CallConnection::open(&self.network, address, closed).await.map(Arc::new)
+        let identity =
+            if self.health_check == HealthCheck::Probe { ServerIdentity::Relay } else { ServerIdentity::Witness };
+        CallConnection::open(&self.network, address, identity, closed).await.map(Arc::new)
     }
 
     async fn check_health(&self, connection: &Self::Connection) -> Result<(), StoreError> {
