@@ -1,4 +1,4 @@
-//! The threads that run storage jobs. A class starts a thread only when all of its threads are busy.
+//! The threads that run storage jobs. A class starts a further thread only when all of its threads are busy.
 
 use std::{
     collections::VecDeque,
@@ -24,14 +24,20 @@ pub(crate) struct StorageWorkers {
 
 impl StorageWorkers {
     pub fn new(handle_result: ResultHandler) -> Self {
-        let create_pool = |thread_name, max_thread_count| ThreadPool {
-            thread_name,
-            unstarted_thread_count: max_thread_count,
-            shared: Arc::new(SharedQueue {
-                state: Mutex::default(),
-                job_available: Condvar::new(),
-                handle_result: handle_result.clone(),
-            }),
+        let create_pool = |thread_name, max_thread_count| {
+            let mut pool = ThreadPool {
+                thread_name,
+                thread_count: 0,
+                max_thread_count,
+                shared: Arc::new(SharedQueue {
+                    state: Mutex::default(),
+                    job_available: Condvar::new(),
+                    handle_result: handle_result.clone(),
+                }),
+            };
+            // A limit of threads can be reached later. After a failure here, the first job tries again.
+            let _failed = pool.start_thread();
+            pool
         };
         Self {
             wal: create_pool("wal", 1),
@@ -41,7 +47,7 @@ impl StorageWorkers {
         }
     }
 
-    /// Queues `job`. Fails if a needed thread cannot be started.
+    /// Queues `job`. Fails if its class has no thread, and none can be started.
     pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
         match job.get_class() {
             JobClass::Wal => self.wal.submit_job(job),
@@ -54,7 +60,8 @@ impl StorageWorkers {
 
 struct ThreadPool {
     thread_name: &'static str,
-    unstarted_thread_count: usize,
+    thread_count: usize,
+    max_thread_count: usize,
     shared: Arc<SharedQueue>,
 }
 
@@ -80,11 +87,19 @@ impl ThreadPool {
         drop(state);
         if has_idle_thread {
             self.shared.job_available.notify_one();
-        } else if self.unstarted_thread_count > 0 {
-            self.unstarted_thread_count -= 1;
-            let shared = self.shared.clone();
-            thread::Builder::new().name(self.thread_name.into()).spawn(move || shared.run_jobs())?;
+        } else if self.thread_count < self.max_thread_count
+            && let Err(error) = self.start_thread()
+            && self.thread_count == 0
+        {
+            return Err(error);
         }
+        Ok(())
+    }
+
+    fn start_thread(&mut self) -> io::Result<()> {
+        let shared = self.shared.clone();
+        thread::Builder::new().name(self.thread_name.into()).spawn(move || shared.run_jobs())?;
+        self.thread_count += 1;
         Ok(())
     }
 }

@@ -65,6 +65,10 @@ pub enum Input {
         link_id: LinkId,
         frame: Bytes,
     },
+    /// More bytes have arrived of a frame that has been incomplete for long.
+    PartialFrame {
+        link_id: LinkId,
+    },
     StorageJobCompleted(JobResult),
     /// The time that the oldest file operation of any job has taken so far. It holds until the next such input.
     DiskStall(Duration),

@@ -12,6 +12,7 @@ use twinlog_consensus::{
     BlockedReason, CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status,
 };
 use twinlog_proto::v1::GroupPlacement;
+use twinlog_storage::WriteSequence;
 
 pub(crate) use self::full_disk::FullPeerFence;
 use crate::Shard;
@@ -23,6 +24,8 @@ use crate::shutdown::Lifecycle;
 
 /// Each transfer holds the calls of its group for three flushes, so only this many start per tick.
 const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
+/// The timeout of a transfer doubles after each cancelled one, up to this many times.
+const MAX_TRANSFER_TIMEOUT_DOUBLINGS: u32 = 3;
 /// The period in which a node is asked again for a replica that it lacked, and a removal query is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -43,6 +46,9 @@ pub(crate) struct ReconcileState {
     /// The end of the current leadership transfer. It is kept until the successor is known.
     transfer_deadline: Option<MonotonicTime>,
     next_transfer_at: MonotonicTime,
+    transfer_timeout_doublings: u32,
+    /// The last storage write at the start of the current move.
+    move_start_sequence: Option<WriteSequence>,
     /// The time at which a move whose fence has not succeeded is cancelled.
     move_deadline: Option<MonotonicTime>,
 }
@@ -52,6 +58,7 @@ impl ReconcileState {
     pub fn handle_step_down(&mut self, campaign_at: MonotonicTime) {
         self.campaign_at = Some(campaign_at);
         self.single_copy_since = None;
+        self.transfer_timeout_doublings = 0;
     }
 
     pub fn is_transferring_leadership(&self) -> bool {
@@ -267,9 +274,14 @@ impl Group {
     fn cancel_stalled_move(&mut self, context: &mut ShardContext) {
         let is_moving = self.replica.get_commit_mode() == Some(CommitMode::Moving);
         let Some(peer) = self.replica.get_peer().filter(|_| is_moving) else {
-            self.reconcile.move_deadline = None;
+            (self.reconcile.move_start_sequence, self.reconcile.move_deadline) = (None, None);
             return;
         };
+        // The fence is sent only once the first entry of its subterm is durable, and that flush is no delay of the witness.
+        let start_sequence = *self.reconcile.move_start_sequence.get_or_insert(context.storage.get_last_sequence());
+        if context.storage.get_durable_sequence() < start_sequence {
+            return;
+        }
         let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
         if context.now.monotonic >= *self.reconcile.move_deadline.get_or_insert(context.now.monotonic + timeout) {
             // If the peer is not ready, the next tick tries again.
@@ -317,6 +329,8 @@ impl Group {
         let now = context.now.monotonic;
         if status.is_transferring_leadership {
             if self.reconcile.transfer_deadline.is_none_or(|deadline| now >= deadline) {
+                let doublings = &mut self.reconcile.transfer_timeout_doublings;
+                *doublings = (*doublings + 1).min(MAX_TRANSFER_TIMEOUT_DOUBLINGS);
                 self.step_replica(context, |replica, step_context| replica.cancel_leadership_transfer(step_context));
             }
             return false;
@@ -350,7 +364,8 @@ impl Group {
         {
             context.counters.leadership_transfers += 1;
             context.leadership_transfer_budget = context.leadership_transfer_budget.saturating_sub(1);
-            self.reconcile.transfer_deadline = Some(now + context.config.campaign_timeout);
+            let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings);
+            self.reconcile.transfer_deadline = Some(now + timeout);
             self.reconcile.next_transfer_at = now + context.config.leader_return_delay;
         }
         false

@@ -54,6 +54,7 @@ impl Shard {
             Input::LinkClosed { link_id } => self.handle_link_closed(link_id),
             Input::ConnectionRefused { node_id } => self.handle_connection_refused(node_id),
             Input::Frame { link_id, frame } => self.handle_frame(link_id, frame),
+            Input::PartialFrame { link_id } => self.record_received_bytes(link_id),
             Input::StorageJobCompleted(result) => {
                 self.context.storage.complete_job(result);
                 self.handle_storage_events();
@@ -260,7 +261,10 @@ impl Shard {
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
                 }
                 Event::SendTransferMessage { peer, message } => {
-                    if let Some(link_id) = self.context.peers.nodes.get(&peer).and_then(|peer| peer.bulk_link_id) {
+                    if let Some(peer) = self.context.peers.nodes.get_mut(&peer)
+                        && let Some(link_id) = peer.bulk_link_id
+                    {
+                        peer.bulk_unanswered_since.get_or_insert(self.context.now.monotonic);
                         self.context.outputs.push(Output::SendFrame { link_id, frame: message });
                     }
                 }

@@ -7,12 +7,13 @@ use std::{
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll, Waker, ready},
+    time::{Duration, Instant},
 };
 
-use bytes::{Buf, Bytes, buf::Chain};
+use bytes::{Buf, Bytes, BytesMut, buf::Chain};
 use futures::StreamExt;
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
 use twinlog_net::Connection;
 use twinlog_shard::{ConnectionKind, Input, LinkId, MAX_FRAME_BYTES};
 
@@ -20,6 +21,8 @@ use super::{PeerEvent, handshake::announce_adoption};
 use crate::event::{Event, EventSender};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A frame that keeps arriving is reported to the shard at this interval.
+const PARTIAL_FRAME_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The sending half of a link. The caller writes to the socket, and the link's task only continues a blocked write.
 #[derive(Clone, Default)]
@@ -111,6 +114,34 @@ impl LinkTask {
     }
 }
 
+/// Splits bytes into frames, and reports the progress of a frame that takes long.
+struct FrameDecoder<'a> {
+    codec: LengthDelimitedCodec,
+    link_id: LinkId,
+    events: &'a EventSender,
+    /// Set while a frame is incomplete.
+    next_report_time: Option<Instant>,
+}
+
+impl Decoder for FrameDecoder<'_> {
+    type Item = BytesMut;
+    type Error = io::Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+        let frame = self.codec.decode(buffer)?;
+        if frame.is_some() || buffer.is_empty() {
+            self.next_report_time = None;
+            return Ok(frame);
+        }
+        let now = Instant::now();
+        if self.next_report_time.take_if(|time| *time <= now).is_some() {
+            self.events.send_event(Event::Input(Input::PartialFrame { link_id: self.link_id }));
+        }
+        self.next_report_time.get_or_insert(now + PARTIAL_FRAME_REPORT_INTERVAL);
+        Ok(None)
+    }
+}
+
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
     link_id: LinkId,
@@ -118,7 +149,8 @@ async fn read_frames(
     events: &EventSender,
 ) -> io::Result<()> {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    let mut frames = FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES);
+    let decoder = FrameDecoder { codec, link_id, events, next_report_time: None };
+    let mut frames = FramedRead::with_capacity(reader, decoder, READ_BUFFER_BYTES);
     while let Some(frame) = frames.next().await {
         events.send_event(Event::Input(Input::Frame { link_id, frame: frame?.freeze() }));
         if kind == ConnectionKind::Bulk {

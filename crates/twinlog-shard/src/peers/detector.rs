@@ -9,6 +9,7 @@ use super::flapping::FailureHistory;
 use super::jitter::JitterEstimate;
 use super::ping::PingTimer;
 use super::report::LinkReport;
+use super::short_connections::ShortConnections;
 use super::timeouts::{PingTimeouts, get_max_jitter, get_ping_delay};
 use crate::ShardConfig;
 
@@ -16,14 +17,18 @@ const SILENCE_CAUSE: &str = "the peer is silent";
 const RACK_CUT_CAUSE: &str = "every peer in the other rack is silent";
 /// An unanswered ping is checked this many times per ping delay, which also measures this node's own jitter.
 const CHECKS_PER_PING_DELAY: u32 = 4;
+/// Repeated faults of this node excuse a peer's flush for this many times `disk_stall_timeout` beyond their own duration.
+const MAX_EXCUSED_STALL_FACTOR: u32 = 10;
 
 /// The recent faults of this node, for which it must not suspect a peer.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct OwnHealth {
     /// The end of the last pause of this process.
     pub resumed_at: MonotonicTime,
+    pub pause_duration: Duration,
     /// The last time at which this node's own flush was slow. Nodes that share a disk stall together.
     pub flush_slow_at: MonotonicTime,
+    pub slow_flush_duration: Duration,
     /// How late this node's event loop has run. Peers on the same host or under the same load are late too.
     pub jitter: JitterEstimate,
 }
@@ -50,6 +55,7 @@ pub(crate) struct FailureDetector {
     /// Set while a sign of failure has lasted for `fence_timeout`, even if jitter postpones the suspicion.
     has_failed: bool,
     history: FailureHistory,
+    short_connections: ShortConnections,
 }
 
 impl FailureDetector {
@@ -69,6 +75,7 @@ impl FailureDetector {
             silence_deadline: None,
             has_failed: false,
             history: FailureHistory::default(),
+            short_connections: ShortConnections::default(),
         }
     }
 
@@ -129,6 +136,16 @@ impl FailureDetector {
         self.ping_timer = PingTimer::default();
         // The disk counts as full until a frame says otherwise.
         self.record_frame(now, config, LinkReport { is_disk_full: self.report.is_disk_full, ..LinkReport::default() });
+    }
+
+    /// Records that a connection has ended after `age`.
+    pub fn record_disconnection(&mut self, now: MonotonicTime, age: Duration, config: &ShardConfig) {
+        self.short_connections.record_end(now, age, config);
+    }
+
+    /// Records that another process of the peer has connected.
+    pub fn record_restart(&mut self) {
+        self.short_connections = ShortConnections::default();
     }
 
     pub fn record_frame(&mut self, now: MonotonicTime, config: &ShardConfig, report: LinkReport) {
@@ -268,11 +285,19 @@ impl FailureDetector {
         let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
         // A pause of the whole host is part of any flush that was in progress.
         let own_fault_time = own_health.flush_slow_at.max(own_health.resumed_at);
-        let flush_duration = self.report.flush_duration.min(now.duration_since(own_fault_time));
+        let max_excused_duration = own_health.pause_duration
+            + own_health.slow_flush_duration
+            + config.disk_stall_timeout * MAX_EXCUSED_STALL_FACTOR;
+        let min_flush_duration = self.report.flush_duration.saturating_sub(max_excused_duration);
+        let flush_duration = now.duration_since(own_fault_time).clamp(min_flush_duration, self.report.flush_duration);
         let disk_silence = (flush_duration + config.fence_timeout).saturating_sub(config.disk_stall_timeout);
-        (self.get_silence(now), SILENCE_CAUSE)
+        let failure = (self.get_silence(now), SILENCE_CAUSE)
             .max((remote_silence, "the peer does not hear this node"))
-            .max((disk_silence, "the peer's flush does not finish"))
+            .max((disk_silence, "the peer's flush does not finish"));
+        match self.short_connections.get_failure_duration(now, config) {
+            Some(duration) => failure.max((duration, "each connection to the peer ends soon after its handshake")),
+            None => failure,
+        }
     }
 }
 
@@ -347,6 +372,48 @@ mod tests {
             let report = LinkReport { flush_duration: Duration::from_millis(time), ..LinkReport::default() };
             detector.record_frame(create_time(time), &ShardConfig::default(), report);
             assert_eq!(get_suspicion_at(&mut detector, time, own_health), expected);
+        }
+    }
+
+    #[test]
+    fn own_faults_excuse_a_hung_flush_for_a_bounded_time() {
+        for (own_flush_ms, pause_ms, peer_flush_ms, expected) in [
+            (300, 0, 5799, Suspicion::None),
+            (300, 0, 5800, Suspicion::FenceBusy),
+            (0, 100, 5600, Suspicion::FenceBusy),
+            (59_000, 0, 60_000, Suspicion::None),
+            (0, 59_000, 60_000, Suspicion::None),
+        ] {
+            let (mut detector, now) = (create_connected_detector(), create_time(peer_flush_ms));
+            let report = LinkReport { flush_duration: Duration::from_millis(peer_flush_ms), ..LinkReport::default() };
+            detector.record_frame(now, &ShardConfig::default(), report);
+            let own_health = OwnHealth {
+                flush_slow_at: now,
+                slow_flush_duration: Duration::from_millis(own_flush_ms),
+                pause_duration: Duration::from_millis(pause_ms),
+                ..OwnHealth::default()
+            };
+            assert_eq!(get_suspicion_at(&mut detector, peer_flush_ms, own_health), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_series_of_short_connections_is_a_failure() {
+        let config = ShardConfig::default();
+        for (age_ms, connection_count, is_suspicion_expected) in
+            [(10, 21, true), (10, 20, false), (150, 4, true), (150, 3, false), (200, 1000, false)]
+        {
+            let mut detector = create_connected_detector();
+            for time in (1..=connection_count).map(|number| create_time(number * age_ms)) {
+                detector.record_disconnection(time, Duration::from_millis(age_ms), &config);
+                detector.record_connection(time, &config);
+            }
+            let suspicions = [0, 999, 1000].map(|delay_ms| {
+                let time_ms = age_ms * connection_count + delay_ms;
+                detector.record_frame(create_time(time_ms), &config, LinkReport::default());
+                get_suspicion_at(&mut detector, time_ms, OwnHealth::default()) != Suspicion::None
+            });
+            assert_eq!(suspicions, [is_suspicion_expected, is_suspicion_expected, false]);
         }
     }
 

@@ -8,12 +8,21 @@ use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{ConnectionKind, LinkId, Output, Shard};
 
 impl Shard {
+    /// Keeps the connection open. Only a whole frame ends a suspicion.
+    pub(crate) fn record_received_bytes(&mut self, link_id: LinkId) {
+        let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
+        let Some(peer) = self.context.peers.nodes.get_mut(&node_id) else { return };
+        if kind == ConnectionKind::Bulk {
+            peer.bulk_unanswered_since = None;
+        } else if let Some(link) = &mut peer.link {
+            link.partial_frame_at = self.context.now.monotonic;
+        }
+    }
+
     pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
         let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
-        if kind == ConnectionKind::Bulk
-            && let Some(peer) = self.context.peers.nodes.get_mut(&node_id)
-        {
-            peer.bulk_activity_at = self.context.now.monotonic;
+        if kind == ConnectionKind::Bulk {
+            self.record_received_bytes(link_id);
         }
         let result = match kind {
             ConnectionKind::Replication => {

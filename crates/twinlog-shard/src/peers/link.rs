@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use twinlog_consensus::ProcessId;
+use twinlog_consensus::{MonotonicTime, ProcessId};
 use twinlog_proto::format::FormatVersion;
 use twinlog_storage::WriteSequence;
 
@@ -21,6 +21,9 @@ const FLUSH_REPORT_BYTES: u64 = 16 << 10;
 pub(crate) struct Link {
     pub id: LinkId,
     pub remote: ProcessId,
+    pub established_at: MonotonicTime,
+    /// When a part of a frame last arrived, or `established_at`.
+    pub partial_frame_at: MonotonicTime,
     /// The items of complete frames that have not been output yet.
     full_buffers: Vec<Vec<u8>>,
     buffer: Vec<u8>,
@@ -39,10 +42,12 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(id: LinkId, remote: ProcessId) -> Self {
+    pub fn new(id: LinkId, remote: ProcessId, now: MonotonicTime) -> Self {
         Self {
             id,
             remote,
+            established_at: now,
+            partial_frame_at: now,
             full_buffers: Vec::new(),
             buffer: Vec::new(),
             sent_bytes: 0,

@@ -10,6 +10,7 @@ mod monitor;
 mod ping;
 mod rack_cut;
 pub(crate) mod report;
+mod short_connections;
 mod suspicion;
 mod timeouts;
 
@@ -30,8 +31,8 @@ use crate::{ConnectionKind, LinkId, ShardConfig};
 pub(crate) struct Peer {
     pub link: Option<Link>,
     pub bulk_link_id: Option<LinkId>,
-    /// When the bulk connection was established, or last delivered a frame.
-    bulk_activity_at: MonotonicTime,
+    /// When the first frame was sent on the bulk connection after the last bytes had arrived on it.
+    pub bulk_unanswered_since: Option<MonotonicTime>,
     pub detector: FailureDetector,
     /// The process of the latest connection. It outlives the connection.
     pub last_process: Option<twinlog_consensus::ProcessId>,
@@ -83,7 +84,7 @@ impl PeerTable {
         self.nodes.entry(node_id).or_insert_with(|| Peer {
             link: None,
             bulk_link_id: None,
-            bulk_activity_at: grace_end,
+            bulk_unanswered_since: None,
             detector: FailureDetector::new(grace_end),
             last_process: None,
             blocked_groups: VecDeque::new(),

@@ -15,7 +15,8 @@ use crate::{ConnectionKind, LinkId, Output, Shard};
 
 /// Withholding the replication window for this many times `disk_stall_timeout` counts as a stalled flush.
 const CHECKPOINT_STALL_FACTOR: u32 = 10;
-/// A live peer answers the probes of a transfer, which are 2 s apart.
+/// A bulk connection that answers no frame for this long is replaced. A live peer answers the probes of a transfer,
+/// which are 2 s apart.
 const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
 /// A file operation outside the WAL that takes this long counts like a flush that does not finish. Such a disk serves
 /// no read and frees no memory, so the peers must take over.
@@ -38,11 +39,14 @@ impl Shard {
         let peer = self.context.peers.get_or_insert(node_id, now);
         if kind == ConnectionKind::Bulk {
             peer.bulk_link_id = Some(link_id);
-            peer.bulk_activity_at = now;
+            peer.bulk_unanswered_since = None;
             return;
         }
         let was_running = peer.last_process.replace(remote) == Some(remote);
-        peer.link = Some(Link::new(link_id, remote));
+        peer.link = Some(Link::new(link_id, remote, now));
+        if !was_running {
+            peer.detector.record_restart();
+        }
         peer.catch_up.reset_round();
         peer.detector.record_connection(now, &self.context.config);
         let was_suspected = peer.detector.update_suspicion(now, &self.context.config, own_health).is_some();
@@ -58,7 +62,14 @@ impl Shard {
         match kind {
             ConnectionKind::Bulk => peer.bulk_link_id = None,
             ConnectionKind::Replication => {
-                peer.link = None;
+                if let Some(link) = peer.link.take() {
+                    let now = self.context.now.monotonic;
+                    peer.detector.record_disconnection(
+                        now,
+                        now.duration_since(link.established_at),
+                        &self.context.config,
+                    );
+                }
                 self.context.peers.is_outdated |= !self.context.peers.needed_node_ids.contains(&node_id);
                 self.notify_groups_of_peer(node_id, true);
             }
@@ -76,21 +87,12 @@ impl Shard {
         self.handle_link_closed(link_id);
     }
 
-    /// Replaces the bulk connection to `node_id` after a failed transfer, if it has delivered nothing for long.
-    pub(crate) fn close_silent_bulk_link(&mut self, node_id: NodeId) {
-        if let Some(peer) = self.context.peers.nodes.get(&node_id)
-            && let Some(link_id) = peer.bulk_link_id
-            && self.context.now.monotonic.duration_since(peer.bulk_activity_at) >= MAX_BULK_SILENCE
-        {
-            self.close_link(link_id);
-        }
-    }
-
     /// Records that this process did not run for `pause`.
     pub(crate) fn handle_own_pause(&mut self, pause: Duration) {
         let now = self.context.now.monotonic;
         self.context.clock.handle_own_pause(self.context.now, pause);
         self.context.peers.own_health.resumed_at = now;
+        self.context.peers.own_health.pause_duration = pause;
         for peer in self.context.peers.nodes.values_mut() {
             peer.detector.record_own_pause(now, pause);
         }
@@ -140,7 +142,9 @@ impl Shard {
     /// Recomputes the suspicions of the peers that have sent a frame, or of all at a deadline.
     pub(crate) fn update_suspicions(&mut self) {
         let now = self.context.now.monotonic;
-        if self.get_flush_duration() >= self.context.config.disk_stall_timeout / 2 {
+        let flush_duration = self.get_flush_duration();
+        if flush_duration >= self.context.config.disk_stall_timeout / 2 {
+            self.context.peers.own_health.slow_flush_duration = flush_duration;
             self.context.peers.own_health.flush_slow_at = now;
         }
         if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
@@ -210,11 +214,18 @@ impl Shard {
     /// Requests heartbeats on idle links, and replaces silent connections without waiting for TCP.
     pub(crate) fn check_links(&mut self) {
         let context = &mut self.context;
-        let mut silent_link_ids = Vec::new();
+        let mut silent_link_ids = BTreeSet::new();
         for peer in context.peers.nodes.values_mut() {
+            let now = context.now.monotonic;
+            if peer.bulk_unanswered_since.take_if(|since| now.duration_since(*since) >= MAX_BULK_SILENCE).is_some() {
+                silent_link_ids.extend(peer.bulk_link_id);
+            }
             let Some(link) = &mut peer.link else { continue };
             link.is_report_due |= !link.has_sent_frame;
-            if peer.detector.get_silence(context.now.monotonic) >= context.config.link_timeout {
+            // A large frame would start again from its first byte on a new connection.
+            if peer.detector.get_silence(now).min(now.duration_since(link.partial_frame_at))
+                >= context.config.link_timeout
+            {
                 silent_link_ids.extend([Some(link.id), peer.bulk_link_id].into_iter().flatten());
             }
         }

@@ -76,9 +76,6 @@ impl Shard {
         }
         group.streams.set_phase(follower, Phase::Behind);
         group.resynchronize_with(context, follower);
-        if outcome == TransferOutcome::Failed {
-            self.close_silent_bulk_link(node_id);
-        }
     }
 
     /// Offers a staged snapshot to its replica. `snapshot_context` is the sender's storage ID.

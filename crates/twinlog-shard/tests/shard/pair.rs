@@ -19,7 +19,7 @@ pub struct TestNode {
     pub is_wal_stalled: bool,
     /// While this is false, the node's witness calls get no reply.
     pub reaches_witness: bool,
-    inputs: Vec<Input>,
+    pub inputs: Vec<Input>,
     outputs: Vec<Output>,
     jobs: Vec<Job>,
 }
@@ -29,7 +29,12 @@ pub struct ShardPair {
     pub nodes: [TestNode; 2],
     /// While this is set, frames wait in `delayed_frames`.
     pub is_link_cut: bool,
+    /// A larger frame ends the connections, and the nodes reconnect at once.
+    pub max_frame_bytes: usize,
+    /// The connections that a shard has closed. They are not replaced.
+    pub closed_link_ids: Vec<LinkId>,
     pub replies: Vec<api::CallReply>,
+    process_ids: [ProcessId; 2],
     delayed_frames: [Vec<Input>; 2],
     now: Now,
     witness: Witness,
@@ -79,7 +84,18 @@ impl ShardPair {
             }
         });
         let (replies, delayed_frames) = Default::default();
-        let mut pair = Self { nodes, is_link_cut: false, replies, delayed_frames, now, witness, runtime };
+        let mut pair = Self {
+            nodes,
+            is_link_cut: false,
+            max_frame_bytes: usize::MAX,
+            closed_link_ids: Vec::new(),
+            process_ids,
+            replies,
+            delayed_frames,
+            now,
+            witness,
+            runtime,
+        };
         pair.run_for(Duration::from_secs(2));
         for group_id in (0..group_count).map(GroupId) {
             assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
@@ -137,14 +153,17 @@ impl ShardPair {
 
     pub fn perform_outputs(&mut self, node_index: usize) {
         let mut outputs = mem::take(&mut self.nodes[node_index].outputs);
+        let mut is_reset = false;
         for output in outputs.drain(..) {
             let node = &mut self.nodes[node_index];
             match output {
                 Output::ReadReply { call_id, reply, .. } => self.replies.push(reply.build_call_reply(call_id)),
                 Output::Replies { replies, .. } => self.replies.extend(replies),
                 Output::SendFrame { link_id, frame } => {
+                    is_reset |= frame.len() > self.max_frame_bytes;
                     self.delayed_frames[node_index].push(Input::Frame { link_id, frame });
                 }
+                Output::CloseLink { link_id } => self.closed_link_ids.push(link_id),
                 Output::StorageJob(job) => node.jobs.push(job),
                 Output::Fatal(cause) => panic!("node {node_index} has failed: {cause}"),
                 output if node.reaches_witness => {
@@ -154,6 +173,12 @@ impl ShardPair {
             }
         }
         self.nodes[node_index].outputs = outputs;
+        if is_reset {
+            self.delayed_frames = Default::default();
+            for (node, remote) in self.nodes.iter_mut().zip(self.process_ids.into_iter().rev()) {
+                node.inputs.extend(create_link_inputs(remote));
+            }
+        }
         if !self.is_link_cut {
             self.nodes[1 - node_index].inputs.append(&mut self.delayed_frames[node_index]);
         }

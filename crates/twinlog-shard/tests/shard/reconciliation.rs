@@ -1,5 +1,7 @@
 //! Fences, and the return to two copies under the preferred leader.
 
+use twinlog_shard::{Input, LinkId};
+
 use crate::*;
 
 #[test]
@@ -22,4 +24,35 @@ fn primary_leads_on_two_copies_again_after_a_cut() {
         let reply = pair.get_append_reply(call_id);
         assert_eq!((reply.balances[0], reply.copies), (105, 2));
     }
+}
+
+#[test]
+fn peer_whose_connections_end_at_each_large_frame_is_fenced_and_rejoins_afterwards() {
+    let mut pair = ShardPair::start(1);
+    pair.max_frame_bytes = 1450;
+    let mut request = create_payment("large", 5);
+    request.records.push(api::NewRecord::put("settlement", vec![1; 2000]));
+    let call_id = pair.start_call(LEADER, request);
+    pair.run_for(FAILOVER_TIME);
+    assert_eq!(pair.get_append_reply(call_id).copies, 1);
+    for (max_frame_bytes, idempotency_key, expected_copies) in [(1450, "a", 1), (usize::MAX, "b", 2)] {
+        pair.max_frame_bytes = max_frame_bytes;
+        pair.run_for(Duration::from_secs(10));
+        let call_id = pair.start_call(LEADER, create_payment(idempotency_key, 5));
+        pair.run_for(Duration::from_millis(50));
+        assert_eq!(pair.get_append_reply(call_id).copies, expected_copies);
+    }
+}
+
+#[test]
+fn connection_stays_open_while_a_frame_keeps_arriving() {
+    let mut pair = ShardPair::start(1);
+    pair.is_link_cut = true;
+    for _ in 0..50 {
+        pair.nodes.iter_mut().for_each(|node| node.inputs.push(Input::PartialFrame { link_id: LinkId(1) }));
+        pair.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(pair.closed_link_ids, []);
+    pair.run_for(Duration::from_secs(2));
+    assert!(pair.closed_link_ids.contains(&LinkId(1)));
 }
