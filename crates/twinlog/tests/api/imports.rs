@@ -274,3 +274,19 @@ async fn run_without_a_writable_state_directory_appends_nothing() {
     assert_failure(&output, "set XDG_STATE_HOME");
     assert_log_values(&shell.cluster.connect_client().await, 0..0).await;
 }
+
+#[tokio::test]
+async fn batch_that_is_found_in_the_log_needs_min_copies() {
+    let shell = start_with_short_producer_timeout().await;
+    let client = shell.cluster.connect_client().await;
+    shell.cluster.inject("kill --target node:1").await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    wait_for_producer_expiry(&client).await;
+    write_records_file(&shell, &format_lines(0..10));
+    shell.assert_fails(&format!("{APPEND_FILE} --min-copies 2"), "with 1 copy");
+    shell.cluster.heal_faults().await.unwrap();
+    let has_two_copies = async || client.read(create_read(0)).await.unwrap().two_copy_offset == 10;
+    wait_until("the second copy", CONDITION_TIMEOUT, has_two_copies).await.unwrap();
+    shell.get_text(&format!("{APPEND_FILE} --min-copies 2"));
+    assert_log_values(&client, 0..10).await;
+}

@@ -132,6 +132,9 @@ impl BatchAppender {
             .await
             .context("outcome unknown: the producer ID has expired, and the log cannot be searched for these lines")?;
         match location {
+            Some((_, copies)) if copies < self.template.min_copies => {
+                anyhow::bail!("they are appended with {copies} copy, but --min-copies is {}", self.template.min_copies)
+            }
             Some((first_offset, copies)) => self.record_append(batch, first_offset, copies),
             None => self.progress.pending = None,
         }
