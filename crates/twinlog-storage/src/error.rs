@@ -33,6 +33,11 @@ pub enum OpenError {
     WrongCluster { stored_cluster_id: u64, cluster_id: u64 },
     #[error("file {file_name} is damaged ({error}); start the node on an empty data directory to rebuild it")]
     Damaged { file_name: String, error: DecodeError },
+    #[error(
+        "{error}; the page at position {position} may hold acknowledged writes; if the error persists, start the node \
+         on an empty data directory to rebuild it from its peers, and keep this one"
+    )]
+    UnreadableWal { error: io::Error, position: usize },
     #[error("I/O on the data directory failed: {0}")]
     Io(#[from] io::Error),
 }

@@ -1,6 +1,6 @@
 //! Rebuilds the replicas from the manifest and the WAL. It only reads.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId};
@@ -9,13 +9,17 @@ use crate::disk::key_run::KeyHasher;
 use crate::disk::manifest::{self, Manifest, StoredReplica, WalStart};
 use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
+use crate::file_system::{add_file_name, is_file_error};
 use crate::memory::ReplicaTable;
 use crate::memory::key_cache::KeyCache;
-use crate::wal::format::{NO_GROUP, WalRecord};
+use crate::wal::format::{FRAME_HEADER_BYTES, NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::writer::WalFileInfo;
-use crate::{DecodeError, DiskStatus, OpenError, OpenMode, SharedFileSystem, StorageConfig, WriteSequence, wal};
+use crate::{
+    DecodeError, DiskStatus, FileSystem, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem, StorageConfig,
+    WriteSequence, wal,
+};
 
 /// The contents of a data directory.
 pub(crate) struct RecoveredDirectory {
@@ -65,15 +69,16 @@ pub(crate) fn recover_directory(
 
     let wal_start = manifest.wal_start;
     let mut reader = WalReader::new(identity.wal_magic, wal_start.sequence, |item| replay.apply_item(item));
+    let mut unreadable_pages = Vec::new();
     for file in wal_files.iter().filter(|file| file.number >= wal_start.file_number) {
-        let handle = file_system.open_file(&wal::format_file_name(file.number), OpenMode::Read)?;
-        let mut contents = vec![0; file.size as usize];
-        handle.read_at(&mut contents, 0)?;
-        // Direct writes would otherwise have to evict these pages one by one.
-        handle.evict_cache(0, file.size);
-        reader.read_file(file.number, &contents.into());
+        reader.read_file(file.number, &read_wal_file(&*file_system, *file, &mut unreadable_pages)?);
     }
     let first_number = reader.get_last_file_number().unwrap_or(wal_start.file_number);
+    let may_hide_last_frames = unreadable_pages.iter().any(|page| {
+        let overlaps_header = |start| page.position < start + FRAME_HEADER_BYTES && start < page.position + PAGE_BYTES;
+        page.file_number >= first_number
+            && reader.find_next_frame_position(page.file_number).is_none_or(overlaps_header)
+    });
     // The first file is created before the node joins a cluster. A marker shows by itself whether writes are missing.
     let has_marker = marker.is_some_and(|marker| marker.storage_id == identity.storage_id);
     if !has_marker && node_file.get_cluster_id().is_some() && lacks_wal_file(&wal_files, first_number) {
@@ -81,6 +86,13 @@ pub(crate) fn recover_directory(
     }
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
     let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
+    if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
+        // The error may be transient, and a replica that has become old stays so.
+        if may_hide_last_frames || has_damage {
+            return Err(OpenError::UnreadableWal { error, position });
+        }
+        tracing::warn!(%error, position, "ignoring unreadable pages of the WAL, which hold no needed write");
+    }
     for group_id in damaged_group_ids {
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
         let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
@@ -113,6 +125,37 @@ pub(crate) fn recover_directory(
         has_damage,
         has_gap,
     })
+}
+
+struct UnreadablePage {
+    file_number: u64,
+    position: usize,
+    error: io::Error,
+}
+
+/// Returns the contents of `file`, with zeros for the pages that it adds to `unreadable_pages`.
+fn read_wal_file(
+    file_system: &dyn FileSystem,
+    file: WalFileInfo,
+    unreadable_pages: &mut Vec<UnreadablePage>,
+) -> io::Result<Bytes> {
+    let name = wal::format_file_name(file.number);
+    let handle = file_system.open_file(&name, OpenMode::Read)?;
+    let mut contents = vec![0; file.size as usize];
+    if handle.read_at(&mut contents, 0).is_err() {
+        for (position, page) in (0..).step_by(PAGE_BYTES).zip(contents.chunks_mut(PAGE_BYTES)) {
+            match handle.read_at(page, position as u64).map_err(|error| add_file_name("read", &name, error)) {
+                Err(error) if is_file_error(&error) => {
+                    page.fill(0);
+                    unreadable_pages.push(UnreadablePage { file_number: file.number, position, error });
+                }
+                result => result?,
+            }
+        }
+    }
+    // Direct writes would otherwise have to evict these pages one by one.
+    handle.evict_cache(0, file.size);
+    Ok(contents.into())
 }
 
 /// Returns whether a file from `first_number` on is missing or empty. The numbers are consecutive, and only the last

@@ -7,7 +7,7 @@ use bytes::BufMut;
 
 use super::pacing::StepMeter;
 use crate::codec::{DecodeError, Decoder, compute_checksum};
-use crate::file_system::AlignedBuffer;
+use crate::file_system::{AlignedBuffer, add_file_name, is_file_error};
 use crate::{File, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES};
 
 const MAGIC: [u8; 8] = *b"twinlog\0";
@@ -75,7 +75,7 @@ pub(super) fn read_atomic_file<T>(
     let read_copy = |position, copy_length: u64| {
         let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
         let mut copy = vec![0; copy_length as usize];
-        file.read_at(&mut copy, position)?;
+        file.read_at(&mut copy, position).map_err(|error| add_file_name("read", name, error))?;
         let (version_number, payload) = parse_copy(&copy).map_err(describe_damage)?;
         let version = FormatVersion::from_stored_number(version_number)
             .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
@@ -83,9 +83,11 @@ pub(super) fn read_atomic_file<T>(
     };
     match read_copy(0, first_length) {
         result @ (Ok(_) | Err(OpenError::UnsupportedVersion { .. })) => result,
-        Err(error) => {
-            read_copy(size / 2, size / 2).inspect(|_| tracing::warn!(%error, "using the second copy in file {name}"))
-        }
+        Err(error) => match read_copy(size / 2, size / 2) {
+            // The first copy may be intact, so the file does not count as lost.
+            Err(OpenError::Damaged { .. }) if matches!(error, OpenError::Io(_)) => Err(error),
+            result => result.inspect(|_| tracing::warn!(%error, "using the second copy in file {name}")),
+        },
     }
 }
 
@@ -108,11 +110,11 @@ pub(crate) fn has_complete_size(file_system: &dyn FileSystem, name: &str) -> io:
     Ok(read_copy_length(&*file)?.and_then(|length| length.checked_mul(2)) == Some(file.get_size()?))
 }
 
-/// Returns the padded length of the first copy according to its header, which this does not verify.
+/// Returns the padded length of the first copy according to its unverified header, if that is readable.
 fn read_copy_length(file: &dyn File) -> io::Result<Option<u64>> {
     let mut header = [0; HEADER_BYTES];
     match file.read_at(&mut header, 0) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || is_file_error(&error) => return Ok(None),
         result => result?,
     }
     let payload_length = u64::from_le_bytes(*header.last_chunk().expect("the header ends with the length"));

@@ -5,11 +5,11 @@ use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 
 use super::pacing::PacedDisk;
-use super::{Disk, ReadError, is_device_error};
-use crate::file_system::AlignedBuffer;
+use super::{Disk, ReadError, ReadErrorKind};
+use crate::file_system::{AlignedBuffer, DATA_FILE_EXTENSION, is_file_error};
 use crate::{DecodeError, File, OpenMode, PAGE_BYTES};
 
-pub(crate) const FILE_EXTENSION: &str = "data";
+pub(crate) const FILE_EXTENSION: &str = DATA_FILE_EXTENSION;
 /// The size of one background write. A WAL flush waits for at most one per job.
 pub(crate) const WRITE_BYTES: usize = 256 << 10;
 
@@ -37,12 +37,20 @@ impl Extent {
     }
 
     pub fn describe_damage(self, error: DecodeError) -> ReadError {
-        ReadError { extent: self, is_damage: true, cause: error.to_string() }
+        ReadError { extent: self, kind: ReadErrorKind::Corrupt, cause: error.to_string() }
     }
 
-    fn describe_io_error(self, error: &io::Error) -> ReadError {
-        let is_missing = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
-        ReadError { extent: self, is_damage: is_missing || is_device_error(error), cause: error.to_string() }
+    fn describe_open_error(self, error: &io::Error) -> ReadError {
+        self.describe_io_error(Self { length: 1, ..self }, error)
+    }
+
+    fn describe_io_error(self, range: Self, error: &io::Error) -> ReadError {
+        let kind = match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => ReadErrorKind::Corrupt,
+            _ if !is_file_error(error) => ReadErrorKind::Transient,
+            kind => ReadErrorKind::Unreadable { range, is_access_denied: kind == io::ErrorKind::PermissionDenied },
+        };
+        ReadError { extent: self, kind, cause: error.to_string() }
     }
 }
 
@@ -61,13 +69,13 @@ impl ExtentReader {
 
     pub fn open_with_mode(disk: &Disk, extent: Extent, mode: OpenMode) -> Result<Self, ReadError> {
         let file = disk.file_system.open_file(&format_file_name(extent.file_id), mode);
-        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?.into(), extent, contents: None })
+        Ok(Self { file: file.map_err(|error| extent.describe_open_error(&error))?.into(), extent, contents: None })
     }
 
     /// Uses a descriptor without read-ahead that stays open for later readers.
     pub fn open_shared(disk: &Disk, extent: Extent) -> Result<Self, ReadError> {
         let file = disk.open_files.open_file(&*disk.file_system, extent.file_id);
-        Ok(Self { file: file.map_err(|error| extent.describe_io_error(&error))?, extent, contents: None })
+        Ok(Self { file: file.map_err(|error| extent.describe_open_error(&error))?, extent, contents: None })
     }
 
     /// Reads the whole extent, so that no further read goes to the file.
@@ -85,8 +93,9 @@ impl ExtentReader {
             return Ok(contents.slice(start as usize..(start + length) as usize));
         }
         let mut bytes = vec![0; length as usize];
-        let result = self.file.read_at(&mut bytes, self.extent.position + start);
-        result.map(|()| bytes.into()).map_err(|error| self.extent.describe_io_error(&error))
+        let range = Extent { position: self.extent.position + start, length, ..self.extent };
+        let result = self.file.read_at(&mut bytes, range.position);
+        result.map(|()| bytes.into()).map_err(|error| self.extent.describe_io_error(range, &error))
     }
 
     /// Starts to read `range`, which is relative to the extent.

@@ -10,6 +10,7 @@ pub(crate) mod node_file;
 pub(crate) mod open_files;
 pub(crate) mod orphans;
 pub(crate) mod pacing;
+pub(crate) mod read_retry;
 pub(crate) mod reserve_file;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
@@ -53,9 +54,19 @@ impl Disk {
 #[error("{} bytes at position {} of {}: {cause}", extent.length, extent.position, data_file::format_file_name(extent.file_id))]
 pub(crate) struct ReadError {
     pub extent: Extent,
-    /// False for a transient cause, such as a lack of file descriptors.
-    pub is_damage: bool,
+    pub kind: ReadErrorKind,
     pub cause: String,
+}
+
+/// What a failed read shows about the stored bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadErrorKind {
+    /// The bytes fail a check, or their file is missing or too short.
+    Corrupt,
+    /// The file system has returned an error for `range`. The bytes may be intact.
+    Unreadable { range: Extent, is_access_denied: bool },
+    /// The cause is not in the file, such as a lack of file descriptors.
+    Transient,
 }
 
 /// Why a read for a caller has no result.

@@ -110,7 +110,10 @@ impl PacedDisk {
     }
 
     pub async fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.empty_file(self.file_system.open_file(name, OpenMode::Write)?).await?;
+        // The steps only pace the removal, which also works for a file that cannot be opened or shortened.
+        if let Ok(file) = self.file_system.open_file(name, OpenMode::Write) {
+            drop(self.empty_file(file).await);
+        }
         self.file_system.remove_file(name)
     }
 }

@@ -10,6 +10,7 @@ use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
+use super::read_retry::LossPolicy;
 use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::splice::Replacement;
 use super::{JobError, ReadError, pacing::PacedDisk};
@@ -33,6 +34,7 @@ pub(crate) enum Task {
     Salvage {
         positions: Vec<usize>,
         expired_producer_count: u64,
+        policy: LossPolicy,
     },
     FillLostRange(Arc<FoundEntries>),
     Repair(Arc<Replacement>),
@@ -150,8 +152,8 @@ impl Task {
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
                 Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows()).await? })
             }
-            Self::Salvage { positions, expired_producer_count } => {
-                salvage_segments(layout, &positions, expired_producer_count, trim_point, writer)
+            Self::Salvage { positions, expired_producer_count, policy } => {
+                salvage_segments(layout, &positions, expired_producer_count, policy, trim_point, writer)
                     .await
                     .map(TaskOutput::Salvaged)
             }

@@ -8,7 +8,8 @@ use twinlog_state_machine::{EntrySummary, TrimPoint, summarize_entry};
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
 use super::pacing::PacedDisk;
-use super::{Disk, ReadError};
+use super::read_retry::LossPolicy;
+use super::{Disk, ReadError, ReadErrorKind};
 use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
 
@@ -45,10 +46,10 @@ impl Segment {
         self.record_count + self.idempotency_keys.count
     }
 
-    /// Returns whether no entry can be read, because the file or the sparse index is damaged.
+    /// Returns whether no entry can be read, because the file is missing or the sparse index is corrupt.
     pub fn is_unreadable(&self, disk: &Disk) -> bool {
         let blocks = ExtentReader::open(disk, self.extent).and_then(|reader| read_index(&reader, self));
-        blocks.is_err_and(|error| error.is_damage)
+        blocks.is_err_and(|error| error.kind == ReadErrorKind::Corrupt)
     }
 
     /// Returns the part of an unreadable segment within `indexes` and `offsets`, for a salvage to give up.
@@ -360,6 +361,7 @@ pub(crate) async fn scan_intact_blocks(
     disk: &PacedDisk,
     segment: &Segment,
     first_offset: u64,
+    policy: LossPolicy,
     mut visit: impl FnMut(Entry),
 ) -> Result<Vec<DamagedRange>, ReadError> {
     let open_segment = || {
@@ -367,14 +369,15 @@ pub(crate) async fn scan_intact_blocks(
         read_index(&reader, segment).map(|blocks| (reader, blocks))
     };
     let (reader, blocks) = match open_segment() {
-        Err(ReadError { is_damage: true, .. }) => {
+        Err(error) => {
+            policy.confirm_loss(disk, error).await?;
             return Ok(vec![DamagedRange {
                 offsets: first_offset..segment.end_offset,
                 first_index: segment.first_index,
                 last_index: segment.last_index,
             }]);
         }
-        result => result?,
+        Ok(opened) => opened,
     };
     let (mut damaged_ranges, mut position, mut offset) = (Vec::new(), 0, first_offset);
     let mut first_index = segment.first_index;
@@ -385,12 +388,12 @@ pub(crate) async fn scan_intact_blocks(
             entries.map_err(|error| segment.extent.describe_damage(error))
         });
         match entries {
-            Err(ReadError { is_damage: true, .. }) => damaged_ranges.push(DamagedRange {
-                offsets: offset..end_offset,
-                first_index,
-                last_index: block.last_index,
-            }),
-            result => result?.into_iter().for_each(&mut visit),
+            Err(error) => {
+                policy.confirm_loss(disk, error).await?;
+                let last_index = block.last_index;
+                damaged_ranges.push(DamagedRange { offsets: offset..end_offset, first_index, last_index });
+            }
+            Ok(entries) => entries.into_iter().for_each(&mut visit),
         }
         disk.pace_bytes(length).await;
         (position, offset) = (block.end_position, end_offset);

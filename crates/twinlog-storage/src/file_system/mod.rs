@@ -90,3 +90,33 @@ pub type SharedFileSystem = Arc<dyn FileSystem>;
 pub(crate) fn is_disk_full_error(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
+
+/// The extension of the files with segments and key runs, each of which a repair can replace.
+pub(crate) const DATA_FILE_EXTENSION: &str = "data";
+
+/// An I/O error, and the operation and file that it concerns.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {operation} {name}: {error}")]
+struct NamedFileError {
+    operation: &'static str,
+    name: String,
+    error: io::Error,
+}
+
+/// Returns `error` with a message that names `operation` and the file `name`.
+pub(crate) fn add_file_name(operation: &'static str, name: &str, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), NamedFileError { operation, name: name.to_owned(), error })
+}
+
+/// Returns whether the operating system has returned `error` because of the file or its device, and not because the
+/// process lacks a resource.
+pub(crate) fn is_file_error(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+
+    const RESOURCE_ERRORS: [Errno; 6] =
+        [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::AGAIN, Errno::INTR];
+    match error.get_ref().and_then(|inner| inner.downcast_ref::<NamedFileError>()) {
+        Some(named) => is_file_error(&named.error),
+        None => Errno::from_io_error(error).is_some_and(|errno| !RESOURCE_ERRORS.contains(&errno)),
+    }
+}

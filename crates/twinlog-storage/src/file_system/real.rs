@@ -93,7 +93,7 @@ impl FileSystem for RealFileSystem {
         let mut flags = OFlags::CLOEXEC | if mode.is_reading() { OFlags::RDONLY } else { OFlags::RDWR };
         flags.set(OFlags::CREATE | OFlags::TRUNC, mode.is_creating());
         let file: fs::File = rustix::fs::openat(&self.directory, name, flags, Mode::from_raw_mode(0o666))
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot open {name}: {error}")))?
+            .map_err(|error| super::add_file_name("open", name, error.into()))?
             .into();
         #[cfg(target_os = "linux")]
         if matches!(mode, OpenMode::Write | OpenMode::Create) {
@@ -112,14 +112,19 @@ impl FileSystem for RealFileSystem {
         let mut files = Vec::new();
         for entry in Dir::read_from(&self.directory)? {
             let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
             let status = match rustix::fs::statat(&self.directory, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW) {
                 // Another job has renamed or removed the file since the directory was read.
                 Err(Errno::NOENT) => continue,
-                result => result?,
+                // The file check then starts its repair. A salvage opens the file, and sees that it is not missing.
+                Err(error) if name.ends_with(super::DATA_FILE_EXTENSION) && super::is_file_error(&error.into()) => {
+                    continue;
+                }
+                result => result.map_err(|error| super::add_file_name("stat", &name, error.into()))?,
             };
             // Skips directories, such as the `lost+found` of a mount point.
             if FileType::from_raw_mode(status.st_mode) != FileType::Directory {
-                files.push((entry.file_name().to_string_lossy().into_owned(), status.st_size as u64));
+                files.push((name, status.st_size as u64));
             }
         }
         Ok(files)

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
@@ -36,6 +37,9 @@ struct Disk {
     restart_marker: Vec<u8>,
     capacity_bytes: Option<u64>,
     fails_next_flush: bool,
+    /// The end of the names of the files whose reads fail, and the bytes that those reads touch.
+    unreadable_bytes: Option<(String, Range<u64>)>,
+    undeletable_name: Option<String>,
     read_count: u64,
     /// The number of further changes that succeed.
     remaining_operation_count: Option<u64>,
@@ -158,6 +162,16 @@ impl SimulatedFileSystem {
         lock(&self.disk).fails_next_flush = true;
     }
 
+    /// Fails each read of `bytes` with EIO, in the files whose names end with `suffix`. An empty range ends that.
+    pub fn fail_reads(&self, suffix: &str, bytes: Range<u64>) {
+        lock(&self.disk).unreadable_bytes = Some((suffix.to_owned(), bytes));
+    }
+
+    /// Fails each removal of the file `name` with EIO. `None` ends that.
+    pub fn fail_removal(&self, name: Option<String>) {
+        lock(&self.disk).undeletable_name = name;
+    }
+
     /// Limits the total size of the files. `None` removes the limit.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         lock(&self.disk).capacity_bytes = capacity_bytes;
@@ -201,7 +215,7 @@ impl FileSystem for SimulatedFileSystem {
         if mode.is_creating() {
             disk.change_directory(&[(name, Some(SharedInode::default()))])?;
         }
-        Ok(Box::new(SimulatedFile { disk: self.disk.clone(), inode: disk.get_inode(name)? }))
+        Ok(Box::new(SimulatedFile { disk: self.disk.clone(), inode: disk.get_inode(name)?, name: name.to_owned() }))
     }
 
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
@@ -218,6 +232,9 @@ impl FileSystem for SimulatedFileSystem {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.get_inode(name)?;
+        if disk.undeletable_name.as_deref() == Some(name) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         disk.change_directory(&[(name, None)])
     }
 
@@ -253,11 +270,19 @@ impl FileSystem for SimulatedFileSystem {
 struct SimulatedFile {
     disk: Arc<Mutex<Disk>>,
     inode: SharedInode,
+    name: String,
 }
 
 impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        lock(&self.disk).read_count += 1;
+        let disk = &mut *lock(&self.disk);
+        disk.read_count += 1;
+        if let Some((suffix, bytes)) = &disk.unreadable_bytes
+            && self.name.ends_with(suffix)
+            && bytes.start.max(position) < bytes.end.min(position + buffer.len() as u64)
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let inode = lock(&self.inode);
         let bytes = inode.contents.get(position as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

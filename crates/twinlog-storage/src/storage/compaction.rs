@@ -22,7 +22,7 @@ use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::rewrite::{CompactedRange, Task, TaskOutput};
 use crate::disk::segment::Segment;
-use crate::disk::{JobError, ReadError};
+use crate::disk::{JobError, ReadError, ReadErrorKind};
 use crate::timer::Timer;
 use crate::{GroupLog, OpenMode, WriteSequence};
 
@@ -272,6 +272,11 @@ impl Storage {
                 self.compaction.retry_timer.ensure_started(RETRY_DELAY);
                 if matches!(planned.task, Task::Repair(_)) && self.get_replacement(group_id).is_some() {
                     self.refuse_repair(group_id);
+                }
+                if let (Task::Salvage { policy, .. }, ReadErrorKind::Unreadable { .. }) = (&planned.task, error.kind)
+                    && let Some(damage) = self.damage.get_mut(group_id)
+                {
+                    damage.repair.record_failed_salvage(*policy);
                 }
                 return self.report_read_error(group_id, &error);
             }

@@ -10,9 +10,10 @@ use twinlog_consensus::{GroupId, NodeId};
 use twinlog_state_machine::AppliedState;
 
 use super::Storage;
+use super::damage_recheck::Recheck;
 use super::transfer::{LossSearch, SegmentRepair};
 use crate::disk::losses::{fill::Filled, salvage::Salvaged};
-use crate::disk::{ReadError, layout::Layout, rewrite::Task};
+use crate::disk::{ReadError, ReadErrorKind, layout::Layout, read_retry::LossPolicy, rewrite::Task};
 use crate::{Event, GroupLog};
 
 /// The ticks for which a replica that has asked for its removal counts as reachable.
@@ -23,6 +24,7 @@ const FORMER_REPLICA_TICK_COUNT: u32 = 6;
 pub(super) struct GroupDamage {
     pub repair: SegmentRepair,
     pub search: LossSearch,
+    pub recheck: Recheck,
     /// Lets another rewrite run between two updates of the lost rows, which every checkpoint makes due.
     has_updated_rows: bool,
     /// The replicas that have left the group and are not removed yet, with their remaining ticks.
@@ -57,9 +59,14 @@ impl GroupDamage {
 #[derive(Default)]
 pub(super) struct DamageTable {
     groups: BTreeMap<GroupId, GroupDamage>,
+    pub is_rechecking: bool,
 }
 
 impl DamageTable {
+    pub fn list_group_ids(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.groups.is_empty()
     }
@@ -110,8 +117,8 @@ impl Storage {
         if self.is_wal_damaged() {
             offsets.push(log.get_end_offset_at(log.get_checkpoint_index()));
         }
-        if !layout.is_indexed() {
-            // Every record is there, but no key can be looked up.
+        if !layout.is_indexed() || damage.is_some_and(|damage| !damage.recheck.unreadable_runs.is_empty()) {
+            // Every record is there, but lookups of keys fail.
             offsets.push(u64::MAX);
         }
         offsets.extend(layout.find_damaged_segments().next().map(|position| layout.get_offset_before(position)));
@@ -136,8 +143,19 @@ impl Storage {
 
     /// Starts the repair of a segment or the rebuild of the key index, if `error` shows damage to data in use.
     pub(super) fn report_read_error(&mut self, group_id: GroupId, error: &ReadError) {
-        if !error.is_damage {
+        if error.kind == ReadErrorKind::Transient {
             tracing::warn!(%group_id, %error, "a read failed");
+            return;
+        }
+        let has_run = |log: &GroupLog| log.stored.layout.runs.iter().any(|run| run.extent == error.extent);
+        if let ReadErrorKind::Unreadable { range, .. } = error.kind
+            && self.get_log(group_id).is_some_and(has_run)
+        {
+            let recheck = &mut self.damage.groups.entry(group_id).or_default().recheck;
+            if recheck.unreadable_runs.insert(error.extent, range).is_none() {
+                tracing::error!(%group_id, %error, "the key index is unreadable, and is rebuilt if that persists");
+                self.watch_replica(group_id);
+            }
             return;
         }
         self.mark_staged_damage(group_id, error);
@@ -195,8 +213,9 @@ impl Storage {
         if !layout.has_damaged_segments() {
             damage.repair = SegmentRepair::default();
         }
+        damage.recheck.drop_obsolete_state(layout);
         let is_intact = !layout.has_damaged_segments() && layout.losses.is_empty() && layout.is_indexed();
-        if !is_intact || damage.unpublished_repair.is_some() {
+        if !is_intact || damage.unpublished_repair.is_some() || !damage.recheck.unreadable_runs.is_empty() {
             self.damage.groups.insert(group_id, damage);
             self.events.push_back(Event::RepairNeeded { group_id });
         }
@@ -213,7 +232,8 @@ impl Storage {
     }
 
     pub(super) fn tick_damage(&mut self) {
-        for group_id in self.damage.groups.keys().copied().collect::<Vec<_>>() {
+        self.tick_rechecks();
+        for group_id in self.damage.list_group_ids() {
             if let Some(damage) = self.damage.get_mut(group_id) {
                 damage.repair.advance_tick();
                 damage.search.advance_tick();
@@ -241,7 +261,7 @@ impl Storage {
         let (damage, log) = (self.damage.get_mut(group_id)?, self.replicas.get_log(group_id).ok()?);
         let layout = &log.stored.layout;
         if layout.has_damaged_segments() {
-            return damage.repair.has_failed(layout).then(|| plan_salvage(log));
+            return damage.repair.select_loss_policy(layout).map(|policy| plan_salvage(log, policy));
         }
         // This comes second, because it may have to rewrite a damaged segment.
         if let Some(found) = damage.search.get_found_entries() {
@@ -318,10 +338,11 @@ impl Storage {
     }
 }
 
-fn plan_salvage(log: &GroupLog) -> Task {
+fn plan_salvage(log: &GroupLog, policy: LossPolicy) -> Task {
     let state = AppliedState::decode(&log.stored.checkpoint.state).expect("the state of a checkpoint has been loaded");
     Task::Salvage {
         positions: log.stored.layout.find_damaged_segments().collect(),
         expired_producer_count: state.get_expired_producer_count(),
+        policy,
     }
 }

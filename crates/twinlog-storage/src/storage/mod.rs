@@ -3,6 +3,7 @@
 mod checkpoint;
 mod compaction;
 mod damage;
+mod damage_recheck;
 mod file_check;
 mod key_filters;
 mod key_prefetch;
@@ -237,6 +238,7 @@ impl Storage {
             self.file_check.get_timer(),
             &self.publisher.rewrite_timer,
             &self.publisher.interval_timer,
+            &self.publisher.deletion_retry_timer,
             &self.quarantine.retry_timer,
             &self.space.timer,
             &self.transfers.tick_timer,

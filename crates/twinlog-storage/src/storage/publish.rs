@@ -8,10 +8,12 @@ use super::{Storage, is_disk_full_error};
 use crate::disk::data_file;
 use crate::disk::manifest::{Manifest, WalStart};
 use crate::disk::pacing::PacedDisk;
+use crate::file_system::add_file_name;
 use crate::timer::Timer;
 
 /// Changes within this time share one manifest.
 const MIN_MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
+const DELETION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Publisher {
@@ -36,6 +38,7 @@ pub(super) struct Publisher {
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
+    pub deletion_retry_timer: Timer,
     reclaimable_bytes: u64,
 }
 
@@ -79,6 +82,7 @@ impl Storage {
 
     pub(super) fn poll_publisher(&mut self) {
         let publisher = &mut self.publisher;
+        publisher.is_dirty |= publisher.deletion_retry_timer.poll_expiry(self.now);
         let is_idle = !publisher.is_writing && publisher.waiting.is_none() && !self.quarantine.is_writing();
         let is_urgent = publisher.wal_start.sequence != publisher.durable_wal_start.sequence
             || self.space.is_full()
@@ -170,22 +174,26 @@ impl Storage {
             storage.publisher.is_deleting = false;
             storage.space.request_check();
             if let Err(error) = result {
-                storage.publisher.is_dirty = true;
-                storage.report_write_error("the deletion of a data file", &error);
+                // Each manifest lists the file again. No data is at risk, even after an I/O error.
+                storage.publisher.deletion_retry_timer.ensure_started(DELETION_RETRY_DELAY);
+                tracing::warn!(%error, "the deletion of a data file failed and will be tried again");
             }
         });
     }
 }
 
+/// Tries every file, and returns the first error.
 async fn delete_data_files(disk: PacedDisk, file_ids: Vec<u64>) -> io::Result<()> {
+    let mut first_result = Ok(());
     for file_id in file_ids {
-        let result = disk.remove_file(&data_file::format_file_name(file_id)).await;
+        let name = data_file::format_file_name(file_id);
+        let result = disk.remove_file(&name).await.map_err(|error| add_file_name("delete", &name, error));
         disk.open_files.close_file(file_id);
         match result {
             // A manifest can list a file that the previous job was still deleting.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result?,
+            result => first_result = first_result.and(result),
         }
     }
-    Ok(())
+    first_result
 }

@@ -86,7 +86,13 @@ async fn verify_extents(disk: &PacedDisk, layout: &Layout, first_position: usize
     step
 }
 
-async fn verify_extent(disk: &PacedDisk, layout: &Layout, position: usize, extent: Extent) -> Result<(), ReadError> {
+/// Reads `extent`, which is at `position` among those of `layout`, from the device.
+pub(super) async fn verify_extent(
+    disk: &PacedDisk,
+    layout: &Layout,
+    position: usize,
+    extent: Extent,
+) -> Result<(), ReadError> {
     let reader = ExtentReader::open(disk, extent)?;
     // A cached copy would hide damage on the device.
     reader.evict_cache();

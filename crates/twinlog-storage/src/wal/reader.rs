@@ -135,6 +135,12 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         self.defective_frame.as_ref().or(self.last_frame.as_ref()).map(|frame| frame.header.file_number)
     }
 
+    /// Returns where a further frame of file `file_number` would start, unless the last frame so far is defective.
+    pub fn find_next_frame_position(&self, file_number: u64) -> Option<usize> {
+        let last_frame = self.last_frame.as_ref().filter(|frame| frame.header.file_number == file_number);
+        self.defective_frame.is_none().then(|| last_frame.map_or(0, Frame::get_end_position))
+    }
+
     /// Records that a file after the last frame is missing, which may have held further ones.
     pub fn record_missing_file(&mut self) {
         self.is_file_missing = true;

@@ -13,6 +13,7 @@ mod node;
 mod node_pair;
 mod node_state;
 mod random_faults;
+mod read_errors;
 mod reads;
 mod scans;
 mod space;

@@ -23,6 +23,7 @@ pub(crate) use self::writer::{RunWriter, Tombstones};
 use super::ReadError;
 use super::data_file::{Extent, ExtentReader};
 use super::pacing::PacedDisk;
+use super::read_retry::LossPolicy;
 use crate::codec::Decoder;
 
 /// The number of pages in one read of a merge or a scrub.
@@ -92,11 +93,12 @@ impl KeyRun {
     pub async fn scan_intact_pages(
         &self,
         disk: &PacedDisk,
+        policy: LossPolicy,
         mut visit: impl FnMut(KeyRow),
     ) -> Result<Vec<RangeInclusive<KeyHash>>, ReadError> {
         let reader = match ExtentReader::open(disk, self.extent) {
-            Err(ReadError { is_damage: true, .. }) => return Ok(vec![KeyHash::MIN..=KeyHash::MAX]),
-            result => result?,
+            Err(error) => return policy.confirm_loss(disk, error).await.map(|()| vec![KeyHash::MIN..=KeyHash::MAX]),
+            Ok(reader) => reader,
         };
         let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
         for page_number in 0..self.geometry.get_page_count() {
@@ -108,9 +110,9 @@ impl KeyRun {
                     visit((row.hash, row.version));
                 })
             });
-            match result {
-                Err(ReadError { is_damage: true, .. }) => gap_start = Some(previous_hash),
-                result => result?,
+            if let Err(error) = result {
+                policy.confirm_loss(disk, error).await?;
+                gap_start = Some(previous_hash);
             }
         }
         gaps.extend(gap_start.map(|start| start..=KeyHash::MAX));

@@ -12,7 +12,7 @@ use super::format::{CHECKSUM_BYTES, Geometry, strip_checksum};
 use super::{KeyHash, KeyRun};
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::disk::data_file::{Extent, ExtentReader};
-use crate::disk::{ReadError, pacing::PacedDisk};
+use crate::disk::{ReadError, ReadErrorKind, pacing::PacedDisk};
 
 const BITS_PER_KEY: usize = 10;
 /// The false positives of a group's runs add up. Most runs have one partition, and together they have few of the rows.
@@ -298,7 +298,7 @@ impl<'a> SummaryLoader<'a> {
                     self.charge_read(summary.get_filter_bytes() + run.geometry.page_bytes);
                     return Ok(summary);
                 }
-                Err(error) if error.is_damage => self.errors.push(error),
+                Err(error) if error.kind != ReadErrorKind::Transient => self.errors.push(error),
                 Err(error) => return Err(error),
             }
         }

@@ -10,6 +10,7 @@ use crate::DecodeError;
 use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, Version};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacing::PacedDisk;
+use crate::disk::read_retry::LossPolicy;
 use crate::disk::segment::{DamagedRange, Segment, SegmentBuilder, scan_intact_blocks};
 use crate::disk::{JobError, ReadError};
 
@@ -36,7 +37,9 @@ impl Salvaged {
 
     /// Returns false if `current` no longer has the inputs.
     pub fn apply(&self, planned: &Layout, current: &mut Layout) -> bool {
-        if !current.segments.starts_with(&planned.segments) || current.losses != planned.losses {
+        // A recheck may have found a segment intact meanwhile.
+        let is_still_damaged = planned.damaged_extents.is_subset(&current.damaged_extents);
+        if !current.segments.starts_with(&planned.segments) || current.losses != planned.losses || !is_still_damaged {
             return false;
         }
         for (position, segments) in self.segments.iter().rev() {
@@ -56,6 +59,7 @@ pub(crate) async fn salvage_segments(
     layout: &Layout,
     positions: &[usize],
     expired_producer_count: u64,
+    policy: LossPolicy,
     trim_point: TrimPoint,
     writer: &mut LayoutWriter<'_>,
 ) -> Result<Salvaged, JobError> {
@@ -65,7 +69,8 @@ pub(crate) async fn salvage_segments(
         let mut entries = Vec::new();
         let segment = &layout.segments[position];
         let first_offset = layout.get_offset_before(position);
-        damaged_ranges.extend(scan_intact_blocks(disk, segment, first_offset, |entry| entries.push(entry)).await?);
+        damaged_ranges
+            .extend(scan_intact_blocks(disk, segment, first_offset, policy, |entry| entries.push(entry)).await?);
         let mut builder = SegmentBuilder::new(&mut writer.segments, segment.extent.length);
         builder.push_entries(&entries).await?;
         let outputs = builder.finish()?;
@@ -80,7 +85,7 @@ pub(crate) async fn salvage_segments(
     }
 
     let (runs, indexed_index) = layout.get_most_complete_index();
-    let mut analysis = Analysis { disk, runs, indexed_index, trim_point, unknown_hashes: Vec::new() };
+    let mut analysis = Analysis { disk, policy, runs, indexed_index, trim_point, unknown_hashes: Vec::new() };
     let mut rows = analysis.find_rows_in_ranges(&new_ranges).await?;
     let intact_expiry_count = analysis.compare_intact_entries(layout, &damaged_ranges, &mut rows).await?;
     let mut unknown_hashes = analysis.unknown_hashes;
@@ -130,6 +135,7 @@ fn list_new_ranges(damaged_ranges: &[DamagedRange], losses: &Losses) -> Vec<Lost
 /// Reads what is left of the key index.
 struct Analysis<'a> {
     disk: &'a PacedDisk,
+    policy: LossPolicy,
     runs: &'a [KeyRun],
     /// The last entry that `runs` cover.
     indexed_index: LogIndex,
@@ -141,7 +147,7 @@ struct Analysis<'a> {
 impl Analysis<'_> {
     async fn scan_index(&mut self, mut visit: impl FnMut(KeyRow)) -> Result<(), ReadError> {
         for run in self.runs {
-            for hashes in run.scan_intact_pages(self.disk, &mut visit).await? {
+            for hashes in run.scan_intact_pages(self.disk, self.policy, &mut visit).await? {
                 if !self.unknown_hashes.contains(&hashes) {
                     self.unknown_hashes.push(hashes);
                 }
@@ -204,7 +210,7 @@ impl Analysis<'_> {
                 });
             };
             let first_offset = layout.get_offset_before(position);
-            let ranges = scan_intact_blocks(self.disk, segment, first_offset, visit_entry).await?;
+            let ranges = scan_intact_blocks(self.disk, segment, first_offset, self.policy, visit_entry).await?;
             if !ranges.iter().all(|range| damaged_ranges.contains(range)) {
                 return Err(segment.extent.describe_damage(DecodeError("a further block is damaged")));
             }

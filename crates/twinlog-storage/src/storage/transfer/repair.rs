@@ -9,6 +9,7 @@ use super::sender::ChunkScope;
 use crate::disk::data_file::Extent;
 use crate::disk::layout::Layout;
 use crate::disk::manifest::StagedData;
+use crate::disk::read_retry::LossPolicy;
 use crate::disk::segment::Segment;
 use crate::disk::splice::{RepairMethod, Replacement, get_min_prefix_index};
 use crate::{Event, Storage};
@@ -19,6 +20,10 @@ const MIN_FAILED_ROUND_COUNT: u32 = 3;
 const MAX_PAUSE_TICK_COUNT: u32 = 20;
 /// A repair has also failed after this many ticks without a source, or five minutes. Damage stops a group's compaction.
 const MAX_SOURCELESS_TICK_COUNT: u32 = 600;
+/// The pause after a salvage that has ended at an I/O error, or ten seconds.
+const SALVAGE_PAUSE_TICK_COUNT: u32 = 20;
+/// After this many such salvages, or five minutes, one gives up the blocks whose errors persist.
+const MAX_FAILED_SALVAGE_COUNT: u32 = 30;
 /// Bounds the data that is staged beside the damaged segments.
 const MAX_SEGMENTS_PER_REQUEST: usize = 64;
 
@@ -35,6 +40,8 @@ pub(in crate::storage) struct SegmentRepair {
     pause_tick_count: u32,
     source_count: u32,
     sourceless_tick_count: u32,
+    failed_salvage_count: u32,
+    salvage_pause_tick_count: u32,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
 }
@@ -42,7 +49,7 @@ pub(in crate::storage) struct SegmentRepair {
 impl SegmentRepair {
     /// Lets every source be asked again, for a segment that was not known to be damaged.
     pub fn restart_rounds(&mut self) {
-        self.failed_round_count = 0;
+        (self.failed_round_count, self.failed_salvage_count) = (0, 0);
     }
 
     pub fn has_requested_one_segment(&self) -> bool {
@@ -51,11 +58,25 @@ impl SegmentRepair {
 
     pub fn advance_tick(&mut self) {
         self.pause_tick_count = self.pause_tick_count.saturating_sub(1);
+        self.salvage_pause_tick_count = self.salvage_pause_tick_count.saturating_sub(1);
         self.sourceless_tick_count += 1;
     }
 
+    /// Returns what a salvage may give up, if one is due.
+    pub fn select_loss_policy(&self, layout: &Layout) -> Option<LossPolicy> {
+        let have_errors_lasted = self.failed_salvage_count >= MAX_FAILED_SALVAGE_COUNT;
+        let policy = if have_errors_lasted { LossPolicy::CorruptOrPersistent } else { LossPolicy::CorruptOnly };
+        (self.has_failed(layout) && self.salvage_pause_tick_count == 0).then_some(policy)
+    }
+
+    /// Records that a salvage has ended at an I/O error. If that error was not persistent, the count starts again.
+    pub fn record_failed_salvage(&mut self, policy: LossPolicy) {
+        self.failed_salvage_count = if policy == LossPolicy::CorruptOnly { self.failed_salvage_count + 1 } else { 0 };
+        self.salvage_pause_tick_count = SALVAGE_PAUSE_TICK_COUNT;
+    }
+
     /// Returns whether waiting longer for a repair would keep the rest of the replica from being copied or compacted.
-    pub fn has_failed(&self, layout: &Layout) -> bool {
+    fn has_failed(&self, layout: &Layout) -> bool {
         let has_timed_out = self.sourceless_tick_count >= MAX_SOURCELESS_TICK_COUNT;
         self.is_refused() || (has_timed_out && layout.is_indexed() && !self.needs_source)
     }

@@ -1,0 +1,131 @@
+//! I/O errors of reads, which may or may not mean that the bytes are lost.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use twinlog_storage::{DiskStatus, SimulatedFileSystem, StorageConfig};
+
+use crate::model::ModelLog;
+use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node_pair::NodePair;
+
+const ALL_BYTES: Range<u64> = 0..u64::MAX;
+const ROUNDS_PER_MINUTE: usize = 6000;
+
+fn end_read_errors(disk: &SimulatedFileSystem) {
+    disk.fail_reads("", 0..0);
+}
+
+fn fail_reads_of_record(disk: &SimulatedFileSystem, extension: &str, offset: u64) {
+    let (name, position) = find_bytes(disk, extension, &format_value(GROUP, offset));
+    disk.fail_reads(&name, position as u64..position as u64 + 1);
+}
+
+/// Returns the disk of a stopped node with 40 records in segments, and 5 in the WAL.
+fn write_directory() -> (SimulatedFileSystem, ModelLog) {
+    let mut pair = NodePair::new(40, StorageConfig::new_for_simulation());
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 40..45);
+    (pair.disks[0].clone(), pair.log)
+}
+
+#[test]
+fn only_copy_survives_read_errors_of_one_file_for_minutes_and_of_all_files_for_longer() {
+    for (is_whole_disk, minute_count) in [(false, 4), (true, 12)] {
+        let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+        let (name, _) = find_bytes(&pair.disks[0], "data", &format_value(GROUP, 50));
+        pair.disks[0].fail_reads(if is_whole_disk { ".data" } else { &name }, ALL_BYTES);
+        pair.run_rounds(minute_count * ROUNDS_PER_MINUTE);
+        assert!(pair.nodes[0].storage.is_damaged(GROUP));
+        end_read_errors(&pair.disks[0]);
+        pair.run_until(|pair| !pair.nodes[0].storage.is_damaged(GROUP));
+        pair.transfer_snapshot();
+    }
+}
+
+#[test]
+fn replica_without_a_peer_serves_as_soon_as_read_errors_end() {
+    let (disk, log) = write_directory();
+    let mut node = TestNode::open(&disk);
+    disk.fail_reads(".data", ALL_BYTES);
+    assert!(node.read_keys(GROUP, &[format_key(7)], ALL_VALUES).is_err());
+    end_read_errors(&disk);
+    node.verify_group(GROUP, &log);
+    node.run_for(Duration::from_secs(11));
+    assert!(!node.storage.is_damaged(GROUP));
+}
+
+#[test]
+fn bad_sector_of_the_only_copy_costs_only_its_block() {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    fail_reads_of_record(&pair.disks[0], "data", 50);
+    pair.run_rounds(6 * ROUNDS_PER_MINUTE);
+    let [lost] = &pair.nodes[0].storage.list_lost_offsets(GROUP)[..] else { panic!("expected one lost range") };
+    assert!(lost.contains(&50) && lost.end - lost.start <= 3, "{lost:?}");
+    assert!(!pair.nodes[0].storage.is_damaged(GROUP));
+}
+
+#[test]
+fn bad_sector_in_any_data_file_is_repaired() {
+    let create_pair = || {
+        let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+        pair.transfer_snapshot();
+        pair
+    };
+    let list_names = |pair: &NodePair| {
+        Vec::from_iter(pair.disks[0].save_image().0.into_keys().filter(|name| name.ends_with(".data")))
+    };
+    for file_index in 0.. {
+        let mut pair = create_pair();
+        let Some(name) = list_names(&pair).into_iter().nth(file_index) else { return assert!(file_index >= 2) };
+        pair.disks[0].fail_reads(&name, 0..1);
+        pair.run_until(|pair| pair.nodes[0].get_metric("detected_damage") > 0);
+        pair.run_until(|pair| !pair.nodes[0].storage.is_damaged(GROUP));
+        pair.nodes[0].verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn node_starts_with_a_bad_sector_that_holds_nothing_unique() {
+    for suffix in ["manifest", "node", ".wal"] {
+        let config = StorageConfig { min_wal_file_bytes: 8 << 10, ..StorageConfig::new_for_simulation() };
+        let NodePair { disks: [disk, _], log, .. } = NodePair::new(40, config);
+        let (name, contents) = disk.save_image().0.into_iter().rfind(|(name, _)| name.ends_with(suffix)).unwrap();
+        let position = if suffix == ".wal" { contents.len() as u64 - 1 } else { 0 };
+        disk.fail_reads(&name, position..position + 1);
+        let mut node = TestNode::open(&disk);
+        assert_eq!(node.list_disk_statuses(), [DiskStatus::Intact], "{name}");
+        node.verify_group(GROUP, &log);
+    }
+}
+
+#[test]
+fn unreadable_wal_page_with_writes_fails_the_start_and_changes_nothing() {
+    for offset in 40..45 {
+        let (disk, log) = write_directory();
+        disk.lose_power(0);
+        fail_reads_of_record(&disk, "wal", offset);
+        let result = TestNode::try_open(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), 0, u64::MAX);
+        let message = result.err().expect("opening fails").to_string();
+        assert!(message.contains(".wal: ") && message.contains("may hold acknowledged writes"), "{message}");
+        end_read_errors(&disk);
+        let node = TestNode::open(&disk);
+        assert_eq!(node.list_disk_statuses(), [DiskStatus::Unverified]);
+        assert_eq!(node.get_last_index(GROUP), log.get_last_index());
+    }
+}
+
+#[test]
+fn undeletable_data_file_keeps_no_other_from_being_deleted() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, [0; 500]);
+    node.run_checkpoint();
+    let names = [0, 400].map(|offset| find_bytes(&disk, "data", &format_value(GROUP, offset)).0);
+    let check_presence = || names.each_ref().map(|name| disk.save_image().0.contains_key(name));
+    disk.fail_removal(Some(names[0].clone()));
+    node.trim_group(GROUP, &mut log, 500);
+    assert_eq!(check_presence(), [true, false]);
+    disk.fail_removal(None);
+    node.run_for(Duration::from_secs(6));
+    assert_eq!(check_presence(), [false, false]);
+}
