@@ -258,17 +258,12 @@ impl Partition {
         self.list_candidates(key).find(|position| self.ring[*position..].starts_with(&key.to_bytes()[..KEY_BYTES]))
     }
 
+    /// Clears every slot with the tag of `key`, also if its position does not have the key. An eviction may have
+    /// overwritten only the first byte of an entry, which an update of the newer entry can restore.
     fn remove_entry(&mut self, key: KeyHash) {
-        if let Some(position) = self.find_entry(key) {
-            self.clear_slots(key, position);
+        if let Some(Bucket(slots)) = self.buckets.get_mut(self.get_bucket_index(key)) {
+            *slots = slots.map(|slot| if slot >> u16::BITS == get_tag(key) { 0 } else { slot });
         }
-    }
-
-    /// An evicted key can have left an equal slot, which would revive the entry.
-    fn clear_slots(&mut self, key: KeyHash, position: usize) {
-        let removed_slot = create_slot(key, position);
-        let slots = &mut self.buckets[self.get_bucket_index(key)].0;
-        *slots = slots.map(|slot| if slot == removed_slot { 0 } else { slot });
     }
 
     fn resize_ring(&mut self, ring_bytes: usize) {
@@ -311,8 +306,8 @@ impl Partition {
             if has_same_size && !self.is_eviction_near(position) {
                 return position;
             }
-            self.clear_slots(key, position);
         }
+        self.remove_entry(key);
         let position = if self.write_position + entry_bytes > self.ring.len() { 0 } else { self.write_position };
         self.write_position = position + entry_bytes;
         let slots = &mut self.buckets[self.get_bucket_index(key)].0;
@@ -375,6 +370,27 @@ mod tests {
         let count_table_bytes = |partition: &Mutex<Partition>| size_of_val(&*partition.lock().unwrap().buckets) as u64;
         let table_bytes: u64 = cache.partitions.iter().map(count_table_bytes).sum();
         assert!(table_bytes <= MAX_BYTES / 6, "table_bytes is {table_bytes}");
+    }
+
+    #[test]
+    fn update_of_an_overlapping_entry_revives_no_outdated_one() {
+        let (key, overlapping_key) = (hash_number(1), hash_number(2));
+        let first_byte = key.to_bytes()[0];
+        for is_replaced_first in [false, true] {
+            let mut partition =
+                Partition { ring: vec![0; 256], buckets: [Bucket::default()].into(), write_position: 24 };
+            partition.insert_entry(key, None, b"old");
+            // This entry has 25 bytes, so it overwrites only the first byte of the other.
+            partition.write_position = 0;
+            partition.insert_entry(overlapping_key, None, &[0, 0, !first_byte]);
+            if is_replaced_first {
+                partition.write_position = 100;
+                partition.insert_entry(key, None, b"new");
+            }
+            partition.remove_entry(key);
+            partition.insert_entry(overlapping_key, None, &[0, 0, first_byte]);
+            assert_eq!([overlapping_key, key].map(|key| partition.find_entry(key)), [Some(0), None]);
+        }
     }
 
     #[test]
