@@ -164,12 +164,54 @@ fn runs_of_version_1_are_read_and_rewritten() {
     node.verify_group(GROUP, &log);
 }
 
+/// Returns the name and the contents of the file with the only run.
+fn find_index_file(disk: &SimulatedFileSystem) -> (String, Vec<u8>) {
+    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
+    disk.save_image().0.into_iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap()
+}
+
+/// Overwrites a page of the only run with another. Each ninth page is the summary of the eight before it.
+fn copy_index_page(disk: &SimulatedFileSystem, source_page: usize, target_page: usize) {
+    let (name, mut contents) = find_index_file(disk);
+    contents.copy_within(source_page << 10..(source_page + 1) << 10, target_page << 10);
+    let mut image = disk.save_image();
+    image.0.insert(name, contents);
+    disk.restore_image(image);
+}
+
+#[test]
+fn lookup_detects_a_misplaced_page_or_summary() {
+    for (source_page, target_page) in [(6, 3), (3, 6), (17, 8), (8, 17)] {
+        for key_filter_bytes in [0, 1 << 20] {
+            let (disk, _) = create_disk(KEY_COUNT);
+            copy_index_page(&disk, source_page, target_page);
+            let mut node = open_node(&disk, create_config(key_filter_bytes));
+            count_lookup_reads(&mut node, &disk, 0);
+            assert_eq!(node.get_metric("detected_damage"), 1, "page {target_page}");
+        }
+    }
+}
+
+#[test]
+fn scrub_and_merge_detect_a_misplaced_page() {
+    for is_merged in [false, true] {
+        let (disk, mut log) = create_disk(LOOKUP_COUNT);
+        copy_index_page(&disk, 6, 3);
+        let mut node = open_node(&disk, create_config(0));
+        for first_number in (1..4).map(|round| round * LOOKUP_COUNT).filter(|_| is_merged) {
+            node.put_keys(GROUP, &mut log, first_number..first_number + LOOKUP_COUNT);
+            node.run_checkpoint();
+        }
+        node.run_for(Duration::from_secs(if is_merged { 1 } else { 610 }));
+        assert_eq!(node.get_metric("detected_damage"), 1, "is_merged {is_merged}");
+        node.verify_group(GROUP, &log);
+    }
+}
+
 /// Inverts a bit in the filter at the end of the only run.
 fn damage_filter(disk: &SimulatedFileSystem) {
-    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
-    let image = disk.save_image().0;
-    let (name, contents) = image.iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
-    assert!(disk.flip_bit(name, contents.iter().rposition(|byte| *byte != 0).unwrap() - 10));
+    let (name, contents) = find_index_file(disk);
+    assert!(disk.flip_bit(&name, contents.iter().rposition(|byte| *byte != 0).unwrap() - 10));
 }
 
 #[test]
@@ -245,6 +287,7 @@ fn rebuilt_replica_reports_a_fragmented_index_until_a_lookup_takes_few_reads() {
     assert!(!node.storage.has_fragmented_key_index());
     assert!(node.get_metric("key_runs") == 1 && node.get_metric("key_index_bytes") < index_bytes);
     let read_count = count_lookup_reads(node, disk, KEY_COUNT);
-    assert!(read_count < 2 * LOOKUP_COUNT, "read_count is {read_count}");
+    // Without memory for filters, a lookup reads a page index and a page.
+    assert!(read_count < 5 * LOOKUP_COUNT / 2, "read_count is {read_count}");
     node.verify_group(GROUP, &pair.log);
 }

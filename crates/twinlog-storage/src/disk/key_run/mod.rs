@@ -18,6 +18,7 @@ use bytes::Bytes;
 pub(crate) use self::format::Geometry;
 pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
 pub(crate) use self::search::{find_rows, find_versions, find_versions_paced};
+use self::summary::PageChecker;
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 pub(crate) use self::writer::{RunWriter, Tombstones};
 use super::ReadError;
@@ -79,14 +80,18 @@ impl KeyRun {
         reader.read_range(bytes.start, bytes.end - bytes.start)
     }
 
-    /// Verifies `page` and visits its rows in order.
-    fn visit_page_rows<'a>(&self, page: &'a [u8], mut visit: impl FnMut(RowRef<'a>)) -> Result<(), ReadError> {
+    /// Verifies the checksum of `page`, visits its rows in order, and returns the last hash for a [`PageChecker`].
+    fn visit_page_rows<'a>(&self, page: &'a [u8], mut visit: impl FnMut(RowRef<'a>)) -> Result<KeyHash, ReadError> {
         let describe_damage = |error| self.extent.describe_damage(error);
         let mut decoder = Decoder::new(self.geometry.verify_page(page).map_err(describe_damage)?);
-        while !decoder.remaining.is_empty() {
-            visit(self.geometry.read_row(&mut decoder).map_err(describe_damage)?);
+        loop {
+            let row = self.geometry.read_row(&mut decoder).map_err(describe_damage)?;
+            let hash = row.hash;
+            visit(row);
+            if decoder.remaining.is_empty() {
+                return Ok(hash);
+            }
         }
-        Ok(())
     }
 
     /// Visits the rows of the intact pages in order, and returns the hashes that the other pages may have had.
@@ -101,18 +106,22 @@ impl KeyRun {
             Ok(reader) => reader,
         };
         let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
+        let mut checker = PageChecker::new(disk, self);
         for page_number in 0..self.geometry.get_page_count() {
             disk.pace_bytes(self.geometry.page_bytes).await;
+            let mut rows = Vec::new();
             let result = self.read_pages(&reader, page_number..page_number + 1).and_then(|page| {
-                self.visit_page_rows(&page, |row| {
-                    gaps.extend(gap_start.take().map(|start| start..=row.hash));
-                    previous_hash = row.hash;
-                    visit((row.hash, row.version));
-                })
+                checker.check_page(page_number, self.visit_page_rows(&page, |row| rows.push((row.hash, row.version)))?)
             });
             if let Err(error) = result {
                 policy.confirm_loss(disk, error).await?;
                 gap_start = Some(previous_hash);
+                continue;
+            }
+            for (hash, version) in rows {
+                gaps.extend(gap_start.take().map(|start| start..=hash));
+                previous_hash = hash;
+                visit((hash, version));
             }
         }
         gaps.extend(gap_start.map(|start| start..=KeyHash::MAX));
@@ -121,15 +130,15 @@ impl KeyRun {
 
     /// Reads and verifies the whole run. Damage to a page takes precedence over damage to a summary.
     pub async fn verify_paced(&self, reader: &ExtentReader, disk: &PacedDisk) -> Result<(), ReadError> {
-        let mut summary_result = Ok(());
+        let (mut summary_result, mut checker) = (Ok(()), PageChecker::new(disk, self));
         for partition in 0..self.geometry.get_partition_count() {
             let pages = self.geometry.get_partition_pages(partition);
             for first_page in pages.clone().step_by(SCAN_PAGE_COUNT as usize) {
                 let bytes = self.read_pages(reader, first_page..pages.end.min(first_page + SCAN_PAGE_COUNT))?;
                 disk.pace_bytes(bytes.len() as u64).await;
-                bytes
-                    .chunks(self.geometry.page_bytes as usize)
-                    .try_for_each(|page| self.visit_page_rows(page, drop))?;
+                for (page_number, page) in (first_page..).zip(bytes.chunks(self.geometry.page_bytes as usize)) {
+                    checker.check_page(page_number, self.visit_page_rows(page, drop)?)?;
+                }
             }
             if self.geometry.has_stored_summaries() && summary_result.is_ok() {
                 summary_result = self.read_summary(reader, partition, true).map(drop);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::page_reader::PageReader;
+use super::summary::PageChecker;
 use super::{KeyHash, KeyRun, Version};
 use crate::disk::{Disk, ReadError, pacing::PacedDisk};
 
@@ -36,7 +37,9 @@ fn search_runs(disk: &Disk, runs: &[KeyRun], hashes: &[KeyHash]) -> Result<(Vec<
             continue;
         }
         let pages = PageReader::open(disk, run, indexes.iter().map(|index| hashes[*index]))?;
-        let mut search = RunSearch { pages, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
+        let checker = PageChecker::new(disk, run);
+        let mut search =
+            RunSearch { pages, checker, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
         for index in indexes {
             rows[index] = search.find_row(hashes[index])?;
         }
@@ -79,6 +82,7 @@ struct PageRow {
 /// A search in one run, which remembers the last page that it read.
 struct RunSearch<'a> {
     pages: PageReader<'a>,
+    checker: PageChecker<'a>,
     run: &'a KeyRun,
     page_number: Option<u64>,
     page: Bytes,
@@ -100,6 +104,7 @@ impl RunSearch<'_> {
                 let scaled_distance = u128::from(hash.0 - low_hash) * u128::from(pages.end - pages.start);
                 pages.start + (scaled_distance / (u128::from(high_hash - low_hash) + 1)) as u64
             });
+            let page_number = self.refine_estimate(page_number, hash)?.clamp(pages.start, pages.end - 1);
             self.load_page(page_number)?;
             match self.page_rows.binary_search_by_key(&hash, |row| row.hash) {
                 Ok(position) => return Ok(Some(self.copy_row(&self.page_rows[position]))),
@@ -113,6 +118,16 @@ impl RunSearch<'_> {
         Ok(None)
     }
 
+    /// Returns the page that is nearest to `hash` in the partition of page `estimated_number`.
+    fn refine_estimate(&mut self, estimated_number: u64, hash: KeyHash) -> Result<u64, ReadError> {
+        let partition = estimated_number / self.run.geometry.partition_page_count;
+        let first_page = self.run.geometry.get_partition_pages(partition).start;
+        Ok(self
+            .checker
+            .load_summary(partition)?
+            .map_or(estimated_number, |summary| first_page + summary.find_page(hash)))
+    }
+
     fn load_page(&mut self, page_number: u64) -> Result<(), ReadError> {
         if self.page_number == Some(page_number) {
             return Ok(());
@@ -120,7 +135,7 @@ impl RunSearch<'_> {
         self.page = self.pages.read_page(page_number)?;
         self.page_rows.clear();
         self.page_rows.reserve(self.page.len() / size_of::<KeyHash>());
-        self.run.visit_page_rows(&self.page, |row| {
+        let last_hash = self.run.visit_page_rows(&self.page, |row| {
             let command_start =
                 row.command.first().map_or(0, |byte| (&raw const *byte).addr() - self.page.as_ptr().addr());
             self.page_rows.push(PageRow {
@@ -130,6 +145,7 @@ impl RunSearch<'_> {
                 command_bytes: row.command.len() as u16,
             });
         })?;
+        self.checker.check_page(page_number, last_hash)?;
         self.page_number = Some(page_number);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! What a node keeps in memory of a run: for each partition a page index and a filter.
 //!
 //! Hashes are uniform, so all partitions of a run are equally useful. The first ones are resident, as many as the memory
-//! allows. A summary only saves reads: without a filter a lookup reads one page, and without a page index a few.
+//! allows. Residency only saves reads: without a filter a lookup reads one page, and without a page index that too.
 
 use std::{ops::Range, sync::Arc};
 
@@ -12,13 +12,14 @@ use super::format::{CHECKSUM_BYTES, Geometry, strip_checksum};
 use super::{KeyHash, KeyRun};
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::disk::data_file::{Extent, ExtentReader};
-use crate::disk::{ReadError, ReadErrorKind, pacing::PacedDisk};
+use crate::disk::{Disk, ReadError, ReadErrorKind, pacing::PacedDisk};
 
 const BITS_PER_KEY: usize = 10;
 /// The false positives of a group's runs add up. Most runs have one partition, and together they have few of the rows.
 const SMALL_RUN_BITS_PER_KEY: usize = 16;
 /// The memory of a [`PartitionSummary`] and the headers of its allocations.
 const PARTITION_OVERHEAD_BYTES: u64 = 160;
+const MISPLACED_PAGE: DecodeError = DecodeError("an index page has a valid checksum, but belongs to another position");
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct PartitionSummary {
@@ -31,6 +32,12 @@ pub(super) struct PartitionSummary {
 impl PartitionSummary {
     pub fn get_filter_bytes(&self) -> u64 {
         self.filter.as_ref().map_or(0, KeyFilter::get_byte_count) as u64
+    }
+
+    /// Returns the position in the partition of the first page that may have `hash`, or else of the last page.
+    pub fn find_page(&self, hash: KeyHash) -> u64 {
+        let position = self.page_prefixes.partition_point(|prefix| *prefix < hash.get_prefix());
+        position.min(self.page_prefixes.len() - 1) as u64
     }
 
     pub fn drop_filter(&mut self) {
@@ -224,6 +231,18 @@ impl KeyRun {
             .ok_or_else(|| extent.describe_damage(DecodeError("the checksum of a key filter does not match")))
     }
 
+    /// Verifies that `summary` belongs to `partition`. A filter answers lookups that read no page.
+    fn check_summary(
+        &self,
+        reader: &ExtentReader,
+        partition: u64,
+        summary: &PartitionSummary,
+    ) -> Result<(), ReadError> {
+        let end_page = self.geometry.get_partition_pages(partition).end;
+        let last_hash = self.visit_page_rows(&self.read_pages(reader, end_page - 1..end_page)?, drop)?;
+        if last_hash == summary.last_hash { Ok(()) } else { Err(self.extent.describe_damage(MISPLACED_PAGE)) }
+    }
+
     /// Builds the summary of `partition` from its pages.
     fn compute_summary(&self, reader: &ExtentReader, partition: u64) -> Result<PartitionSummary, ReadError> {
         let mut builder = SummaryBuilder::default();
@@ -232,7 +251,55 @@ impl KeyRun {
             self.visit_page_rows(page, |row| builder.push_hash(row.hash))?;
             builder.finish_page();
         }
+        if !builder.hashes.is_sorted_by(|earlier, later| earlier < later) {
+            return Err(self.extent.describe_damage(MISPLACED_PAGE));
+        }
         Ok(builder.finish_partition(&self.geometry, self.geometry.get_partition_count() == 1))
+    }
+}
+
+/// Compares the pages of a run with its page indexes, because a checksum does not bind a page to its position.
+pub(super) struct PageChecker<'a> {
+    disk: &'a Disk,
+    run: &'a KeyRun,
+    /// The last partition whose summary was read from the file, and that summary unless it is damaged.
+    loaded_summary: Option<(u64, Option<PartitionSummary>)>,
+    /// The number and the last hash of the page that was checked last.
+    previous_page: Option<(u64, KeyHash)>,
+}
+
+impl<'a> PageChecker<'a> {
+    pub fn new(disk: &'a Disk, run: &'a KeyRun) -> Self {
+        Self { disk, run, loaded_summary: None, previous_page: None }
+    }
+
+    /// Returns the summary of `partition`, unless it is neither resident nor stored intact.
+    pub fn load_summary(&mut self, partition: u64) -> Result<Option<&PartitionSummary>, ReadError> {
+        let resident_summary = self.run.summaries.partitions.get(partition as usize);
+        if resident_summary.is_some() || !self.run.geometry.has_stored_summaries() {
+            return Ok(resident_summary);
+        }
+        if self.loaded_summary.as_ref().is_none_or(|(loaded_partition, _)| *loaded_partition != partition) {
+            let reader = ExtentReader::open_shared(self.disk, self.run.extent)?;
+            match self.run.read_summary(&reader, partition, false) {
+                Err(error) if error.kind == ReadErrorKind::Transient => return Err(error),
+                result => self.loaded_summary = Some((partition, result.ok())),
+            }
+        }
+        Ok(self.loaded_summary.as_ref().and_then(|(_, summary)| summary.as_ref()))
+    }
+
+    /// Fails unless `last_hash` can be that of page `page_number`.
+    pub fn check_page(&mut self, page_number: u64, last_hash: KeyHash) -> Result<(), ReadError> {
+        let page_count = self.run.geometry.partition_page_count;
+        let previous_page = self.previous_page.replace((page_number, last_hash));
+        let is_ordered = previous_page.is_none_or(|(number, hash)| number.cmp(&page_number) == hash.cmp(&last_hash));
+        let summary = self.load_summary(page_number / page_count)?;
+        let expected_prefix = summary.map(|summary| summary.page_prefixes[(page_number % page_count) as usize]);
+        if !is_ordered || expected_prefix.is_some_and(|prefix| prefix != last_hash.get_prefix()) {
+            return Err(self.run.extent.describe_damage(MISPLACED_PAGE));
+        }
+        Ok(())
     }
 }
 
@@ -295,7 +362,8 @@ impl<'a> SummaryLoader<'a> {
         if run.geometry.has_stored_summaries() {
             match run.read_summary(&reader, partition, needs_filter) {
                 Ok(summary) => {
-                    self.charge_read(summary.get_filter_bytes() + run.geometry.page_bytes);
+                    self.charge_read(summary.get_filter_bytes() + 2 * run.geometry.page_bytes);
+                    run.check_summary(&reader, partition, &summary)?;
                     return Ok(summary);
                 }
                 Err(error) if error.kind != ReadErrorKind::Transient => self.errors.push(error),

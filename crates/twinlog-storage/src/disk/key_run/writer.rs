@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_state_machine::TrimPoint;
 
 use super::format::{Geometry, put_page_row};
-use super::summary::{PartitionSummary, ResidentSummaries, SummaryBuilder};
+use super::summary::{PageChecker, PartitionSummary, ResidentSummaries, SummaryBuilder};
 use super::{KeyRun, RowRef, SCAN_PAGE_COUNT, Version};
 use crate::FormatVersion;
 use crate::codec::Decoder;
@@ -45,7 +45,7 @@ impl<'a> RunWriter<'a> {
         trim_point: TrimPoint,
     ) -> Result<Option<KeyRun>, JobError> {
         let disk = self.file.disk;
-        let mut cursors: Vec<_> = runs.iter().map(RunCursor::new).collect();
+        let mut cursors: Vec<_> = runs.iter().map(|run| RunCursor::new(disk, run)).collect();
         let mut heap = BinaryHeap::new();
         for (input, cursor) in cursors.iter_mut().enumerate() {
             heap.extend(cursor.read_next_row(disk)?.map(|(hash, version)| (Reverse(hash), version, input)));
@@ -156,6 +156,8 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
 /// Reads the rows of a run in order.
 struct RunCursor<'a> {
     run: &'a KeyRun,
+    checker: PageChecker<'a>,
+    checked_page_count: u64,
     next_page: u64,
     pages: Bytes,
     /// The rest are positions in `pages`.
@@ -165,8 +167,17 @@ struct RunCursor<'a> {
 }
 
 impl<'a> RunCursor<'a> {
-    fn new(run: &'a KeyRun) -> Self {
-        Self { run, next_page: 0, pages: Bytes::new(), next_page_start: 0, unread_rows: 0..0, command: 0..0 }
+    fn new(disk: &'a PacedDisk, run: &'a KeyRun) -> Self {
+        Self {
+            run,
+            checker: PageChecker::new(disk, run),
+            checked_page_count: 0,
+            next_page: 0,
+            pages: Bytes::new(),
+            next_page_start: 0,
+            unread_rows: 0..0,
+            command: 0..0,
+        }
     }
 
     #[inline]
@@ -179,6 +190,10 @@ impl<'a> RunCursor<'a> {
         self.unread_rows.start = self.unread_rows.end - decoder.remaining.len();
         // The command is the end of its row.
         self.command = self.unread_rows.start - row.command.len()..self.unread_rows.start;
+        if self.unread_rows.is_empty() {
+            self.checker.check_page(self.checked_page_count, row.hash)?;
+            self.checked_page_count += 1;
+        }
         Ok(Some((row.hash, row.version)))
     }
 
