@@ -84,14 +84,22 @@ impl Layout {
 
     /// Returns the number of records that have outlived a trim, in the segments that end after `offset`.
     pub fn count_retained_records(&self, offset: u64) -> u64 {
-        let segments = self.segments[..self.find_segment_after(self.compacted_index)].iter();
-        segments.filter(|segment| segment.end_offset > offset).map(|segment| segment.record_count).sum()
+        self.iterate_compacted_segments(offset).map(|segment| segment.record_count).sum()
     }
 
     /// Like [`Self::count_retained_records`], but includes the idempotency keys.
     pub fn count_retained_items(&self, offset: u64) -> u64 {
+        self.iterate_compacted_segments(offset).map(Segment::count_items).sum()
+    }
+
+    /// Returns the size of the segments that [`Self::count_retained_records`] covers.
+    pub fn count_retained_bytes(&self, offset: u64) -> u64 {
+        self.iterate_compacted_segments(offset).map(|segment| segment.extent.length).sum()
+    }
+
+    fn iterate_compacted_segments(&self, offset: u64) -> impl Iterator<Item = &Segment> {
         let segments = self.segments[..self.find_segment_after(self.compacted_index)].iter();
-        segments.filter(|segment| segment.end_offset > offset).map(Segment::count_items).sum()
+        segments.filter(move |segment| segment.end_offset > offset)
     }
 
     /// Iterates over the positions of the damaged segments in ascending order.

@@ -218,21 +218,25 @@ impl GroupLog {
             &layout.segments[layout.segments.partition_point(|segment| segment.end_offset <= start_offset)..];
         let mut remaining_bytes = segments.iter().map(|segment| segment.extent.length).sum::<u64>()
             + (self.applied.byte_count - self.memtable.get_start().byte_count);
-        let expired = segments.iter().take_while(|segment| {
+        let mut trim_offset = None;
+        for segment in segments {
             remaining_bytes -= segment.extent.length;
-            let is_too_old = |min_timestamp_ms| segment.timestamps_ms.is_none_or(|(_, last)| last < min_timestamp_ms);
-            limits.min_timestamp_ms.is_some_and(is_too_old)
-                || limits.max_bytes.is_some_and(|max_bytes| remaining_bytes >= max_bytes)
-        });
-        let expired_count = expired.count();
+            let is_too_old = segment.timestamps_ms.is_some_and(|(_, last)| last < limits.min_timestamp_ms.unwrap_or(0));
+            // A segment without timestamps does not expire by itself: its end offset can be that of a recent lost range.
+            if is_too_old || limits.max_bytes.is_some_and(|max_bytes| remaining_bytes >= max_bytes) {
+                trim_offset = Some(segment.end_offset);
+            } else if segment.timestamps_ms.is_some() {
+                return trim_offset;
+            }
+        }
         // Segments omit lost entries, so only the group's last timestamp gives the age of those at the end. That
         // timestamp is 0 if the state has format version 1 and no entry was applied since it was decoded.
         let is_log_expired = (1..limits.min_timestamp_ms.unwrap_or(0)).contains(&self.state.get_last_timestamp_ms());
-        if is_log_expired && expired_count == segments.len() {
+        if is_log_expired {
             let end_offset = self.get_end_offset_at(self.get_checkpoint_index());
             return (end_offset > start_offset).then_some(end_offset);
         }
-        segments[..expired_count].last().map(|segment| segment.end_offset)
+        trim_offset
     }
 
     /// Returns the index below which every idempotency key is trimmed and has a timestamp below `min_timestamp_ms`, if

@@ -12,7 +12,9 @@ impl GroupLog {
     pub fn estimate_retention_offset(&self, limits: RetentionLimits) -> u64 {
         let age_offset = limits.min_timestamp_ms.map_or(0, |timestamp_ms| self.find_offset_after_time(timestamp_ms));
         let size_offset = limits.max_bytes.map_or(0, |max_bytes| self.find_offset_within_size(max_bytes));
-        age_offset.max(size_offset).max(self.get_state().get_start_offset())
+        // Only that offset covers lost records at the end of the segments.
+        let due_offset = self.get_retention_offset(limits).unwrap_or(self.get_state().get_start_offset());
+        age_offset.max(size_offset).max(due_offset)
     }
 
     /// Returns an offset from which no record is older than `min_timestamp_ms`.

@@ -67,7 +67,7 @@ pub(super) struct CheckpointState {
     pub retry_timer: Timer,
     is_requested: bool,
     /// True if a trim has arrived since the disk became full.
-    follows_trim: bool,
+    pub follows_trim: bool,
     /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
     has_large_unapplied_entries: bool,
     /// The payload bytes of the memtable that are in segments already.
@@ -198,6 +198,12 @@ impl Storage {
             self.needs_poll = true;
             return Phase::Capturing { group_ids, captures };
         }
+        if self.space.is_full() {
+            let trim_points: Vec<_> = captures.iter().map(|capture| self.find_new_trim_point(capture)).collect();
+            if trim_points.iter().any(Option::is_some) {
+                return self.omit_trimmed_records(captures, trim_points);
+            }
+        }
         let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
         let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
         let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
@@ -209,10 +215,6 @@ impl Storage {
         let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
         let freed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
         if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
-            let trim_points: Vec<_> = captures.iter().map(|capture| self.find_new_trim_point(capture)).collect();
-            if trim_points.iter().any(Option::is_some) {
-                return self.omit_trimmed_records(captures, trim_points);
-            }
             self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
             return Phase::Capturing { group_ids, captures };
         }
@@ -247,7 +249,7 @@ impl Storage {
 
     /// Returns the point up to which `capture` can omit records, if that is further than before.
     fn find_new_trim_point(&self, capture: &Capture) -> Option<TrimPoint> {
-        let log = self.get_log(capture.group_id).filter(|_| self.damage.get(capture.group_id).is_none())?;
+        let log = self.get_log(capture.group_id).filter(|log| !log.stored.layout.has_damaged_segments())?;
         let first_offset = log.get_end_offset_at(log.get_checkpoint_index());
         let omitted_offset = capture.trimmed_prefix.as_ref().map_or(first_offset, |prefix| prefix.trim_offset);
         let start_offset = self.get_committed_start_offset(log);

@@ -12,7 +12,8 @@ use twinlog_state_machine::TrimPoint;
 
 use super::rewrite_plans::{
     CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
-    plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, select_step,
+    plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, plan_speculative_pass,
+    select_step,
 };
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
@@ -48,6 +49,8 @@ pub(super) struct CompactionState {
     dead_row_trim_points: BTreeMap<GroupId, TrimPoint>,
     /// The groups whose lookups are slow until their key runs are merged, as after a snapshot.
     fragmented_group_ids: BTreeSet<GroupId>,
+    /// The groups whose task was the largest of a batch that did not fit. They run alone, so that they fail no others.
+    isolated_group_ids: BTreeSet<GroupId>,
     pub sparse_files: SparseFiles,
     batch: Vec<PlannedTask>,
     batch_bytes: u64,
@@ -82,8 +85,20 @@ impl CompactionState {
         });
     }
 
+    /// Returns whether the next candidate must not join the batch.
+    fn needs_new_batch(&self) -> bool {
+        let is_isolated = |group_id| self.isolated_group_ids.contains(&group_id);
+        self.batch
+            .last()
+            .is_some_and(|last| is_isolated(last.group_id) || self.find_candidate().is_some_and(is_isolated))
+    }
+
+    fn find_candidate(&self) -> Option<GroupId> {
+        self.candidates.range(self.next_group_id..).next().or(self.candidates.first()).copied()
+    }
+
     fn take_candidate(&mut self) -> Option<GroupId> {
-        let group_id = *self.candidates.range(self.next_group_id..).next().or(self.candidates.first())?;
+        let group_id = self.find_candidate()?;
         self.next_group_id = GroupId(group_id.0.wrapping_add(1));
         self.candidates.take(&group_id)
     }
@@ -106,7 +121,10 @@ impl Storage {
         }
         for _ in 0..GROUPS_PER_POLL {
             let state = &mut self.compaction;
-            if state.batch.len() >= MAX_BATCH_TASK_COUNT || state.batch_bytes >= max_batch_bytes {
+            if state.batch.len() >= MAX_BATCH_TASK_COUNT
+                || state.batch_bytes >= max_batch_bytes
+                || state.needs_new_batch()
+            {
                 self.start_batch();
                 return;
             }
@@ -186,6 +204,9 @@ impl Storage {
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
         // A merge frees little space, so it must not use up what a compaction needs.
         let batch_bytes = state.batch_bytes;
+        let (is_disk_full, is_critical) = (self.space.is_full(), self.space.is_critical());
+        let available_bytes =
+            self.space.get_available_bytes().saturating_sub(batch_bytes + self.space.get_metadata_bytes(config));
         let mut fits_on_disk =
             |task: &Task| self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0);
         let trim_point = log.get_checkpoint_trim_point();
@@ -204,11 +225,17 @@ impl Storage {
             } else if !is_held {
                 let is_current =
                     |pass: &CompactionPass| pass.incarnation == incarnation && pass.trim_offset <= max_trim_offset;
-                let pass = state.passes.remove(&group_id).filter(is_current);
-                let pass = pass.or_else(|| plan_pass(layout, trim_offset, incarnation));
-                let pass = pass.or_else(|| {
+                let pass = match state.passes.remove(&group_id).filter(is_current) {
+                    Some(pass) if !(pass.is_speculative && is_disk_full) => Some(pass),
+                    speculative_pass => plan_pass(layout, trim_offset, incarnation).or(speculative_pass),
+                };
+                let mut pass = pass.or_else(|| {
                     plan_refusal_pass(layout, TrimPoint { start_offset: trim_offset, ..trim_point }, incarnation)
                 });
+                // Only a trim is worth the last of the space, and the reserve file.
+                if pass.is_none() && is_disk_full && (!is_critical || self.checkpoint.follows_trim) {
+                    pass = plan_speculative_pass(layout, trim_offset, incarnation);
+                }
                 task = pass.map(|pass| plan_compaction_step(layout, pass, config));
                 state.passes.extend(pass.map(|pass| (group_id, pass)));
             }
@@ -216,7 +243,7 @@ impl Storage {
                 task = plan_forgotten_key_drop(layout, trim_point, config);
             }
             if task.is_none() && state.dead_row_trim_points.get(&group_id) != Some(&trim_point) {
-                task = plan_dead_row_drop(layout);
+                task = plan_dead_row_drop(layout, available_bytes);
             }
             task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(&mut fits_on_disk));
             let replica_count = self.replicas.get_logs().len();
@@ -252,6 +279,8 @@ impl Storage {
                 }
                 Err(error) => {
                     storage.compaction.retry_timer.ensure_started(4 * RETRY_DELAY);
+                    let largest = batch.iter().max_by_key(|planned| planned.task.get_input_bytes(&planned.layout));
+                    storage.compaction.isolated_group_ids.extend(largest.map(|planned| planned.group_id));
                     if is_disk_full && is_disk_full_error(&error) {
                         // Damage stops compaction.
                         let freed_bytes = if has_repair { u64::MAX } else { storage.count_freeable_bytes() };
@@ -266,6 +295,7 @@ impl Storage {
 
     fn finish_task(&mut self, planned: &PlannedTask, output: Result<TaskOutput, ReadError>) {
         let group_id = planned.group_id;
+        self.compaction.isolated_group_ids.remove(&group_id);
         let output = match output {
             Ok(output) => output,
             Err(error) => {

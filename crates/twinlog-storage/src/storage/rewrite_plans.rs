@@ -15,6 +15,8 @@ const MIN_MERGED_RUN_COUNT: usize = 4;
 const MAX_MERGED_RUN_COUNT: usize = 64;
 /// A record and an idempotency key.
 const MAX_ITEMS_PER_OFFSET: u64 = 2;
+/// About the size of a row with the largest inline record.
+const LARGE_ROW_BYTES: u64 = 80;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
 /// Retention drops whole segments, so a merge must not mix records of very different ages.
 const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
@@ -28,6 +30,25 @@ pub(super) struct CompactionPass {
     pub trim_offset: u64,
     /// A pass from the start of the log also drops the older records of a deleted key, so it can drop the tombstone.
     pub tombstones: Tombstones,
+    /// The end of the segments when the pass started. Its first steps have not seen a later tombstone, so that must stay.
+    pub last_known_index: LogIndex,
+    /// True if only a full disk has started the pass, which may free nothing.
+    pub is_speculative: bool,
+}
+
+impl CompactionPass {
+    /// Returns a pass over all retained records if it drops tombstones, and otherwise over the newly trimmed ones.
+    fn new(layout: &Layout, trim_offset: u64, incarnation: WriteSequence, tombstones: Tombstones) -> Self {
+        let done_index = if tombstones == Tombstones::Drop { LogIndex(0) } else { layout.compacted_index };
+        Self {
+            incarnation,
+            done_index,
+            trim_offset,
+            tombstones,
+            last_known_index: layout.last_index,
+            is_speculative: false,
+        }
+    }
 }
 
 /// Merges the newest runs once they outweigh an older one, which keeps the number of runs logarithmic.
@@ -55,11 +76,14 @@ pub(super) fn plan_run_rewrite(runs: &[KeyRun]) -> Option<Task> {
     Some(Task::MergeRuns(position..position + 1))
 }
 
-/// Merges all runs if most of their rows are dead, as after the expiry of records or idempotency keys.
-pub(super) fn plan_dead_row_drop(layout: &Layout) -> Option<Task> {
+/// Merges all runs if most of their rows are dead, as after the expiry of records or idempotency keys, and the others
+/// fit into `available_bytes`.
+pub(super) fn plan_dead_row_drop(layout: &Layout, available_bytes: u64) -> Option<Task> {
     let row_count: u64 = layout.runs.iter().map(|run| run.row_count).sum();
     let max_live_count: u64 = layout.segments.iter().map(Segment::count_items).sum();
-    (layout.is_indexed() && row_count > 2 * max_live_count).then_some(Task::MergeRuns(0..layout.runs.len()))
+    let task = Task::MergeRuns(0..layout.runs.len());
+    let output_bytes = task.get_input_bytes(layout).min(max_live_count * LARGE_ROW_BYTES);
+    (layout.is_indexed() && row_count > 2 * max_live_count && output_bytes <= available_bytes).then_some(task)
 }
 
 /// Rewrites the first compacted segments whose idempotency keys are all forgotten.
@@ -79,12 +103,19 @@ pub(super) fn plan_refusal_pass(
 ) -> Option<CompactionPass> {
     let uncompacted = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
     let mut trimmed = uncompacted.take_while(|segment| segment.end_offset <= trim_point.start_offset);
-    trimmed.any(|segment| segment.has_only_forgotten_keys(trim_point)).then_some(CompactionPass {
-        incarnation,
-        done_index: layout.compacted_index,
-        trim_offset: trim_point.start_offset,
-        tombstones: Tombstones::Keep,
-    })
+    let is_due = trimmed.any(|segment| segment.has_only_forgotten_keys(trim_point));
+    is_due.then(|| CompactionPass::new(layout, trim_point.start_offset, incarnation, Tombstones::Keep))
+}
+
+/// Compacts all retained records for a full disk. No count shows the size of those that small records have superseded.
+pub(super) fn plan_speculative_pass(
+    layout: &Layout,
+    trim_offset: u64,
+    incarnation: WriteSequence,
+) -> Option<CompactionPass> {
+    let is_due = trim_offset > layout.full_compaction_offset && layout.count_retained_items(0) > 0;
+    let pass = CompactionPass::new(layout, trim_offset, incarnation, Tombstones::Drop);
+    is_due.then_some(CompactionPass { is_speculative: true, ..pass })
 }
 
 /// Returns the segments from `start` that `accepts`, up to about one segment size.
@@ -115,16 +146,16 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
     let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0);
     let has_trimmed_records = trim_offset > layout.compaction_offset
         && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
-    let create_pass = |done_index, tombstones| CompactionPass { incarnation, done_index, trim_offset, tombstones };
+    let create_pass = |tombstones| CompactionPass::new(layout, trim_offset, incarnation, tombstones);
     if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_items(0) > 0) {
-        return Some(create_pass(LogIndex(0), Tombstones::Drop));
+        return Some(create_pass(Tombstones::Drop));
     }
-    has_trimmed_records.then(|| create_pass(layout.compacted_index, Tombstones::Keep))
+    has_trimmed_records.then(|| create_pass(Tombstones::Keep))
 }
 
 /// Returns whether to rewrite the records that outlived earlier trims, some of which are replaced or deleted by now.
 ///
-/// That happens once they have grown by half, tombstones included, which bounds the unused space. If they do not grow,
+/// That happens once their number, tombstones included, or their size has grown by half. If they do not grow,
 /// it happens rarely enough to cost a fraction of the trimmed records (`journal/retention-cost.md`).
 fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     let trimmed_count = trim_offset.saturating_sub(layout.full_compaction_offset);
@@ -132,15 +163,19 @@ fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     // A merged segment counts as added as a whole, so this can be too high.
     let added_count =
         layout.count_retained_items(layout.full_compaction_offset).min(MAX_ITEMS_PER_OFFSET * trimmed_count);
-    trimmed_count > 0
-        && (3 * added_count >= retained_count || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
+    let has_grown = 3 * added_count >= retained_count
+        || 3 * layout.count_retained_bytes(layout.full_compaction_offset) >= layout.count_retained_bytes(0);
+    trimmed_count > 0 && (has_grown || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
 }
 
 pub(super) fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
     let start = layout.find_segment_after(pass.done_index);
-    let positions =
-        select_step(layout, start, config, |position| is_worth_compacting(layout, position, pass.trim_offset));
-    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones: pass.tombstones }
+    let is_known = |position| position < layout.find_segment_after(pass.last_known_index);
+    let positions = select_step(layout, start, config, |position| {
+        is_known(position) == is_known(start) && is_worth_compacting(layout, position, pass.trim_offset)
+    });
+    let tombstones = if is_known(start) { pass.tombstones } else { Tombstones::Keep };
+    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones }
 }
 
 fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {

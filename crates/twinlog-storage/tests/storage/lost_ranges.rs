@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_state_machine::{CommandEncoder, Fingerprint, IndexKey, ProducerId, RequestId, ResultRef, TimeMarkCommand};
+use twinlog_state_machine::{CommandEncoder, IndexKey, ProducerId, RecordRef, TimeMarkCommand};
 use twinlog_storage::{
     Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError,
     TransferOutcome,
 };
 
+use crate::model::create_idempotent_result;
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 
@@ -186,8 +187,7 @@ fn lost_expiry_of_a_producer_and_lost_idempotency_key_are_never_absent() {
         let producer_id = ProducerId(u128::from_le_bytes(*b"expired producer"));
         let expiry = CommandEncoder::default().encode_producer_expiry(&[producer_id]);
         pair.nodes[0].commit_entry(GROUP, pair.log.push_command(expiry));
-        let request_id = RequestId::IdempotencyKey(b"payment");
-        let result = ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(1)), outcome: b"" };
+        let result = create_idempotent_result(b"payment");
         pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(0), None)], Some(result)));
         pair.nodes[0].put_keys(GROUP, &mut pair.log, 50..100);
         pair.nodes[0].run_checkpoint();
@@ -532,4 +532,42 @@ fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
     pair.commit_on_both(entry);
     assert_eq!(get_offsets(&pair, 1000), [None; 2]);
     assert_eq!(get_offsets(&pair, 1001), [Some(100); 2]);
+}
+
+#[test]
+fn retention_by_age_keeps_recent_lost_records_before_a_segment_without_records() {
+    let mut pair = NodePair::new(100, create_config_with_one_segment());
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_epoch_start(2));
+    pair.nodes[0].run_checkpoint();
+    pair.delete_segment_file(0, 99);
+    pair.run_until(|pair| pair.nodes[0].storage.list_lost_offsets(GROUP).last() == Some(&(0..100)));
+    let limits = RetentionLimits { min_timestamp_ms: Some(50), max_bytes: None };
+    assert_eq!(pair.nodes[0].storage.get_log(GROUP).unwrap().get_retention_offset(limits), None);
+}
+
+#[test]
+fn restored_record_that_has_expired_does_not_revive_the_older_value_of_its_key() {
+    let mut pair = NodePair::new(0, create_config_with_one_segment());
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..10);
+    let (key, value) = (format_key(0), format_value(GROUP, 10));
+    let record = RecordRef { key: &key, value: &value, expires: true, ..RecordRef::default() };
+    pair.nodes[0]
+        .commit_entry(GROUP, pair.log.push_append(Some(create_idempotent_result(b"put")), [record].into_iter()));
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 11..100);
+    pair.nodes[0].run_checkpoint();
+    pair.transfer_snapshot();
+    // Too little is trimmed for a compaction, but the merge of these runs drops the rows of the key.
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 20);
+    for _ in 0..4 {
+        pair.nodes[0].put_keys(GROUP, &mut pair.log, 100..200);
+        pair.nodes[0].run_checkpoint();
+    }
+    pair.damage_record(0, 10);
+    (0..2).for_each(|_| pair.nodes[0].run_for(Duration::from_secs(200)));
+    // The rebuilt index names the older record, as that of a new replica does.
+    pair.delete_index_files(0);
+    pair.nodes[0].run_for(Duration::from_secs(10));
+    assert_eq!(pair.nodes[0].get_metric("salvages"), 1);
+    pair.run_until(|pair| pair.nodes[0].storage.list_lost_offsets(GROUP).is_empty());
+    pair.nodes[0].verify_group(GROUP, &pair.log);
 }

@@ -8,8 +8,8 @@ use twinlog_consensus::{
     Term,
 };
 use twinlog_state_machine::{
-    AppliedState, Command, CommandEncoder, CommandHeader, LatestRecord, ProducerId, ProducerTag, Record, RecordRef,
-    RequestId, RequestResult, ResultRef, iterate_records,
+    AppliedState, Command, CommandEncoder, CommandHeader, Fingerprint, LatestRecord, ProducerId, ProducerTag, Record,
+    RecordRef, RequestId, RequestResult, ResultRef, iterate_records,
 };
 use twinlog_storage::FormatVersion;
 
@@ -35,6 +35,11 @@ pub fn create_result(tag: ProducerTag, outcome: &[u8]) -> ResultRef<'_> {
 }
 
 /// Returns a header in the format version of `result`.
+pub fn create_idempotent_result(idempotency_key: &[u8]) -> ResultRef<'_> {
+    let request_id = RequestId::IdempotencyKey(idempotency_key);
+    ResultRef { request_id, fingerprint: Some(Fingerprint::from_bits(1)), outcome: b"" }
+}
+
 pub fn create_header(timestamp_ms: u64, result: Option<ResultRef<'_>>) -> CommandHeader<'_> {
     let has_fingerprint = result.is_some_and(|result| result.fingerprint.is_some());
     let format_version = if has_fingerprint { FormatVersion::V2 } else { FormatVersion::V1 };

@@ -4,11 +4,12 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId, LogIndex, NodeId};
-use twinlog_state_machine::CommandEncoder;
+use twinlog_state_machine::{CommandEncoder, RecordRef};
 use twinlog_storage::{
     Event, FileSystem, Job, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
 };
 
+use crate::model::create_idempotent_result;
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 
@@ -355,4 +356,81 @@ fn disk_without_space_for_two_manifests_stays_full_whatever_min_free_disk_bytes_
             assert_eq!(node.storage.get_pressure().is_disk_full, is_full, "space for {manifest_count} manifests");
         }
     }
+}
+
+#[test]
+fn checkpoint_of_a_trimmed_tombstone_during_a_full_pass_does_not_revive_its_key() {
+    let config = StorageConfig {
+        min_free_disk_bytes: MIN_FREE_BYTES,
+        checkpoint_bytes: 2 << 20,
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut pair = NodePair::new(300, config);
+    let (node, log) = (&mut pair.nodes[0], &mut pair.log);
+    let get_compacted_offset = |node: &TestNode| node.storage.get_log(GROUP).unwrap().get_compacted_offset();
+    node.trim_group(GROUP, log, 300);
+    node.put_keys(GROUP, log, 300..600);
+    node.run_checkpoint();
+    // The compaction of these records doubles the retained ones, so a full pass follows it.
+    node.commit_entry(GROUP, log.push_command(CommandEncoder::default().encode_trim(600)));
+    let mut step = take_job(node, "rewrite segments");
+    while get_compacted_offset(node) < 600 {
+        node.storage.complete_job(step.run());
+        step = take_job(node, "rewrite segments");
+    }
+
+    set_free_bytes(&pair.disks[0], MIN_FREE_BYTES * 3 / 4);
+    node.run_for(Duration::from_secs(5));
+    set_free_bytes(&pair.disks[0], MIN_FREE_BYTES * 3 / 4);
+    node.put_keys(GROUP, log, [1; 3]);
+    node.commit_entry(GROUP, log.push_records(&[(format_key(0), None)], None));
+    node.trim_group(GROUP, log, 604);
+    assert_eq!(get_compacted_offset(node), 604);
+
+    pair.disks[0].set_capacity(None);
+    node.storage.complete_job(step.run());
+    node.run_for(Duration::from_secs(10));
+    pair.transfer_snapshot();
+}
+
+#[test]
+fn full_disk_frees_large_retained_values_that_were_deleted() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..500);
+    for value in [Some(vec![1; 7000]), None] {
+        for number in 1000..1030 {
+            node.commit_entry(GROUP, log.push_records(&[(format_key(number), value.clone())], None));
+        }
+        let end_offset = log.get_next_offset();
+        node.trim_group(GROUP, &mut log, end_offset);
+    }
+    set_free_bytes(&disk, MIN_FREE_BYTES * 3 / 4);
+    node.run_for(Duration::from_secs(30));
+    assert!(node.get_metric("segment_bytes") < 100_000 && !node.storage.get_pressure().is_disk_full);
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn key_index_that_does_not_fit_twice_blocks_no_trim_of_another_group() {
+    let disk = SimulatedFileSystem::default();
+    let config =
+        StorageConfig { segment_bytes: 32 << 10, scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, StorageConfig { min_free_disk_bytes: 2 << 20, ..config }, 0);
+    let [mut log, mut other_log] = [GROUP, OTHER_GROUP].map(|group_id| node.create_group(group_id));
+    for batch in 0..210 {
+        let keys: Vec<_> = (100 * batch..100 * (batch + 1)).map(format_key).collect();
+        let (value, expires) = if batch < 100 { (&[1; 30][..], false) } else { (&[][..], true) };
+        let records = keys.iter().map(|key| RecordRef { key, value, expires, ..RecordRef::default() });
+        node.commit_entry(GROUP, log.push_append(Some(create_idempotent_result(&keys[0])), records));
+        node.commit_entry(OTHER_GROUP, other_log.push_records(&[(format_key(0), Some(vec![1; 15_000]))], None));
+    }
+    node.run_checkpoint();
+    set_free_bytes(&disk, 200 << 10);
+    node.trim_group(GROUP, &mut log, 21_000);
+    node.run_for(Duration::from_secs(60));
+    node.trim_group(OTHER_GROUP, &mut other_log, 210);
+    node.run_for(Duration::from_secs(120));
+    assert!(!node.storage.get_pressure().is_disk_full);
 }

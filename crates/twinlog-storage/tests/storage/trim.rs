@@ -155,3 +155,18 @@ fn time_mark_caps_a_future_timestamp_of_format_version_1_in_its_segment() {
     let limits = RetentionLimits { min_timestamp_ms: Some(500), max_bytes: None };
     assert!(node.storage.get_log(GROUP).unwrap().get_retention_offset(limits) > Some(400));
 }
+
+#[test]
+fn overwritten_large_values_do_not_accumulate_beside_many_small_ones() {
+    let mut node = TestNode::open(&SimulatedFileSystem::default());
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..500);
+    node.trim_group(GROUP, &mut log, 500);
+    let live_bytes = node.get_metric("segment_bytes") + 7000;
+    for end_offset in 501..600 {
+        node.commit_entry(GROUP, log.push_records(&[(format_key(1000), Some(vec![1; 7000]))], None));
+        node.trim_group(GROUP, &mut log, end_offset);
+        assert!(node.get_metric("segment_bytes") < 2 * live_bytes, "end_offset {end_offset}");
+    }
+    node.verify_group(GROUP, &log);
+}

@@ -140,6 +140,8 @@ impl Losses {
             } else {
                 let tombstone = Version::new(RowTarget::Tombstone { offset: version.get_offset() });
                 self.insert_row(get_own_secret(disk), hash, tombstone);
+                // That row ends with the last range, and a rebuilt index can name an older record of the key.
+                rows.push((hash, tombstone));
             }
         }
         rows
