@@ -39,7 +39,8 @@ impl Drop for DriverOwner {
 
 impl Client {
     /// Fetches the cluster metadata from the first of `endpoints` (`HOST:PORT`) that answers.
-    /// Connections to the nodes are opened at their first use.
+    /// Connections to the nodes are opened at their first use. Fails if it finds that `endpoints` belong to two
+    /// clusters, and neither lists most of them.
     pub async fn connect(endpoints: &[impl AsRef<str>], config: ClientConfig) -> Result<Self, Error> {
         let endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
         let metadata = fetch_metadata(&config.network, &endpoints, config.timeout).await?;

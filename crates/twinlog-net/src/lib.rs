@@ -16,6 +16,7 @@ mod listener;
 #[cfg(feature = "program")]
 mod logging;
 mod network;
+mod node_identity;
 mod process;
 mod role;
 mod runtime;
@@ -39,6 +40,7 @@ pub use listener::{ConnectionLimits, Listener};
 #[cfg(feature = "program")]
 pub use logging::{LogFormat, LogOptions, initialize_logging};
 pub use network::Network;
+pub use node_identity::{IdentityMismatch, NodeIdentity};
 pub use process::{listen_for_termination, raise_open_file_limit};
 pub use role::{Permission, PermissionDenied, Role};
 pub use runtime::BackgroundRuntime;

@@ -9,7 +9,7 @@ use h2::{RecvStream, SendStream};
 use http::HeaderMap;
 use prost::Message;
 use tonic::{Code, Status};
-use twinlog_net::{Network, ServerIdentity, create_http2_client, parse_address};
+use twinlog_net::{Network, NodeIdentity, ServerIdentity, create_http2_client, parse_address};
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
 use crate::{Error, ErrorCode};
@@ -32,6 +32,8 @@ pub struct Channel {
 
 /// The response of a call.
 pub struct MessageReader {
+    /// The node that the response headers name.
+    pub identity: Option<NodeIdentity>,
     stream: RecvStream,
     buffer: BytesMut,
 }
@@ -97,7 +99,8 @@ impl Channel {
         if !response.status().is_success() {
             return Err(create_transport_error(format_args!("the HTTP status is {}", response.status())));
         }
-        Ok((stream, MessageReader { stream: response.into_body(), buffer: BytesMut::new() }))
+        let identity = NodeIdentity::from_headers(response.headers());
+        Ok((stream, MessageReader { identity, stream: response.into_body(), buffer: BytesMut::new() }))
     }
 }
 

@@ -11,12 +11,14 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, SendStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use twinlog_net::NodeIdentity;
 use twinlog_proto::v1::{BatchReply, CallReply};
 
 use super::Driver;
 use super::channel::{
     Channel, HANDSHAKE_TIMEOUT, MessageReader, create_transport_error, frame_message, run_with_timeout,
 };
+use super::metadata::request_metadata;
 use crate::Error;
 use crate::dispatcher::ConnectionRequest;
 
@@ -55,6 +57,7 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     // No call is sent before the response headers, so the calls for a node that never answers remain not applied.
     let (requests, replies) =
         run_with_timeout("response", HANDSHAKE_TIMEOUT, channel.start_call("Batch", None)).await?;
+    check_node_identity(driver, &channel, replies.identity, node_id).await?;
     let (ping_requested, has_received_bytes) = Default::default();
     let connection = Arc::new(Connection { channel, ping_requested, node_id, connection_id, has_received_bytes });
     driver.lock_connections().insert(node_id, connection.clone());
@@ -73,6 +76,28 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     tasks.shutdown().await;
     driver.lock_connections().remove(&node_id);
     Err(error)
+}
+
+/// Fails, and requests new metadata, unless `channel` leads to `node_id` of the client's cluster.
+async fn check_node_identity(
+    driver: &Arc<Driver>,
+    channel: &Channel,
+    header_identity: Option<NodeIdentity>,
+    node_id: u32,
+) -> Result<(), Error> {
+    let identity = match header_identity {
+        Some(identity) => identity,
+        // A release without the header reveals only its cluster to a client.
+        None => {
+            let metadata = run_with_timeout("metadata", HANDSHAKE_TIMEOUT, request_metadata(channel.clone())).await?;
+            NodeIdentity { cluster_id: metadata.cluster_id, node_id }
+        }
+    };
+    let cluster_id = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata().cluster_id);
+    identity.check_match(NodeIdentity { cluster_id, node_id }).map_err(|mismatch| {
+        driver.metadata_requested.notify_one();
+        create_transport_error(mismatch)
+    })
 }
 
 impl Connection {

@@ -3,17 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
+use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
 
 use super::Driver;
-use super::channel::Channel;
+use super::channel::{Channel, create_transport_error};
 use crate::{ClusterMetadata, Error, ErrorCode};
 
-/// The next source is tried in parallel if the earlier ones have been silent for this long.
+/// The number of parallel requests doubles whenever they have been silent for this long.
 const STAGGER_DELAY: Duration = Duration::from_millis(100);
+/// How long a new client waits for a second endpoint's metadata, if the first does not match its endpoints.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay between two refreshes is random, from this to twice as much.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// After this many refreshes that find nothing newer on the established connections, one opens a connection.
@@ -22,41 +26,78 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most sources that one refresh tries, and that one error message lists.
 const MAX_SOURCE_COUNT: usize = 4;
 
-/// Returns the metadata of the first of `addresses` that answers. Fails at once if all refuse.
+/// Returns the metadata of the cluster at `endpoints`. One endpoint that answers is enough.
+///
+/// An endpoint may have been reassigned to another cluster. So metadata that lists at most half of `endpoints` is
+/// compared with that of an endpoint that it does not list.
 pub async fn fetch_metadata(
     network: &Network,
-    addresses: &[String],
+    endpoints: &[String],
     timeout: Duration,
 ) -> Result<ClusterMetadata, Error> {
-    if addresses.is_empty() {
+    if endpoints.is_empty() {
         return Err(Error::invalid_argument("endpoints is empty: pass at least one HOST:PORT"));
     }
-    race_requests(addresses.iter().map(|address| connect_and_request(network, address)).collect(), timeout).await
+    let request_from_endpoint =
+        |endpoint| connect_and_request(network, endpoint).map_ok(move |metadata| (endpoint, metadata));
+    let requests = endpoints.iter().map(String::as_str).map(request_from_endpoint).collect();
+    let (source, metadata) = race_requests(requests, timeout).await?;
+    if lists_majority(&metadata, endpoints) {
+        return Ok(metadata);
+    }
+    let other_endpoints =
+        list_unknown_endpoints(&metadata, endpoints).into_iter().filter(|endpoint| *endpoint != source);
+    let requests = other_endpoints.map(request_from_endpoint).collect();
+    match race_requests(requests, timeout.min(COMPARISON_TIMEOUT)).await {
+        Ok((_, other_metadata)) if lists_majority(&other_metadata, endpoints) => Ok(other_metadata),
+        Ok((other_source, other_metadata)) if other_metadata.cluster_id != metadata.cluster_id => {
+            Err(Error::invalid_argument(format!(
+                "the endpoints belong to two clusters: {source} to {:016x}, and {other_source} to {:016x}",
+                metadata.cluster_id, other_metadata.cluster_id
+            )))
+        }
+        _ => Ok(metadata),
+    }
 }
 
-/// Starts `requests` one after the other, and returns the first success.
-async fn race_requests(
-    requests: Vec<impl Future<Output = Result<ClusterMetadata, Error>>>,
+/// Returns those of `endpoints` that are the address of no node in `metadata`.
+fn list_unknown_endpoints<'a>(metadata: &ClusterMetadata, endpoints: &'a [String]) -> Vec<&'a str> {
+    let addresses: HashSet<_> = metadata.nodes.iter().map(|node| node.client_address.as_str()).collect();
+    endpoints.iter().map(String::as_str).filter(|endpoint| !addresses.contains(endpoint)).collect()
+}
+
+fn lists_majority(metadata: &ClusterMetadata, endpoints: &[String]) -> bool {
+    list_unknown_endpoints(metadata, endpoints).len() * 2 < endpoints.len()
+}
+
+/// Starts `requests` in order, and returns the first success. Fails at once if all refuse.
+async fn race_requests<T>(
+    requests: Vec<impl Future<Output = Result<T, Error>>>,
     timeout: Duration,
-) -> Result<ClusterMetadata, Error> {
+) -> Result<T, Error> {
     let mut failures = Vec::new();
+    // Every request starts within half of `timeout`.
+    let stagger_delay = STAGGER_DELAY.min(timeout / 2 / (requests.len().max(1).ilog2() + 1));
     let race = async {
         let mut remaining = requests.into_iter();
-        let mut started = FuturesUnordered::new();
+        let mut started = FuturesUnordered::from_iter(remaining.next());
         loop {
-            started.extend(remaining.next());
-            match tokio::time::timeout(STAGGER_DELAY, started.next()).await {
-                Ok(Some(Ok(metadata))) => return Some(metadata),
-                Ok(Some(Err(error))) => failures.push(error.message),
+            let start_count = match tokio::time::timeout(stagger_delay, started.next()).await {
+                Ok(Some(Ok(output))) => return Some(output),
+                Ok(Some(Err(error))) => {
+                    failures.push(error.message);
+                    1
+                }
                 Ok(None) => return None,
-                Err(_silent) => {}
-            }
+                Err(_silent) => started.len(),
+            };
+            started.extend(remaining.by_ref().take(start_count));
         }
     };
     let result = tokio::time::timeout(timeout, race).await;
     failures.truncate(MAX_SOURCE_COUNT);
     match result {
-        Ok(Some(metadata)) => return Ok(metadata),
+        Ok(Some(output)) => return Ok(output),
         Ok(None) => {}
         Err(_) => failures.push(format!("no answer within {timeout:?}")),
     }
@@ -72,7 +113,7 @@ async fn connect_and_request(network: &Network, address: &str) -> Result<Cluster
     request_metadata(channel).await.map_err(add_address)
 }
 
-async fn request_metadata(channel: Channel) -> Result<ClusterMetadata, Error> {
+pub async fn request_metadata(channel: Channel) -> Result<ClusterMetadata, Error> {
     let (_request, mut response) = channel.start_call("GetMetadata", Some(&[])).await?;
     response.receive_message(|| ()).await
 }
@@ -92,8 +133,10 @@ pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
             let mut addresses: Vec<_> =
                 current.nodes.iter().map(|node| &node.client_address).chain(&endpoints).collect();
             addresses.shuffle(&mut rand::rng());
-            let addresses: Vec<String> = addresses.into_iter().take(MAX_SOURCE_COUNT).cloned().collect();
-            result = fetch_metadata(&driver.config.network, &addresses, REFRESH_TIMEOUT).await;
+            let create_request =
+                |address: &&String| request_from_member(&driver.config.network, (*address).clone(), current.cluster_id);
+            let requests = addresses.iter().take(MAX_SOURCE_COUNT).map(create_request).collect();
+            result = race_requests(requests, REFRESH_TIMEOUT).await;
         }
         match result {
             Ok(metadata) => driver.update_dispatcher(|dispatcher| dispatcher.update_metadata(Arc::new(metadata))),
@@ -101,6 +144,18 @@ pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
         }
         tokio::time::sleep(MIN_REFRESH_INTERVAL.mul_f64(rand::random_range(1.0..2.0))).await;
     }
+}
+
+/// Fails if `address` does not belong to `cluster_id`, so that another source is tried.
+async fn request_from_member(network: &Network, address: String, cluster_id: u64) -> Result<ClusterMetadata, Error> {
+    let metadata = connect_and_request(network, &address).await?;
+    if metadata.cluster_id != cluster_id {
+        let actual_id = metadata.cluster_id;
+        return Err(create_transport_error(format!(
+            "{address} belongs to cluster {actual_id:016x}, expected {cluster_id:016x}"
+        )));
+    }
+    Ok(metadata)
 }
 
 /// Asks the node that has reported newer metadata first, and then random ones.

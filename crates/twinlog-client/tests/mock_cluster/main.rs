@@ -68,6 +68,41 @@ async fn connect_error_names_each_endpoint_and_its_cause() {
 }
 
 #[tokio::test]
+async fn connect_reaches_an_endpoint_behind_many_silent_ones() {
+    let cluster = MockCluster::start().await;
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut endpoints = vec![silent_listener.local_addr().unwrap().to_string(); 120];
+    endpoints.push(cluster.get_address());
+    let config = ClientConfig { timeout: Duration::from_secs(11), ..create_config() };
+    assert_eq!(Client::connect(&endpoints, config).await.unwrap().get_metadata().nodes.len(), 2);
+}
+
+#[tokio::test]
+async fn connect_does_not_adopt_the_cluster_of_a_reassigned_endpoint() {
+    let (cluster, other_cluster) = (MockCluster::start().await, MockCluster::start().await);
+    other_cluster.lock_state().metadata.cluster_id = 9;
+    let metadata = cluster.lock_state().metadata.clone();
+    let endpoints =
+        [&other_cluster.get_address(), &metadata.nodes[0].client_address, &metadata.nodes[1].client_address];
+    assert_eq!(*Client::connect(&endpoints, create_config()).await.unwrap().get_metadata(), metadata);
+    let error = Client::connect(&endpoints[..2], create_config()).await.unwrap_err();
+    assert!(error.message.contains("the endpoints belong to two clusters"), "{error}");
+}
+
+/// Like release 0.3.0, a mock node sends no identity header.
+#[tokio::test]
+async fn recreated_cluster_without_identity_headers_gets_no_call() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    cluster.lock_state().metadata.cluster_id = 9;
+    let (sender, result) = oneshot::channel();
+    client.submit_to_node(0, create_append(0), LONG_TIMEOUT, |result| sender.send(result).unwrap());
+    let error = AppendReply::try_from(result.await.unwrap()).unwrap_err();
+    assert!(error.is_not_applied() && error.message.contains("of cluster 0000000000000009"), "{error}");
+    assert_eq!(cluster.lock_state().batch_count, 0);
+}
+
+#[tokio::test]
 async fn lost_replies_cause_no_duplicates() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect_client(create_config()).await;

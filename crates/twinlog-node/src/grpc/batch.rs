@@ -7,6 +7,7 @@ use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use prost::Message;
 use slab::Slab;
 use twinlog_consensus::prefetch_value;
+use twinlog_net::NodeIdentity;
 use twinlog_proto::{
     limits::MAX_MESSAGE_BYTES,
     v1::{
@@ -64,8 +65,12 @@ struct BatchSession<'a> {
 
 pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<(), StreamClosed> {
     let CallStream { caller, reader, mut response } = stream;
-    let admission = caller.get_context().get_metadata().and_then(|_| caller.admit_long_call());
-    let Ok(_permit) = admission.map_err(|error| refuse_request(&mut response, error)) else { return Ok(()) };
+    let admission =
+        caller.get_context().get_metadata().and_then(|metadata| Ok((metadata.cluster_id, caller.admit_long_call()?)));
+    let Ok((cluster_id, _permit)) = admission.map_err(|error| refuse_request(&mut response, error)) else {
+        return Ok(());
+    };
+    let headers = NodeIdentity { cluster_id, node_id: caller.get_context().info.node_id }.to_headers();
     let mut session = BatchSession {
         caller: &caller,
         origin,
@@ -76,7 +81,7 @@ pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<()
         indirect_calls: FuturesUnordered::new(),
         unsent: BatchReply::default(),
         unsent_bytes: 0,
-        writer: MessageWriter::start_response(&mut response, caller.get_budget().clone())?,
+        writer: MessageWriter::start_response_with_headers(&mut response, headers, caller.get_budget().clone())?,
         is_closed: false,
     };
     let status = session.serve_calls(reader).await;

@@ -151,6 +151,9 @@ pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, m
     {
         result = CallResult::Error(error);
     }
+    if let CallResult::Error(error) = &mut result {
+        caller.get_context().forwarder.remove_reassigned_hint(error);
+    }
     caller.get_context().metrics.record_call(kind, duration, &result);
     result
 }

@@ -42,7 +42,17 @@ impl MessageWriter {
 
     /// Sends the headers of a gRPC response.
     pub fn start_response(response: &mut SendResponse<Bytes>, budget: Arc<Budget>) -> Result<Self, StreamClosed> {
+        Self::start_response_with_headers(response, HeaderMap::new(), budget)
+    }
+
+    /// Like [`Self::start_response`], with further `headers`.
+    pub fn start_response_with_headers(
+        response: &mut SendResponse<Bytes>,
+        headers: HeaderMap,
+        budget: Arc<Budget>,
+    ) -> Result<Self, StreamClosed> {
         let mut head = Response::new(());
+        *head.headers_mut() = headers;
         head.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
         Ok(Self::new(response.send_response(head, false)?, budget))
     }

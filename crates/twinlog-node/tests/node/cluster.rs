@@ -95,17 +95,22 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts nodes that belong to no cluster yet.
     pub async fn start_uninitialized(node_count: u32, uses_tls: bool) -> Self {
-        Self::start_nodes(node_count, uses_tls, ClientLimits::default()).await
+        Self::start_nodes(node_count, uses_tls, |_| ()).await
     }
 
     /// Starts a cluster of two nodes with `limits`, and waits until every group is paired.
     pub async fn start_with_limits(limits: ClientLimits) -> Self {
-        let mut cluster = Self::start_nodes(2, false, limits).await;
+        Self::start_with_configs(2, |config| config.limits = limits.clone()).await
+    }
+
+    /// Starts a cluster without TLS, with `edit_config` applied to each node, and waits until every group is paired.
+    pub async fn start_with_configs(node_count: u32, edit_config: impl Fn(&mut NodeConfig)) -> Self {
+        let mut cluster = Self::start_nodes(node_count, false, edit_config).await;
         cluster.initialize_metadata().await;
         cluster
     }
 
-    async fn start_nodes(node_count: u32, uses_tls: bool, limits: ClientLimits) -> Self {
+    async fn start_nodes(node_count: u32, uses_tls: bool, edit_config: impl Fn(&mut NodeConfig)) -> Self {
         let directory = TempDir::new().unwrap();
         let authority = uses_tls.then(|| CertificateAuthority::create(directory.path(), 1).unwrap());
         let create_network = |role| Network::new(&issue_tls_options(authority.as_ref(), role)).unwrap();
@@ -114,11 +119,8 @@ impl TestCluster {
         let mut nodes = Vec::new();
         for node_id in 0..node_count {
             let tls = issue_tls_options(authority.as_ref(), Role::Node);
-            let config = NodeConfig {
-                tls,
-                limits: limits.clone(),
-                ..create_config(directory.path(), node_id, witness.get_addresses())
-            };
+            let mut config = NodeConfig { tls, ..create_config(directory.path(), node_id, witness.get_addresses()) };
+            edit_config(&mut config);
             nodes.push(TestNode::start(config).await);
         }
         let admin = AdminClient::new(create_network(Role::Operator));

@@ -7,4 +7,5 @@ mod forwarding;
 mod lifecycle;
 mod limits;
 mod other_releases;
+mod reused_addresses;
 mod roles;

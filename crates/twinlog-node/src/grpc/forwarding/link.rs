@@ -47,16 +47,20 @@ pub(super) struct QueuedAttempt {
 /// The connection to one node. Dropping it closes the connection.
 pub(super) struct Link {
     address: String,
+    is_address_reassigned: Arc<AtomicBool>,
     attempts: mpsc::UnboundedSender<QueuedAttempt>,
     state: watch::Receiver<LinkState>,
     _task: RemoteHandle<()>,
 }
 
 impl Link {
-    pub fn start(forwarder: &Forwarder, node: &NodeDescriptor, kind: LinkKind) -> Self {
+    pub fn start(forwarder: &Forwarder, cluster_id: u64, node: &NodeDescriptor, kind: LinkKind) -> Self {
+        let is_address_reassigned = Arc::<AtomicBool>::default();
         let settings = StreamSettings {
             own_node_id: forwarder.node_id,
+            cluster_id,
             node: node.clone(),
+            is_address_reassigned: is_address_reassigned.clone(),
             network: forwarder.network.clone(),
             spawner: forwarder.spawner.clone(),
             // Waiting reads keep a link pinging all the time.
@@ -65,11 +69,16 @@ impl Link {
         let (attempts, attempt_receiver) = mpsc::unbounded_channel();
         let (state_sender, state) = watch::channel(LinkState::Responsive);
         let _task = forwarder.spawner.spawn_owned_task(keep_stream_open(settings, attempt_receiver, state_sender));
-        Self { address: node.client_address.clone(), attempts, state, _task }
+        Self { address: node.client_address.clone(), is_address_reassigned, attempts, state, _task }
     }
 
     pub fn get_address(&self) -> &str {
         &self.address
+    }
+
+    /// Returns whether the last answer at the address came from another node.
+    pub fn is_address_reassigned(&self) -> bool {
+        self.is_address_reassigned.load(Relaxed)
     }
 
     pub fn get_state(&self) -> LinkState {

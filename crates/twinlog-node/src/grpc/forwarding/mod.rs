@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::fast::FixedState;
 use twinlog_net::Network;
-use twinlog_proto::v1::ClusterMetadata;
+use twinlog_proto::v1::{ClusterMetadata, Error};
 
 use self::link::{Link, LinkKind};
 pub(super) use self::routing::{is_routing_error, route_call};
@@ -53,6 +53,18 @@ impl Forwarder {
         placement.list_node_ids().find(|node_id| Some(*node_id) == last_leader).unwrap_or(placement.primary_node_id)
     }
 
+    /// Removes the `leader_address` of `error` if another node has answered there, since a generated client follows it
+    /// without a check.
+    pub fn remove_reassigned_hint(&self, error: &mut Error) {
+        let Some(node_id) = error.leader_node_id else { return };
+        let tables = self.lock_tables();
+        let mut links =
+            [LinkKind::Calls, LinkKind::Pages].into_iter().filter_map(|kind| tables.links.get(&(node_id, kind)));
+        if links.any(|link| link.is_address_reassigned() && link.get_address() == error.leader_address) {
+            error.leader_address.clear();
+        }
+    }
+
     fn set_leader(&self, group: u32, node_id: u32) {
         self.lock_tables().leader_node_ids.insert(group, node_id);
     }
@@ -67,10 +79,11 @@ impl Forwarder {
                 metadata.find_node(*node_id).is_some_and(|node| node.client_address == link.get_address())
             });
         }
-        let link = tables.links.entry((node_id, kind)).or_insert_with(|| Arc::new(Link::start(self, node, kind)));
+        let start_link = || Arc::new(Link::start(self, metadata.cluster_id, node, kind));
+        let link = tables.links.entry((node_id, kind)).or_insert_with(start_link);
         // A call with older metadata may have started the link.
         if link.get_address() != node.client_address {
-            *link = Arc::new(Link::start(self, node, kind));
+            *link = start_link();
         }
         Some(link.clone())
     }

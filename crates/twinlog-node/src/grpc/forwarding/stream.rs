@@ -5,13 +5,17 @@
 use std::{
     future::poll_fn,
     pin::pin,
-    sync::atomic::Ordering::Relaxed,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, future::RemoteHandle, stream};
-use h2::{Ping, PingPong};
-use http::header::{CONTENT_TYPE, TE, USER_AGENT};
+use h2::{Ping, PingPong, SendStream, client::SendRequest};
+use http::header::{CONTENT_TYPE, HeaderMap, TE, USER_AGENT};
 use prost::{
     Message,
     encoding::{WireType, encode_key, encode_varint},
@@ -22,10 +26,10 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tonic::Status;
-use twinlog_net::{HANDSHAKE_TIMEOUT, Network, ServerIdentity, create_http2_client};
+use twinlog_net::{HANDSHAKE_TIMEOUT, Network, NodeIdentity, ServerIdentity, create_http2_client};
 use twinlog_proto::{
     limits::MAX_BATCH_CALLS,
-    v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, call_reply::Result as CallResult},
+    v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, NodeInfo, call_reply::Result as CallResult},
 };
 
 use super::link::{LinkState, QueuedAttempt};
@@ -59,7 +63,10 @@ type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) struct StreamSettings {
     pub own_node_id: u32,
+    pub cluster_id: u64,
     pub node: NodeDescriptor,
+    /// Whether the last answer at the address of `node` came from another node.
+    pub is_address_reassigned: Arc<AtomicBool>,
     pub network: Network,
     pub spawner: ClientSpawner,
     pub tick_interval: Duration,
@@ -106,7 +113,7 @@ pub(super) async fn keep_stream_open(
 }
 
 /// Returns when the node has sent its response headers. No call is sent before that, so the calls for a node that
-/// never answers remain not applied.
+/// never answers remain not applied, and another node at its address gets none.
 async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectError> {
     let address = &settings.node.client_address;
     let socket = timeout(CONNECT_TIMEOUT, settings.network.connect_without_tls(address)).await;
@@ -115,18 +122,50 @@ async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectErr
     let (client, mut connection) = create_http2_client().handshake(socket).await?;
     let pings = connection.ping_pong().expect("nothing else sends pings");
     let _connection_task = settings.spawner.spawn_owned_task(connection);
-    let request = http::Request::post(format!("http://{address}{LOG_PATH_PREFIX}Batch"))
+    let (stream, headers, reader) = start_call(settings, &client, &format!("{LOG_PATH_PREFIX}Batch"), None).await?;
+    let identity = match NodeIdentity::from_headers(&headers) {
+        Some(identity) => identity,
+        None => request_identity(settings, &client).await?,
+    };
+    let result = identity.check_match(NodeIdentity { cluster_id: settings.cluster_id, node_id: settings.node.node_id });
+    settings.is_address_reassigned.store(result.is_err(), Relaxed);
+    result?;
+    Ok(OpenStream { writer: MessageWriter::new(stream, Budget::new_unlimited()), reader, pings, _connection_task })
+}
+
+/// Asks a node whose release sends no identity in its response headers.
+async fn request_identity(
+    settings: &StreamSettings,
+    client: &SendRequest<Bytes>,
+) -> Result<NodeIdentity, ConnectError> {
+    let empty_message = Bytes::from_static(&[0; PREFIX_BYTES]);
+    let (_stream, _, mut reader) =
+        start_call(settings, client, "/twinlog.v1.Admin/GetNodeInfo", Some(empty_message)).await?;
+    let NodeInfo { cluster_id, node_id, .. } = NodeInfo::decode(reader.read_only_message().await?)?;
+    Ok(NodeIdentity { cluster_id, node_id })
+}
+
+/// Calls the method at `path`, and waits for the response headers. Without `only_message`, the request is a stream.
+async fn start_call(
+    settings: &StreamSettings,
+    client: &SendRequest<Bytes>,
+    path: &str,
+    only_message: Option<Bytes>,
+) -> Result<(SendStream<Bytes>, HeaderMap, MessageReader), ConnectError> {
+    let request = http::Request::post(format!("http://{}{path}", settings.node.client_address))
         .header(CONTENT_TYPE, "application/grpc")
         .header(TE, "trailers")
         .header(USER_AGENT, create_node_user_agent(settings.own_node_id))
         .body(())?;
-    let (response, stream) = client.ready().await?.send_request(request, false)?;
+    let (response, mut stream) = client.clone().ready().await?.send_request(request, false)?;
+    if let Some(message) = only_message {
+        stream.send_data(message, true)?;
+    }
     let (head, body) = response.await?.into_parts();
     if let Some(status) = Status::from_header_map(&head.headers) {
         return Err(Error::from(status).message.into());
     }
-    let writer = MessageWriter::new(stream, Budget::new_unlimited());
-    Ok(OpenStream { writer, reader: MessageReader::new(body, Budget::new_unlimited()), pings, _connection_task })
+    Ok((stream, head.headers, MessageReader::new(body, Budget::new_unlimited())))
 }
 
 impl LinkTask<'_> {
