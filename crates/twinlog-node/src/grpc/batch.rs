@@ -3,9 +3,14 @@
 use std::{pin::pin, time::Instant};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
 use prost::Message;
 use slab::Slab;
+use tokio_util::sync::CancellationToken;
 use twinlog_consensus::prefetch_value;
 use twinlog_net::NodeIdentity;
 use twinlog_proto::{
@@ -17,7 +22,7 @@ use twinlog_proto::{
 
 use super::{
     Caller,
-    call::{CallTimes, ClientCall, Route, execute_call, finish_call, submit_call},
+    call::{CallTimes, ClientCall, Route, create_cancellation_error, execute_call, finish_call, submit_call},
     call_batches::{CallBatch, read_call_batches},
     decoding::{decode_call_id, decode_request},
     forwarding::is_routing_error,
@@ -60,7 +65,8 @@ struct BatchSession<'a> {
     unsent_bytes: usize,
     /// Its queue is bounded by the caller's budget, to which each message is charged.
     writer: MessageWriter,
-    is_closed: bool,
+    /// Cancelled once no reply can reach the client.
+    closed: &'a CancellationToken,
 }
 
 pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<(), StreamClosed> {
@@ -71,6 +77,7 @@ pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<()
         return Ok(());
     };
     let headers = NodeIdentity { cluster_id, node_id: caller.get_context().info.node_id }.to_headers();
+    let closed = CancellationToken::new();
     let mut session = BatchSession {
         caller: &caller,
         origin,
@@ -82,7 +89,7 @@ pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<()
         unsent: BatchReply::default(),
         unsent_bytes: 0,
         writer: MessageWriter::start_response_with_headers(&mut response, headers, caller.get_budget().clone())?,
-        is_closed: false,
+        closed: &closed,
     };
     let status = session.serve_calls(reader).await;
     while session.writer.has_unsent_bytes() {
@@ -91,24 +98,33 @@ pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<()
     session.writer.send_status(status)
 }
 
+/// Sends one chunk of `writer`. Without unsent bytes, waits until the stream is closed. Cancellation safe.
+async fn drive_writer(caller: &Caller, writer: &mut MessageWriter) -> Result<(), StreamClosed> {
+    if writer.has_unsent_bytes() {
+        caller.send_chunk_or_reset(writer).await
+    } else {
+        writer.run_until_closed(std::future::pending()).await
+    }
+}
+
 impl BatchSession<'_> {
     /// Runs until the requests end and every call has its reply. It outlives a disconnected client, so that the
-    /// calls that the shard still holds stay charged to that client.
+    /// writes that a shard still holds stay charged to that client.
     async fn serve_calls(&mut self, reader: MessageReader) -> Result<(), Error> {
         let context = self.caller.get_context();
-        let mut call_batches = pin!(read_call_batches(reader, &context.shard_queue));
+        let mut call_batches =
+            pin!(Some(read_call_batches(reader, &context.shard_queue, self.caller.get_pause_permits())));
         let mut draining = pin!(context.draining.child_token().cancelled_owned());
-        let mut end_status = None;
+        let (mut end_status, mut is_closed) = (None, false);
         loop {
+            let next_call_batch = call_batches.as_mut().as_pin_mut().map(async |mut batches| batches.next().await);
             tokio::select! {
                 biased;
-                result = self.caller.send_chunk_or_reset(&mut self.writer), if self.writer.has_unsent_bytes() => {
-                    self.is_closed = result.is_err();
-                }
+                result = drive_writer(self.caller, &mut self.writer), if !is_closed => is_closed = result.is_err(),
                 replies = self.shard.receive_replies() => self.handle_shard_replies(replies?),
                 Some((index, result)) = self.indirect_calls.next() => self.complete_call(index, result, Instant::now()),
                 () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
-                call_batch = call_batches.next(), if end_status.is_none() => end_status = match call_batch {
+                Some(call_batch) = OptionFuture::from(next_call_batch) => end_status = match call_batch {
                     Some(Ok(call_batch)) => self.submit_calls(call_batch).err().map(Err),
                     Some(Err(error)) => Some(Err(error)),
                     None => Some(Ok(())),
@@ -116,10 +132,14 @@ impl BatchSession<'_> {
             }
             self.pending_charge.set_byte_count(self.pending_bytes);
             self.encode_replies();
-            if self.is_closed {
+            if is_closed {
                 // No reply would reach the client, so no further call is read.
                 self.writer.discard_unsent_bytes();
+                self.closed.cancel();
                 end_status = Some(Ok(()));
+            }
+            if end_status.is_some() {
+                call_batches.set(None);
             }
             if let Some(status) = end_status.take_if(|_| self.pending_calls.is_empty()) {
                 return status;
@@ -174,7 +194,8 @@ impl BatchSession<'_> {
                 Route::OwnShard => true,
                 Route::Leader { node_id, .. } => node_id == self.caller.get_context().info.node_id,
             };
-        let (kind, memory_bytes) = (CallKind::from_request(&call.request), call.memory_bytes);
+        // The request refers to its encoding, which is larger than its content if it repeats a field.
+        let (kind, memory_bytes) = (CallKind::from_request(&call.request), call.memory_bytes.max(encoded_call.len()));
         let encoded_call = (is_direct && call.route != Route::OwnShard).then(|| encoded_call.clone());
         let index = self.pending_calls.insert(PendingCall { id, kind, memory_bytes, times: call.times, encoded_call });
         self.pending_bytes += memory_bytes;
@@ -186,8 +207,15 @@ impl BatchSession<'_> {
     }
 
     fn start_indirect_call(&mut self, index: usize, call: ClientCall) {
-        let (caller, origin) = (self.caller, self.origin);
-        self.indirect_calls.push(Box::pin(async move { (index, execute_call(caller, origin, call).await) }));
+        let (caller, origin, closed) = (self.caller, self.origin, self.closed);
+        self.indirect_calls.push(Box::pin(async move {
+            let is_write = call.request.is_write();
+            tokio::select! {
+                biased;
+                result = execute_call(caller, origin, call) => (index, result),
+                () = closed.cancelled(), if !is_write => (index, CallResult::Error(create_cancellation_error())),
+            }
+        }));
     }
 
     fn handle_shard_replies(&mut self, replies: Vec<CallReply>) {

@@ -118,6 +118,11 @@ pub(super) async fn execute_call(caller: &Caller, origin: Origin, call: ClientCa
     }
 }
 
+/// Returns the result of a read whose client has cancelled it.
+pub(super) fn create_cancellation_error() -> Error {
+    Error::not_applied(ErrorCode::DeadlineExceeded, "the client cancelled the call")
+}
+
 /// Executes `request` on this node.
 pub(super) async fn execute_locally(caller: &Caller, request: Request, times: CallTimes) -> CallResult {
     match request {

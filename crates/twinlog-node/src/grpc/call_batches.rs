@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
+use tokio::sync::Semaphore;
 use twinlog_proto::v1::Error;
 
 use super::{decoding::split_batch, framing::MessageReader};
@@ -32,20 +33,22 @@ struct QueuedMessage {
 struct CallBatchReader<'a> {
     shard_queue: &'a ShardQueue,
     /// It has ended once it yields `None` or an error.
-    messages: futures::stream::Fuse<BoxStream<'static, Result<QueuedMessage, Error>>>,
+    messages: futures::stream::Fuse<BoxStream<'a, Result<QueuedMessage, Error>>>,
     /// Bounded by the caller's budget.
     queue: VecDeque<Result<QueuedMessage, Error>>,
     /// The message that is being split, and its remaining calls.
     current: Option<(QueuedMessage, std::vec::IntoIter<Bytes>)>,
 }
 
-/// Returns the call batches of the messages of `reader`. The caller stops at the first error.
-pub(super) fn read_call_batches(
+/// Returns the call batches of the messages of `reader`. The caller stops at the first error. It must drop the stream
+/// when it stops polling, because the stream holds its position in the event loop's queue.
+pub(super) fn read_call_batches<'a>(
     reader: MessageReader,
-    shard_queue: &ShardQueue,
+    shard_queue: &'a ShardQueue,
+    pause_permits: &'a Semaphore,
 ) -> impl Stream<Item = Result<CallBatch, Error>> {
-    let messages = futures::stream::try_unfold(reader, |mut reader| async {
-        let message = reader.read_message().await?;
+    let messages = futures::stream::try_unfold(reader, move |mut reader| async move {
+        let message = reader.read_charged_message(pause_permits).await?;
         Ok(message.map(|(bytes, _charge)| (QueuedMessage { bytes, arrival_time: Instant::now(), _charge }, reader)))
     });
     let call_batch_reader =
@@ -66,8 +69,8 @@ impl CallBatchReader<'_> {
                 Some(message) => Some(message),
                 None => self.messages.next().await,
             };
-            let Some(message) = message.transpose()? else { return Ok(None) };
-            let calls = split_batch(&message.bytes)?;
+            let Some(mut message) = message.transpose()? else { return Ok(None) };
+            let calls = split_batch(&std::mem::take(&mut message.bytes))?;
             self.current = Some((message, calls.into_iter()));
         };
         let mut encoded_calls = Vec::with_capacity(calls.len().min(CALL_BATCH_UNITS));

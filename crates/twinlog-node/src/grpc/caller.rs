@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use twinlog_net::{ConnectionInfo, MAX_STREAMS_PER_CONNECTION, Permission};
 use twinlog_proto::v1::{Error, ErrorCode};
 
@@ -17,6 +17,14 @@ const STREAM_OVERHEAD_BYTES: usize = 4 << 10;
 /// A gRPC library queues a call without any error while its connection is at the limit of streams. So half of them
 /// are kept for calls that end by themselves.
 const MAX_LONG_CALLS_PER_CONNECTION: usize = MAX_STREAMS_PER_CONNECTION as usize / 2;
+/// A stream that waits for its budget holds a quarter of the connection's HTTP/2 window. Four would stop the streams
+/// whose incomplete messages hold that budget.
+const MAX_PAUSED_STREAMS_PER_CONNECTION: usize = 2;
+/// These need no budget, so that a probe reaches a node whose buffers are full.
+const UNCHARGED_HEALTH_STREAMS_PER_CONNECTION: usize = 4;
+/// The tasks and buffers that tonic keeps for one stream.
+const HEALTH_STREAM_BYTES: usize = 16 << 10;
+const REFLECTION_STREAM_BYTES: usize = 128 << 10;
 
 /// The state that the streams of one connection share.
 pub(super) struct ClientConnection {
@@ -24,12 +32,43 @@ pub(super) struct ClientConnection {
     info: ConnectionInfo,
     address_budget: Arc<Budget>,
     long_call_permits: Semaphore,
+    pause_permits: Semaphore,
+    health_permits: Arc<Semaphore>,
+}
+
+/// What a health or reflection stream holds until its last byte is written.
+pub(super) enum StreamReservation {
+    Permit { _permit: OwnedSemaphorePermit },
+    Charge { _charge: Charge },
 }
 
 impl ClientConnection {
     pub fn new(context: Arc<NodeContext>, info: ConnectionInfo) -> Self {
         let address_budget = context.budgets.get_address_budget(info.remote_address.ip());
-        Self { context, info, address_budget, long_call_permits: Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION) }
+        Self {
+            context,
+            info,
+            address_budget,
+            long_call_permits: Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION),
+            pause_permits: Semaphore::new(MAX_PAUSED_STREAMS_PER_CONNECTION),
+            health_permits: Semaphore::new(UNCHARGED_HEALTH_STREAMS_PER_CONNECTION).into(),
+        }
+    }
+
+    pub fn admit_health_stream(&self) -> Result<StreamReservation, Error> {
+        match self.health_permits.clone().try_acquire_owned() {
+            Ok(_permit) => Ok(StreamReservation::Permit { _permit }),
+            Err(_) => self.charge_stream(Priority::ReadReply, HEALTH_STREAM_BYTES),
+        }
+    }
+
+    pub fn admit_reflection_stream(&self) -> Result<StreamReservation, Error> {
+        self.charge_stream(Priority::NewSubscription, REFLECTION_STREAM_BYTES)
+    }
+
+    fn charge_stream(&self, priority: Priority, byte_count: usize) -> Result<StreamReservation, Error> {
+        self.address_budget.check_capacity_for(priority, byte_count)?;
+        Ok(StreamReservation::Charge { _charge: self.address_budget.force_charge(byte_count) })
     }
 
     pub fn get_info(&self) -> &ConnectionInfo {
@@ -74,6 +113,11 @@ impl Caller {
         &self.budget
     }
 
+    /// Returns the permits of the connection's streams that wait long for their budget.
+    pub fn get_pause_permits(&self) -> &Semaphore {
+        &self.connection.pause_permits
+    }
+
     /// Admits the stream as one that stays open: a subscription, a `Batch` stream or a read that waits.
     pub fn admit_long_call(&self) -> Result<SemaphorePermit<'_>, Error> {
         self.connection.long_call_permits.try_acquire().map_err(|_| {
@@ -97,13 +141,15 @@ impl Caller {
     }
 
     /// Sends one chunk of `writer`, unless the client reads nothing for `stalled_reader_timeout` while the budget is
-    /// short. Cancellation safe.
+    /// short. Cancellation safe: the next call continues the timeout.
     pub async fn send_chunk(&self, writer: &mut MessageWriter) -> Result<SendOutcome, StreamClosed> {
         let timeout = self.get_context().budgets.get_stalled_reader_timeout();
         loop {
-            if let Ok(result) = tokio::time::timeout(timeout, writer.send_chunk()).await {
+            if let Ok(result) = tokio::time::timeout_at(writer.start_wait_timer() + timeout, writer.send_chunk()).await
+            {
                 return result.map(|()| SendOutcome::Sent);
             }
+            writer.reset_wait_timer();
             if let Err(shortage) = self.budget.check_capacity_for(Priority::NewSubscription, 0) {
                 let client = self.connection.info.remote_address;
                 tracing::debug!(%client, ?timeout, %shortage, "dropping the replies of a client that reads nothing");

@@ -29,12 +29,11 @@ pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: 
         tokio::select! {
             biased;
             stream = connection.accept() => {
-                let Some(Ok((mut request, response))) = stream else { return };
+                let Some(Ok((request, response))) = stream else { return };
                 if request.uri().path().starts_with(LOG_PATH_PREFIX) {
                     serve_log_request(&context.spawner, client.clone(), request, response);
                 } else {
-                    request.extensions_mut().insert(client.get_info().clone());
-                    tokio::spawn(serve_other_request(other_services.clone(), request, response));
+                    serve_other_request(&other_services, &client, request, response);
                 }
             }
             () = &mut draining, if !is_draining => {

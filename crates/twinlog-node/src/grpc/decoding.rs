@@ -16,13 +16,14 @@ struct CallId {
     id: u64,
 }
 
-/// Returns the encoded calls of a `BatchRequest`.
-pub(super) fn split_batch(message: &Bytes) -> Result<Vec<Bytes>, Error> {
+/// Returns copies of the encoded calls of a `BatchRequest`. A slice would keep all of `message` in memory while its call
+/// waits.
+pub(super) fn split_batch(message: &[u8]) -> Result<Vec<Bytes>, Error> {
     let (mut calls, mut call_count) = (Vec::new(), 0);
-    let mut unread_bytes = &message[..];
+    let mut unread_bytes = message;
     while !unread_bytes.is_empty() {
         match read_field(&mut unread_bytes).map_err(create_decode_error)? {
-            (CALLS_FIELD, Some(payload)) if call_count < MAX_BATCH_CALLS => calls.push(message.slice_ref(payload)),
+            (CALLS_FIELD, Some(payload)) if call_count < MAX_BATCH_CALLS => calls.push(Bytes::copy_from_slice(payload)),
             (CALLS_FIELD, Some(_)) => {}
             (number, _) => return Err(create_unknown_field_error("BatchRequest", number)),
         }
@@ -55,7 +56,7 @@ mod tests {
     use super::*;
 
     fn decode_batch(calls: Vec<Call>) -> Result<Vec<Call>, Error> {
-        split_batch(&BatchRequest { calls }.encode_to_vec().into())?.into_iter().map(decode_request::<Call>).collect()
+        split_batch(&BatchRequest { calls }.encode_to_vec())?.into_iter().map(decode_request::<Call>).collect()
     }
 
     fn decode_append(append: &AppendRequest) -> Result<AppendRequest, Error> {
@@ -71,6 +72,14 @@ mod tests {
         let large_append = AppendRequest::new(vec![NewRecord::put("key", vec![0; 100]); MAX_APPEND_RECORDS]);
         let calls = vec![create_call(large_append), Call::default(), create_call(GetRequest::new(["key"]))];
         assert_eq!(decode_batch(calls.clone()).unwrap(), calls);
+    }
+
+    #[test]
+    fn calls_do_not_keep_their_message_in_memory() {
+        let message =
+            Bytes::from(BatchRequest { calls: vec![create_call(GetRequest::new(["key"])); 2] }.encode_to_vec());
+        let calls = split_batch(&message).unwrap();
+        assert_eq!((calls.len(), message.is_unique()), (2, true));
     }
 
     #[test]

@@ -14,6 +14,10 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use h2::RecvStream;
 use http::HeaderMap;
 use prost::Message;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 use tonic::{Status, metadata::MetadataValue};
 use twinlog_proto::{
     limits::{MAX_CALL_TIMEOUT_MS, MAX_MESSAGE_BYTES},
@@ -28,10 +32,12 @@ pub(super) const PREFIX_BYTES: usize = 5;
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// How often a reader checks whether its budget has room again.
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A reader that waits longer for its budget needs a permit.
+const MAX_PAUSE_WITHOUT_PERMIT: Duration = Duration::from_secs(1);
 /// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
 /// The shard expires calls every 50 ms.
 const DEADLINE_MARGIN_MS: u64 = 70;
-/// The time in which a client must send the request of a unary call or a subscription.
+/// The time in which a client must send the request of a unary call or a subscription, or a started message.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
 
 /// The chunks of an HTTP/2 body.
@@ -68,33 +74,47 @@ impl<B: ChunkSource> MessageReader<B> {
     }
 
     /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
-    /// the message, this waits, and HTTP/2 flow control stops the client. Not cancellation safe.
-    pub async fn read_message(&mut self) -> Result<Option<(Bytes, Charge)>, Error> {
+    /// the message, this waits, and HTTP/2 flow control stops the client. A long wait fails without one of
+    /// `pause_permits`. Not cancellation safe.
+    pub async fn read_charged_message(&mut self, pause_permits: &Semaphore) -> Result<Option<(Bytes, Charge)>, Error> {
         let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
+        let (mut pause_time, mut permit) = (None, None);
         let charge = loop {
-            match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
+            let shortage = match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
                 Ok(charge) => break charge,
-                Err(_) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
+                Err(shortage) => shortage,
+            };
+            if permit.is_none() && pause_time.get_or_insert_with(Instant::now).elapsed() > MAX_PAUSE_WITHOUT_PERMIT {
+                permit = Some(pause_permits.try_acquire().map_err(|_| shortage)?);
             }
+            sleep(BUDGET_POLL_INTERVAL).await;
         };
-        self.read_bytes(message_bytes).await.map(|message| Some((message, charge)))
+        drop(permit);
+        limit_request_time(self.read_bytes(message_bytes)).await.map(|message| Some((message, charge)))
+    }
+
+    /// Returns the next message of a node's response, or `None` at its end. Not cancellation safe.
+    pub async fn read_message(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
+        self.read_bytes(message_bytes).await.map(Some)
     }
 
     /// Returns the request of a unary call or a subscription. Refuses it if the budget has no capacity, because HTTP/2
-    /// would keep the received part of each waiting request.
+    /// would keep the received part of each waiting request. It keeps no slice of the connection's read buffer.
     pub async fn read_only_message(&mut self) -> Result<Bytes, Error> {
         let read_message = async {
             let message_bytes = self.read_prefix().await?;
             let message_bytes =
                 message_bytes.ok_or_else(|| Error::invalid_argument("the call has no request message"))?;
-            let is_received = self.unread_bytes.len() >= message_bytes;
-            let _charge = (!is_received).then(|| self.budget.try_charge(message_bytes)).transpose()?;
+            if let Some(message) = self.unread_bytes.get(..message_bytes) {
+                return Ok(Bytes::copy_from_slice(message));
+            }
+            let _charge = self.budget.try_charge(message_bytes)?;
             self.read_bytes(message_bytes).await
         };
-        tokio::time::timeout(REQUEST_TIMEOUT, read_message).await.unwrap_or_else(|_| {
-            let message = format!("the request was incomplete after {REQUEST_TIMEOUT:?}");
-            Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
-        })
+        let result = limit_request_time(read_message).await;
+        self.unread_bytes = Bytes::new();
+        result
     }
 
     /// Returns the size of the next message, or `None` at the end of the body.
@@ -132,6 +152,8 @@ impl<B: ChunkSource> MessageReader<B> {
     /// Waits until `unread_bytes` is not empty. Returns false at the end of the body.
     async fn fill_buffer(&mut self) -> Result<bool, Error> {
         while self.unread_bytes.is_empty() {
+            // Even an empty slice can keep its buffer allocated.
+            self.unread_bytes = Bytes::new();
             let Some(chunk) = poll_fn(|context| self.body.poll_chunk(context)).await else { return Ok(false) };
             self.unread_bytes = chunk.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error.to_string()))?;
         }
@@ -139,15 +161,27 @@ impl<B: ChunkSource> MessageReader<B> {
     }
 }
 
-struct ChargedBuffer {
-    bytes: Vec<u8>,
-    _charge: Charge,
+async fn limit_request_time(read_message: impl Future<Output = Result<Bytes, Error>>) -> Result<Bytes, Error> {
+    timeout(REQUEST_TIMEOUT, read_message).await.unwrap_or_else(|_| {
+        let message = format!("the request was incomplete after {REQUEST_TIMEOUT:?}");
+        Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+    })
 }
 
-impl AsRef<[u8]> for ChargedBuffer {
+struct ChargedBuffer<B, C> {
+    bytes: B,
+    _charge: C,
+}
+
+impl<B: AsRef<[u8]>, C> AsRef<[u8]> for ChargedBuffer<B, C> {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.as_ref()
     }
+}
+
+/// Returns `bytes`, which hold `_charge` until they are dropped.
+pub(super) fn attach_charge(bytes: impl AsRef<[u8]> + Send + 'static, _charge: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(ChargedBuffer { bytes, _charge })
 }
 
 /// Encodes `message` with its prefix. The bytes count toward `budget` until they are written to the socket.
@@ -167,7 +201,8 @@ pub(super) fn write_prefix(bytes: &mut [u8]) {
 
 /// Returns `bytes`, which count toward `budget` until they are dropped.
 pub(super) fn charge_bytes(bytes: Vec<u8>, budget: &Arc<Budget>) -> Bytes {
-    Bytes::from_owner(ChargedBuffer { _charge: budget.force_charge(bytes.len()), bytes })
+    let charge = budget.force_charge(bytes.len());
+    attach_charge(bytes, charge)
 }
 
 /// Refuses a request that announces compression, in the way that gRPC specifies.
@@ -221,9 +256,17 @@ mod tests {
     async fn messages_are_reassembled_across_chunks() {
         let mut reader = create_reader(&[b"\0\0", b"\0\0\x03a", b"", b"bc\0\0\0\0\0\0\0\0\0\x01d"], 100);
         for expected in ["abc", "", "d"] {
-            assert_eq!(reader.read_message().await.unwrap().unwrap().0, expected);
+            assert_eq!(reader.read_message().await.unwrap().unwrap(), expected);
         }
         assert!(reader.read_message().await.unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn only_message_does_not_refer_to_the_read_buffer() {
+        let chunks: [&[u8]; 1] = [b"\0\0\0\0\x03abc"];
+        let message = create_reader(&chunks, 100).read_only_message().await.unwrap();
+        assert_eq!(message, "abc");
+        assert!(!chunks[0].as_ptr_range().contains(&message.as_ptr()));
     }
 
     #[tokio::test]

@@ -12,12 +12,12 @@ use h2::{RecvStream, server::SendResponse};
 use http::Request;
 use prost::Message;
 use tonic::Status;
-use twinlog_proto::v1::{self as api, Call, Error, ErrorCode, call, call_reply};
+use twinlog_proto::v1::{self as api, Call, Error, call, call_reply};
 
 use super::{
     Caller,
     batch::serve_batch,
-    call::{execute_call, finish_call, submit_call},
+    call::{create_cancellation_error, execute_call, finish_call, submit_call},
     caller::ClientConnection,
     decoding::decode_request,
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
@@ -78,14 +78,14 @@ where
     R: Message + TryFrom<call_reply::Result, Error = Error>,
 {
     let CallStream { caller, reader, response } = &mut stream;
-    let create_cancellation_error = || Error::not_applied(ErrorCode::DeadlineExceeded, "the client cancelled the call");
     let reply = async {
-        let request = Some(decode_request::<T>(reader.read_only_message().await?)?.into());
+        let message = reader.read_only_message().await?;
+        let (message_bytes, request) = (message.len(), Some(decode_request::<T>(message)?.into()));
         let call = Call { id: 0, timeout_ms, request };
         let call = submit_call(caller, Origin::Client, &*caller.get_context().get_metadata()?, call, arrival_time)?;
         let is_long_call = matches!(&call.request, call::Request::Read(read) if read.wait_ms > 0);
         let _permit = is_long_call.then(|| caller.admit_long_call()).transpose()?;
-        let _charge = caller.get_budget().force_charge(call.memory_bytes);
+        let _charge = caller.get_budget().force_charge(call.memory_bytes.max(message_bytes));
         let (kind, is_write) = (CallKind::from_request(&call.request), call.request.is_write());
         let result = tokio::select! {
             biased;

@@ -37,7 +37,7 @@ use self::{admin_service::AdminService, caller::Caller, connection::serve_connec
 pub(crate) use self::{forwarding::Forwarder, reads::PagePermits};
 use crate::{NodeError, context::NodeContext};
 
-/// The largest request of the health and reflection services, which no budget covers.
+/// The largest request of the health and reflection services.
 const MAX_AUXILIARY_MESSAGE_BYTES: usize = 1024;
 /// The largest request of the `Admin` service. The metadata takes about 25 bytes per group.
 const MAX_ADMIN_MESSAGE_BYTES: usize = 32 << 20;

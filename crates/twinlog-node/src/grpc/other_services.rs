@@ -1,6 +1,6 @@
 //! Passes a request to the services that tonic implements: `Admin`, health and reflection.
 
-use std::future::poll_fn;
+use std::{future::poll_fn, sync::Arc};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
@@ -11,13 +11,37 @@ use http_body_util::{BodyExt, StreamBody};
 use tonic::{codegen::Service, service::Routes};
 
 use super::{
-    framing::ChunkSource,
-    writer::{MessageWriter, StreamClosed},
+    caller::{ClientConnection, StreamReservation},
+    framing::{ChunkSource, attach_charge},
+    writer::{MessageWriter, StreamClosed, refuse_request},
 };
 use crate::budget::Budget;
 
-pub(super) async fn serve_other_request(
+/// Refuses `request`, or starts the task that serves it.
+pub(super) fn serve_other_request(
+    services: &Routes,
+    connection: &ClientConnection,
+    mut request: Request<RecvStream>,
+    mut response: SendResponse<Bytes>,
+) {
+    let admission = match request.uri().path() {
+        // It refuses clients at once, and must reach a node whose buffers are full.
+        path if path.starts_with("/twinlog.v1.Admin/") => Ok(None),
+        path if path.starts_with("/grpc.reflection.") => connection.admit_reflection_stream().map(Some),
+        _ => connection.admit_health_stream().map(Some),
+    };
+    request.extensions_mut().insert(connection.get_info().clone());
+    match admission {
+        Ok(reservation) => {
+            drop(tokio::spawn(call_service(services.clone(), reservation.map(Arc::new), request, response)))
+        }
+        Err(error) => refuse_request(&mut response, error),
+    }
+}
+
+async fn call_service(
     mut services: Routes,
+    reservation: Option<Arc<StreamReservation>>,
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
 ) -> Result<(), StreamClosed> {
@@ -32,7 +56,7 @@ pub(super) async fn serve_other_request(
     loop {
         let Some(Ok(frame)) = writer.run_until_closed(body.frame()).await? else { return Ok(()) };
         match frame.into_data().map_err(Frame::into_trailers) {
-            Ok(bytes) => writer.queue_bytes(bytes),
+            Ok(bytes) => writer.queue_bytes(attach_charge(bytes, reservation.clone())),
             Err(trailers) => return writer.send_trailers(trailers.unwrap_or_default()),
         }
         while writer.has_unsent_bytes() {

@@ -8,6 +8,7 @@ use std::{collections::VecDeque, future::poll_fn, sync::Arc};
 use bytes::{Buf, Bytes};
 use h2::{Reason, SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
+use tokio::time::Instant;
 use tonic::Status;
 use twinlog_proto::v1::Error;
 
@@ -28,6 +29,8 @@ pub(super) struct MessageWriter {
     stream: SendStream<Bytes>,
     unsent: VecDeque<Bytes>,
     budget: Arc<Budget>,
+    /// When the wait for the window began, if no chunk has been sent since.
+    wait_start_time: Option<Instant>,
 }
 
 /// Ends a call that has no response yet with `status`.
@@ -37,7 +40,7 @@ pub(super) fn refuse_request(response: &mut SendResponse<Bytes>, status: impl In
 
 impl MessageWriter {
     pub fn new(stream: SendStream<Bytes>, budget: Arc<Budget>) -> Self {
-        Self { stream, unsent: VecDeque::new(), budget }
+        Self { stream, unsent: VecDeque::new(), budget, wait_start_time: None }
     }
 
     /// Sends the headers of a gRPC response.
@@ -65,6 +68,15 @@ impl MessageWriter {
         !self.unsent.is_empty()
     }
 
+    /// Returns the time of the first call since the last sent chunk or [`Self::reset_wait_timer`].
+    pub fn start_wait_timer(&mut self) -> Instant {
+        *self.wait_start_time.get_or_insert_with(Instant::now)
+    }
+
+    pub fn reset_wait_timer(&mut self) {
+        self.wait_start_time = None;
+    }
+
     /// Drops the queued bytes, and returns their number.
     pub fn discard_unsent_bytes(&mut self) -> usize {
         self.unsent.drain(..).map(|bytes| bytes.len()).sum()
@@ -82,6 +94,7 @@ impl MessageWriter {
     /// Sends the first of the queued messages, or a part of it. Cancellation safe.
     pub async fn send_chunk(&mut self) -> Result<(), StreamClosed> {
         let chunk_bytes = self.wait_for_window(self.unsent[0].len()).await?;
+        self.reset_wait_timer();
         let chunk = self.unsent.pop_front_if(|bytes| bytes.len() == chunk_bytes).unwrap_or_else(|| {
             // A slice would keep the whole message in memory.
             let chunk = charge_bytes(self.unsent[0][..chunk_bytes].to_vec(), &self.budget);

@@ -9,3 +9,4 @@ mod limits;
 mod other_releases;
 mod reused_addresses;
 mod roles;
+mod stream_resources;

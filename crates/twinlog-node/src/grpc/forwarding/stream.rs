@@ -302,7 +302,7 @@ impl LinkTask<'_> {
 async fn read_batch(reader: &mut MessageReader) -> Result<BatchReply, Error> {
     let create_error = |message: String| Error::outcome_unknown(ErrorCode::Unavailable, message);
     match reader.read_message().await.map_err(|error| create_error(error.message))? {
-        Some((message, _charge)) => {
+        Some(message) => {
             if message.len() > LARGE_REPLY_BYTES {
                 tokio::task::yield_now().await;
             }

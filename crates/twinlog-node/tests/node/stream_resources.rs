@@ -1,0 +1,148 @@
+//! A stream that is cancelled, stalled or short of buffer space releases what other calls need.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use h2::{RecvStream, SendStream, client::SendRequest};
+use prost::Message;
+use tokio::{net::TcpStream, time::timeout};
+use tonic::Status;
+use twinlog_node::ClientLimits;
+use twinlog_proto::{
+    limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES},
+    v1::{BatchRequest, Call, Error, ErrorCode, GetRequest, ReadRequest, call::Request},
+};
+
+use crate::cluster::{TestCluster, create_append, wait_until};
+
+const MEBIBYTE: usize = 1 << 20;
+/// Only a failing test waits this long. It is below the `wait_ms` of [`create_waiting_read`].
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(45);
+const BATCH_PATH: &str = "/twinlog.v1.Log/Batch";
+
+fn create_batch(request: impl Into<Request>, call_count: usize) -> BatchRequest {
+    BatchRequest { calls: vec![Call { id: 0, timeout_ms: 60_000, request: Some(request.into()) }; call_count] }
+}
+
+fn create_waiting_read() -> ReadRequest {
+    ReadRequest { wait_ms: 59_000, ..Default::default() }
+}
+
+fn create_get(key: &'static str) -> GetRequest {
+    GetRequest { group: Some(0), ..GetRequest::new([key]) }
+}
+
+/// Returns the prefix of a message of `message_bytes`, followed by `content`.
+fn frame_bytes(message_bytes: usize, content: &[u8]) -> Bytes {
+    [&[0][..], &(message_bytes as u32).to_be_bytes(), content].concat().into()
+}
+
+async fn connect_to_first_node(cluster: &TestCluster) -> SendRequest<Bytes> {
+    let socket = TcpStream::connect(&cluster.nodes[0].info.client_address).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let (sender, connection) = twinlog_net::create_http2_client().handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn open_stream(sender: &SendRequest<Bytes>, path: &str) -> Result<(SendStream<Bytes>, RecvStream), Error> {
+    let request = http::Request::post(format!("http://node{path}")).body(()).unwrap();
+    let (response, requests) = sender.clone().ready().await.unwrap().send_request(request, false).unwrap();
+    let (head, replies) = response.await.unwrap().into_parts();
+    Status::from_header_map(&head.headers).map_or(Ok((requests, replies)), |status| Err(status.into()))
+}
+
+async fn wait_until_buffered(cluster: &TestCluster, range: std::ops::Range<usize>) {
+    let is_in_range = async || range.contains(&(cluster.get_gauge("client_buffer_bytes").await as usize));
+    let description = format!("client_buffer_bytes is in {range:?}");
+    timeout(RELEASE_TIMEOUT, wait_until(&description, || Box::pin(is_in_range()))).await.expect(&description);
+}
+
+#[tokio::test]
+async fn cancelled_batch_stream_releases_its_permits_and_waiting_reads() {
+    let cluster = TestCluster::start(2, false).await;
+    let sender = connect_to_first_node(&cluster).await;
+    for (get_message_count, ends_requests) in [(0, true), (0, false), (20, false), (20, false), (20, false)] {
+        let (mut requests, mut replies) = open_stream(&sender, BATCH_PATH).await.unwrap();
+        let mut batches = vec![create_batch(create_waiting_read(), 1), create_batch(create_get("key"), 1)];
+        batches.extend(vec![create_batch(create_get("key"), MAX_BATCH_CALLS); get_message_count]);
+        for batch in batches {
+            requests.send_data(frame_bytes(batch.encoded_len(), &batch.encode_to_vec()), false).unwrap();
+        }
+        requests.send_data(Bytes::new(), ends_requests).unwrap();
+        replies.data().await.unwrap().unwrap();
+        requests.send_reset(h2::Reason::CANCEL);
+        wait_until_buffered(&cluster, 0..1).await;
+    }
+    assert_eq!(cluster.nodes[0].create_client().append(create_append("v")).await.unwrap().get_ref().first_offset, 0);
+}
+
+#[tokio::test]
+async fn streams_that_wait_for_buffer_space_leave_the_connection_window_to_the_others() {
+    let cluster = TestCluster::start(2, false).await;
+    let sender = connect_to_first_node(&cluster).await;
+    let mut streams = Vec::new();
+    for _ in 0..23 {
+        streams.push(open_stream(&sender, BATCH_PATH).await.unwrap());
+    }
+    // The prefixes of 15 messages take the budget of the address.
+    let (charged_streams, waiting_streams) = streams.split_at_mut(15);
+    for (requests, _) in charged_streams.iter_mut() {
+        requests.send_data(frame_bytes(MAX_MESSAGE_BYTES, &[]), false).unwrap();
+    }
+    wait_until_buffered(&cluster, 15 * MAX_MESSAGE_BYTES..usize::MAX).await;
+    for (requests, _) in waiting_streams.iter_mut() {
+        requests.send_data(frame_bytes(MAX_MESSAGE_BYTES, &vec![0; 2 * MEBIBYTE]), false).unwrap();
+    }
+    let read_status = async |replies: &mut RecvStream| {
+        let trailers = timeout(RELEASE_TIMEOUT, replies.trailers()).await.expect("the stream ends");
+        Error::from(Status::from_header_map(&trailers.unwrap().unwrap()).unwrap())
+    };
+    let statuses = stream::iter(waiting_streams).map(|(_, replies)| read_status(replies)).buffer_unordered(8);
+    for error in statuses.take(6).collect::<Vec<_>>().await {
+        assert!(error.code() == ErrorCode::Overloaded && error.is_not_applied(), "{error}");
+    }
+    // The node finds out that a message is malformed only after it has received all of it.
+    let (requests, replies) = &mut charged_streams[0];
+    requests.send_data(vec![0; MAX_MESSAGE_BYTES].into(), true).unwrap();
+    assert_eq!(read_status(replies).await.code(), ErrorCode::InvalidArgument);
+}
+
+#[tokio::test]
+async fn unread_batch_stream_is_reset_although_its_client_sends_calls() {
+    let limits = ClientLimits { stalled_reader_timeout: Duration::from_secs(1), ..Default::default() };
+    let cluster = TestCluster::start_with_limits(limits).await;
+    cluster.nodes[0].create_client().append(create_append(vec![7; MEBIBYTE])).await.unwrap();
+    let (mut requests, _replies) = open_stream(&connect_to_first_node(&cluster).await, BATCH_PATH).await.unwrap();
+    let message = create_batch(create_get("key"), 1).encode_to_vec();
+    let send_until_reset = async {
+        while requests.send_data(frame_bytes(message.len(), &message), false).is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(RELEASE_TIMEOUT, send_until_reset).await.expect("the node resets the stream");
+    wait_until_buffered(&cluster, 0..1).await;
+}
+
+#[tokio::test]
+async fn reflection_streams_count_toward_the_budget_of_their_address() {
+    let cluster = TestCluster::start(2, false).await;
+    let sender = connect_to_first_node(&cluster).await;
+    let mut streams = Vec::new();
+    let error = loop {
+        match open_stream(&sender, "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo").await {
+            Ok(stream) => streams.push(stream),
+            Err(error) => break error,
+        }
+        assert!(streams.len() < 500, "the node has admitted 500 reflection streams");
+    };
+    assert!(error.code() == ErrorCode::Overloaded && error.message.contains("max_buffer_per_address_mb"), "{error}");
+
+    cluster.nodes[0].create_client().append(create_append(vec![7; MEBIBYTE])).await.unwrap();
+    let channel = cluster.nodes[0].create_channel(&Default::default());
+    let request = tonic_health::pb::HealthCheckRequest::default();
+    tonic_health::pb::health_client::HealthClient::new(channel).check(request).await.unwrap();
+    drop(streams);
+    wait_until_buffered(&cluster, 0..1).await;
+}
