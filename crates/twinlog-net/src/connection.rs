@@ -9,6 +9,7 @@ use std::{
 };
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_util::sync::CancellationToken;
 use tonic::transport::server::Connected;
 
 use crate::{Permission, PermissionDenied, Role, listener::ConnectionPermit};
@@ -43,6 +44,7 @@ impl ConnectionInfo {
 pub struct Connection {
     pub(crate) stream: Box<dyn ByteStream>,
     pub(crate) info: ConnectionInfo,
+    pub(crate) closing: CancellationToken,
     /// Counts an accepted connection toward its listener's limits.
     pub(crate) _permit: Option<ConnectionPermit>,
 }
@@ -51,6 +53,11 @@ impl Connection {
     /// Returns the description of the remote end.
     pub fn get_info(&self) -> &ConnectionInfo {
         &self.info
+    }
+
+    /// Completes once the remote certificate is no longer valid. The connection fails about a second later.
+    pub fn wait_for_invalid_certificate(&self) -> impl Future<Output = ()> + use<> {
+        self.closing.clone().cancelled_owned()
     }
 }
 

@@ -2,13 +2,16 @@
 
 use std::{
     fs,
-    sync::{Arc, PoisonError, RwLock, Weak},
+    sync::{Arc, PoisonError, RwLock, Weak, mpsc},
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
+
+use rustls::pki_types::UnixTime;
 
 use crate::{
     NetError, TlsOptions,
+    remote_certificates::RemoteCertificate,
     tls::{TlsContext, create_tls_error},
 };
 
@@ -16,9 +19,11 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(14 * 24);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
 
-/// The last valid contents of the credential files. New connections use them, and open ones continue.
+/// The last valid contents of the credential files. New connections use them, and open ones continue while their
+/// remote certificate is valid.
 pub(crate) struct Credentials {
     context: RwLock<Arc<TlsContext>>,
+    new_certificates: mpsc::Sender<RemoteCertificate>,
 }
 
 impl Credentials {
@@ -26,11 +31,14 @@ impl Credentials {
     pub fn load_and_watch(options: &TlsOptions) -> Result<Option<Arc<Self>>, NetError> {
         let contents = read_files(options);
         let Some(context) = TlsContext::load(options)? else { return Ok(None) };
-        let credentials = Arc::new(Self { context: RwLock::new(Arc::new(context)) });
+        let (new_certificates, receiver) = mpsc::channel();
+        let credentials = Arc::new(Self { context: RwLock::new(Arc::new(context)), new_certificates });
         let (weak_credentials, options) = (Arc::downgrade(&credentials), options.clone());
         // A thread, because a read can block, and a client may be created outside a runtime.
         let builder = thread::Builder::new().name("certificates".into());
-        builder.spawn(move || watch_files(&weak_credentials, &options, contents)).map_err(create_tls_error)?;
+        builder
+            .spawn(move || watch_files(&weak_credentials, &options, contents, &receiver))
+            .map_err(create_tls_error)?;
         Ok(Some(credentials))
     }
 
@@ -38,18 +46,41 @@ impl Credentials {
         self.context.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Checks `certificate` each second, until its connection ends.
+    pub fn watch_remote_certificate(&self, certificate: RemoteCertificate) {
+        let _stopped = self.new_certificates.send(certificate);
+    }
+
     fn reload_files(&self, options: &TlsOptions) -> Result<(), NetError> {
         let Some(context) = TlsContext::load(options)? else { return Ok(()) };
-        let previous_context = self.get_context();
-        let expected_role = previous_context.role;
+        let expected_role = self.get_context().role;
         if context.role != expected_role {
             return Err(create_tls_error(format!("the role is {:?}, expected {expected_role:?}", context.role)));
         }
-        if context.expiry_time < SystemTime::now() {
+        if context.validity.end < UnixTime::now() {
             return Err(create_tls_error("the certificate or its CA has expired"));
         }
+        if context.validity.start > UnixTime::now() {
+            return Err(create_tls_error("the certificate is not valid yet"));
+        }
+        self.replace_context(context)
+    }
+
+    /// Adopts a changed CA file alone, so that an unusable certificate file does not keep a removed CA trusted.
+    fn reload_ca_file(&self, options: &TlsOptions) {
+        let previous_context = self.get_context();
+        if let Some(Ok(context)) = options.ca.as_ref().map(|path| previous_context.reload_authorities(path))
+            && context.authorities.certificates != previous_context.authorities.certificates
+            && context.authorities.expiry_time >= UnixTime::now()
+            && self.replace_context(context).is_ok()
+        {
+            tracing::info!("reloaded the CA file");
+        }
+    }
+
+    fn replace_context(&self, context: TlsContext) -> Result<(), NetError> {
         // An external store may verify its clients with another CA than its own, so a start does not require this.
-        if let (Some(error), None) = (&context.verification_error, &previous_context.verification_error) {
+        if let (Some(error), None) = (&context.verification_error, &self.get_context().verification_error) {
             return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
         }
         *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
@@ -65,7 +96,13 @@ fn read_files(options: &TlsOptions) -> FileContents {
 }
 
 /// Runs until the credentials are dropped.
-fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut loaded_contents: FileContents) {
+fn watch_files(
+    credentials: &Weak<Credentials>,
+    options: &TlsOptions,
+    mut loaded_contents: FileContents,
+    new_certificates: &mpsc::Receiver<RemoteCertificate>,
+) {
+    let mut remote_certificates = Vec::new();
     let mut rejected_contents = None;
     let mut next_warning_time = Instant::now();
     loop {
@@ -74,7 +111,7 @@ fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut loaded
         let contents = read_files(options);
         // Rejected files are tried again, because a certificate's validity may not have begun.
         if contents != loaded_contents {
-            match credentials.reload_files(options) {
+            match credentials.reload_files(options).inspect_err(|_| credentials.reload_ca_file(options)) {
                 Ok(()) => {
                     tracing::info!("reloaded the TLS certificates");
                     (loaded_contents, rejected_contents) = (contents, None);
@@ -86,11 +123,16 @@ fn watch_files(credentials: &Weak<Credentials>, options: &TlsOptions, mut loaded
                 }
             }
         }
-        let remaining = credentials.get_context().expiry_time.duration_since(SystemTime::now()).unwrap_or_default();
+        let context = credentials.get_context();
+        remote_certificates.extend(new_certificates.try_iter());
+        remote_certificates.retain_mut(|certificate| certificate.check_connection(&context.authorities));
+        let remaining = Duration::from_secs(context.validity.end.as_secs().saturating_sub(UnixTime::now().as_secs()));
         if remaining < EXPIRY_WARNING_PERIOD && Instant::now() >= next_warning_time {
             next_warning_time = Instant::now() + EXPIRY_WARNING_INTERVAL;
             let remaining_hours = remaining.as_secs() / 3600;
-            tracing::warn!(remaining_hours, "the TLS certificate or its CA expires soon; replace its files");
+            let [cert, ca] =
+                [&options.cert, &options.ca].map(|path| path.as_ref().map(|path| path.display().to_string()));
+            tracing::warn!(remaining_hours, cert, ca, "the TLS certificate or its CA expires soon; replace its files");
         }
     }
 }

@@ -4,34 +4,31 @@
 //! thread of their own, so they take no time from established connections. Few run at once, so that each finishes soon
 //! instead of all timing out together (journal/connections.md).
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
-use tokio::{io::Interest, net::TcpStream, sync::Semaphore, time::timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio::{
+    io::{AsyncReadExt, Interest},
+    net::TcpStream,
+    sync::Semaphore,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    BackgroundRuntime, Role,
-    connection::ByteStream,
-    tls::{get_certificate_role, get_valid_certificate_name},
-};
+use crate::{BackgroundRuntime, connection::ByteStream};
 
 /// The time in which a new connection must complete the handshake of TLS, and again that of HTTP/2.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 /// A handshake that takes longer waits for its client, and gives up its permit.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(100);
+/// A refused client has this long to read the TLS alert. Closing at once would fail its first write, and hide the cause.
+const ALERT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_DISCARDED_BYTES: u64 = 64 << 10;
 
 pub(crate) struct HandshakeThread {
     runtime: BackgroundRuntime,
     permits: Semaphore,
-}
-
-/// A TLS stream, and what the certificate of its client states.
-pub(crate) struct AuthenticatedStream {
-    pub stream: Box<dyn ByteStream>,
-    pub role: Role,
-    pub certificate_name: Option<Arc<str>>,
 }
 
 impl HandshakeThread {
@@ -48,7 +45,7 @@ impl HandshakeThread {
         acceptor: TlsAcceptor,
         socket: TcpStream,
         wrap_socket: impl FnOnce(TcpStream) -> Box<dyn ByteStream>,
-    ) -> io::Result<AuthenticatedStream> {
+    ) -> io::Result<TlsStream<Box<dyn ByteStream>>> {
         socket.readable().await?;
         let permit = self.permits.acquire().await;
         if socket.ready(Interest::READABLE).await?.is_read_closed() {
@@ -65,10 +62,16 @@ impl HandshakeThread {
     }
 }
 
-async fn run_handshake(acceptor: TlsAcceptor, stream: Box<dyn ByteStream>) -> io::Result<AuthenticatedStream> {
-    let stream = acceptor.accept(stream).await?;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.ok_or_else(|| io::Error::other("no client certificate"))?;
-    let (role, certificate_name) = (get_certificate_role(certificate)?, get_valid_certificate_name(certificate)?);
-    Ok(AuthenticatedStream { stream: Box::new(stream), role, certificate_name })
+async fn run_handshake(
+    acceptor: TlsAcceptor,
+    stream: Box<dyn ByteStream>,
+) -> io::Result<TlsStream<Box<dyn ByteStream>>> {
+    match acceptor.accept(stream).into_fallible().await {
+        Ok(stream) => Ok(stream.into()),
+        Err((error, stream)) => {
+            let mut unread_bytes = stream.take(MAX_DISCARDED_BYTES);
+            let _closed = timeout(ALERT_TIMEOUT, tokio::io::copy(&mut unread_bytes, &mut tokio::io::sink())).await;
+            Err(error)
+        }
+    }
 }

@@ -18,10 +18,12 @@ mod logging;
 mod network;
 mod node_identity;
 mod process;
+mod remote_certificates;
 mod role;
 mod runtime;
 mod socket;
 mod tls;
+mod trust;
 
 #[cfg(feature = "program")]
 pub use certificates::CertificateAuthority;

@@ -24,7 +24,9 @@ use crate::{
     fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
     handshake::{HANDSHAKE_TIMEOUT, HandshakeThread},
     parse_address,
+    remote_certificates::GuardedStream,
     socket::Socket,
+    tls::{get_certificate_name, get_certificate_role},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -129,17 +131,23 @@ impl Authenticator {
             _ => self.network.faults.wrap_socket(socket, CLIENTS_REMOTE),
         };
         let mut info = ConnectionInfo { remote_address, role: None, certificate_name: None };
-        let acceptor = self.network.get_tls_context().and_then(|tls| tls.acceptor.clone());
-        let stream = match self.handshake_thread.as_ref().zip(acceptor) {
-            None => wrap_socket(socket),
-            Some((thread, acceptor)) => {
-                let client =
-                    timeout(HANDSHAKE_TIMEOUT, thread.authenticate_client(acceptor, socket, wrap_socket)).await??;
-                (info.role, info.certificate_name) = (Some(client.role), client.certificate_name);
-                client.stream
-            }
+        let Some((thread, credentials)) = self.handshake_thread.as_ref().zip(self.network.tls.clone()) else {
+            return Ok(Connection {
+                stream: wrap_socket(socket),
+                info,
+                closing: Default::default(),
+                _permit: Some(permit),
+            });
         };
-        Ok(Connection { stream, info, _permit: Some(permit) })
+        let tls = credentials.get_context();
+        let acceptor = tls.acceptor.clone().ok_or_else(|| io::Error::other("the server has no certificate"))?;
+        let stream = timeout(HANDSHAKE_TIMEOUT, thread.authenticate_client(acceptor, socket, wrap_socket)).await??;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.ok_or_else(|| io::Error::other("no client certificate"))?;
+        (info.role, info.certificate_name) =
+            (Some(get_certificate_role(certificate)?), get_certificate_name(certificate)?);
+        let stream = GuardedStream::new(credentials, &tls.authorities, stream, None, remote_address)?;
+        Ok(Connection { closing: stream.get_closing_token(), stream: Box::new(stream), info, _permit: Some(permit) })
     }
 }
 

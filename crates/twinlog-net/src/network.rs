@@ -1,11 +1,6 @@
 //! The credentials and injected faults of a process, and its outgoing connections.
 
-use std::{
-    fmt, io,
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -16,6 +11,7 @@ use tokio::{
 use crate::{
     Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions,
     credentials::Credentials,
+    remote_certificates::GuardedStream,
     tls::{TlsContext, explain_handshake_error},
 };
 
@@ -55,8 +51,7 @@ impl Network {
 
     /// Returns the Unix time at which this process's certificate or its CA expires, or 0 if TLS is off.
     pub fn get_certificate_expiry_s(&self) -> u64 {
-        let unix_time = self.get_tls_context().and_then(|tls| tls.expiry_time.duration_since(UNIX_EPOCH).ok());
-        unix_time.unwrap_or_default().as_secs()
+        self.get_tls_context().map_or(0, |tls| tls.validity.end.as_secs())
     }
 
     pub(crate) fn get_tls_context(&self) -> Option<Arc<TlsContext>> {
@@ -87,7 +82,12 @@ impl Network {
         let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
         let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None, certificate_name: None };
-        Ok(Connection { stream: self.faults.wrap_socket(socket, address), info, _permit: None })
+        Ok(Connection {
+            stream: self.faults.wrap_socket(socket, address),
+            info,
+            closing: Default::default(),
+            _permit: None,
+        })
     }
 
     /// The second step of [`Self::connect`]. It does nothing if TLS is off.
@@ -97,9 +97,14 @@ impl Network {
         address: &str,
         identity: ServerIdentity,
     ) -> io::Result<Connection> {
-        if let Some(tls) = self.get_tls_context() {
-            let handshake = tls.get_connector(address).connect(identity.get_server_name(address)?, connection.stream);
-            connection.stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
+        if let Some(credentials) = self.tls.clone() {
+            let (tls, server_name) = (credentials.get_context(), identity.get_server_name(address)?);
+            let handshake = tls.get_connector(address).connect(server_name.clone(), connection.stream);
+            let stream = handshake.await.map_err(explain_handshake_error)?.into();
+            let remote_address = connection.info.remote_address;
+            let stream = GuardedStream::new(credentials, &tls.authorities, stream, Some(server_name), remote_address)?;
+            connection.closing = stream.get_closing_token();
+            connection.stream = Box::new(stream);
         }
         Ok(connection)
     }

@@ -3,22 +3,29 @@
 use std::{
     collections::HashMap,
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use rustls::{
-    CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{ParsedCertificate, WebPkiClientVerifier},
+    server::ParsedCertificate,
+    sign::{CertifiedKey, SingleCertAndKey},
 };
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{NetError, Role, config::read_text_file, parse_address};
+use crate::{
+    NetError, Role,
+    config::read_text_file,
+    parse_address,
+    trust::{TrustedAuthorities, read_validity},
+};
 
 /// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,10 +87,40 @@ pub(crate) struct TlsContext {
     pub acceptor: Option<TlsAcceptor>,
     /// The role of the process's own certificate.
     pub role: Option<Role>,
-    /// When the own certificate chain, or the last of the CAs, expires.
-    pub expiry_time: SystemTime,
-    /// Why a peer with the same CA file would refuse the own certificate at the time of loading.
+    pub authorities: Arc<TrustedAuthorities>,
+    own_certificate: Option<Arc<OwnCertificate>>,
+    /// When the own certificate chain becomes valid, and when it or its CA expires.
+    pub validity: Range<UnixTime>,
+    /// Why a peer with the same CA file would refuse the own certificate within its validity.
     pub verification_error: Option<rustls::Error>,
+}
+
+struct OwnCertificate {
+    key: Arc<CertifiedKey>,
+    /// When every certificate of the chain is valid.
+    validity: Range<UnixTime>,
+}
+
+impl OwnCertificate {
+    fn load(cert_path: &Path, key_path: &Path) -> Result<Self, NetError> {
+        let chain = load_certificates(cert_path)?;
+        if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
+            let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
+            return Err(create_file_error(cert_path, format!("its certificate {cause}")));
+        }
+        let mut validity = UnixTime::since_unix_epoch(Duration::ZERO)..UnixTime::since_unix_epoch(Duration::MAX);
+        for certificate in &chain {
+            let Range { start, end } =
+                read_validity(certificate).map_err(|error| create_file_error(cert_path, error))?;
+            validity = validity.start.max(start)..validity.end.min(end);
+        }
+        let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
+            .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
+        let key = CertifiedKey::from_der(chain, key, &create_crypto_provider()).map_err(|error| {
+            create_file_error(key_path, format!("it is not a usable key for {}: {error}", cert_path.display()))
+        })?;
+        Ok(Self { key: Arc::new(key), validity })
+    }
 }
 
 impl TlsContext {
@@ -96,57 +133,52 @@ impl TlsContext {
             (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
             _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
         };
-        let mut roots = RootCertStore::empty();
-        let mut expiry_time = SystemTime::UNIX_EPOCH;
-        for certificate in load_certificates(ca_path)? {
-            expiry_time = expiry_time.max(read_expiry_time(ca_path, &certificate)?);
-            roots.add(certificate).map_err(|error| create_file_error(ca_path, error))?;
-        }
-        let roots = Arc::new(roots);
-        let provider = Arc::new(create_crypto_provider());
+        let authorities = load_authorities(ca_path)?;
+        let own_certificate = identity_paths.map(|(cert, key)| OwnCertificate::load(cert, key)).transpose()?;
+        Self::new(authorities, own_certificate.map(Arc::new)).map(Some)
+    }
+
+    /// Returns a context with the same own certificate, and the CAs of `ca_path`.
+    pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, NetError> {
+        Self::new(load_authorities(ca_path)?, self.own_certificate.clone())
+    }
+
+    fn new(authorities: TrustedAuthorities, own_certificate: Option<Arc<OwnCertificate>>) -> Result<Self, NetError> {
+        let authorities = Arc::new(authorities);
         // An external store may offer only TLS 1.2. Every listener of twinlog requires 1.3.
-        let client_builder = ClientConfig::builder_with_provider(provider.clone())
+        let client_config = ClientConfig::builder_with_provider(create_crypto_provider().into())
             .with_safe_default_protocol_versions()
             .map_err(create_tls_error)?
-            .with_root_certificates(roots.clone());
-        let Some((cert_path, key_path)) = identity_paths else {
-            let client_config = client_builder.with_no_client_auth();
-            return Ok(Some(Self {
-                client_config,
-                connectors: Mutex::default(),
-                acceptor: None,
-                role: None,
-                expiry_time,
-                verification_error: None,
-            }));
+            .with_webpki_verifier(authorities.server_verifier.clone())
+            .with_no_client_auth();
+        let mut context = Self {
+            client_config,
+            connectors: Mutex::default(),
+            acceptor: None,
+            role: None,
+            authorities: authorities.clone(),
+            own_certificate: own_certificate.clone(),
+            validity: UnixTime::since_unix_epoch(Duration::ZERO)..authorities.expiry_time,
+            verification_error: None,
         };
+        let Some(OwnCertificate { key, validity }) = own_certificate.as_deref() else { return Ok(context) };
 
-        let chain = load_certificates(cert_path)?;
-        if let Err(error) = ParsedCertificate::try_from(&chain[0]) {
-            let cause = describe_certificate_error(&error).map_or_else(|| error.to_string(), String::from);
-            return Err(create_file_error(cert_path, format!("its certificate {cause}")));
-        }
-        for certificate in &chain {
-            expiry_time = expiry_time.min(read_expiry_time(cert_path, certificate)?);
-        }
-        let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
-            .map_err(|_| create_file_error(key_path, "it holds no unencrypted PEM private key"))?;
-        let role = get_certificate_role(&chain[0]).ok();
-        let client_config = client_builder.with_client_auth_cert(chain.clone(), key.clone_key()).map_err(|error| {
-            create_file_error(key_path, format!("it is not a usable key for {}: {error}", cert_path.display()))
-        })?;
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().map_err(create_tls_error)?;
-        let verification_error = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).err();
+        context.role = get_certificate_role(&key.cert[0]).ok();
+        context.verification_error = authorities.verify_chain(&key.cert, None, validity.start).err();
+        let issuer_expiry = authorities.find_issuer_expiry(&key.cert, validity.start);
+        context.validity = validity.start..validity.end.min(issuer_expiry.unwrap_or(authorities.expiry_time));
+        let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
+        context.client_config.client_auth_cert_resolver = resolver.clone();
         let mut server_config = ServerConfig::builder_with_provider(create_server_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
-            .map_err(create_tls_error)?;
+            .map_err(create_tls_error)?
+            .with_client_cert_verifier(authorities.client_verifier.clone())
+            .with_cert_resolver(resolver);
         // The default cache holds the sessions of 256 clients. Tickets need no memory here.
         server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
-        let acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
-        Ok(Some(Self { client_config, connectors: Mutex::default(), acceptor, role, expiry_time, verification_error }))
+        context.acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
+        Ok(context)
     }
 
     /// Each address has its own session cache. All nodes have one server name, and none accepts another's tickets.
@@ -168,7 +200,7 @@ const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions, and X25519, the fastest key exchange.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds much faster than aws-lc")]
-fn create_crypto_provider() -> CryptoProvider {
+pub(crate) fn create_crypto_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
@@ -228,21 +260,14 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetErr
         .ok_or_else(|| create_file_error(path, "it holds no valid PEM certificate"))
 }
 
-fn read_expiry_time(path: &Path, certificate: &CertificateDer<'_>) -> Result<SystemTime, NetError> {
-    let (_, certificate) =
-        x509_parser::parse_x509_certificate(certificate).map_err(|error| create_file_error(path, error))?;
-    let unix_s = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
-    Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s))
+fn load_authorities(path: &Path) -> Result<TrustedAuthorities, NetError> {
+    TrustedAuthorities::new(load_certificates(path)?).map_err(|error| create_file_error(path, error))
 }
 
-/// Returns the common name of the subject of `certificate`, if it has one that is text. Fails if the certificate has
-/// expired, which the resumption of a session does not check.
-pub(crate) fn get_valid_certificate_name(certificate: &CertificateDer<'_>) -> io::Result<Option<Arc<str>>> {
+/// Returns the last common name of the subject of `certificate`, which is the most specific one, if it is text.
+pub(crate) fn get_certificate_name(certificate: &CertificateDer<'_>) -> io::Result<Option<Arc<str>>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(io::Error::other)?;
-    if !certificate.validity().is_valid() {
-        return Err(io::Error::other(format!("the certificate expired on {}", certificate.validity().not_after)));
-    }
-    Ok(certificate.subject().iter_common_name().next().and_then(|name| name.as_str().ok()).map(Arc::from))
+    Ok(certificate.subject().iter_common_name().last().and_then(|name| name.as_str().ok()).map(Arc::from))
 }
 
 /// Returns the one role that `certificate` names.

@@ -92,7 +92,8 @@ impl Channel {
         let mut sender = self.sender.clone().ready().await.map_err(create_transport_error)?;
         let (response, mut stream) = sender.send_request(request, false).map_err(create_transport_error)?;
         if let Some(message) = only_message {
-            stream.send_data(frame_message(message), true).map_err(create_transport_error)?;
+            // Only the response has the cause of a closed stream, such as a TLS alert.
+            let _closed = stream.send_data(frame_message(message), true);
         }
         let response = response.await.map_err(create_transport_error)?;
         check_status(response.headers())?;

@@ -1,6 +1,7 @@
 //! Tests of listeners, TLS, config files and injected faults, on loopback sockets.
 
 mod addresses;
+mod certificate_changes;
 mod config;
 mod faults;
 mod listeners;

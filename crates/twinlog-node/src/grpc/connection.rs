@@ -20,10 +20,12 @@ use crate::context::NodeContext;
 /// Serves `socket` until its client closes it or is silent, or until the node drains and the calls are complete.
 pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: Routes, socket: Connection) {
     let client = Arc::new(ClientConnection::new(context.clone(), socket.get_info().clone()));
+    let invalid_certificate = socket.wait_for_invalid_certificate();
     let handshake = timeout(HANDSHAKE_TIMEOUT, create_http2_server().handshake(socket));
     let Some(Ok(Ok(mut connection))) = Box::pin(context.draining.run_until_cancelled(handshake)).await else { return };
     let mut silence = pin!(wait_for_silence(connection.ping_pong().expect("nothing else sends pings")));
-    let mut draining = pin!(context.draining.child_token().cancelled_owned());
+    // A client with a renewed certificate moves to a new connection without a failed call.
+    let mut draining = pin!(context.draining.child_token().run_until_cancelled_owned(invalid_certificate));
     let mut is_draining = false;
     loop {
         tokio::select! {
@@ -36,7 +38,7 @@ pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: 
                     serve_other_request(&other_services, &client, request, response);
                 }
             }
-            () = &mut draining, if !is_draining => {
+            _ = &mut draining, if !is_draining => {
                 is_draining = true;
                 connection.graceful_shutdown();
             }

@@ -90,3 +90,21 @@ async fn writer_is_the_name_of_the_certificate_also_through_a_forwarding_node() 
     assert!(records[0].writer.starts_with("client-"), "{records:?}");
     assert_eq!(records.iter().map(|record| &record.writer).collect::<Vec<_>>(), [&records[0].writer; 4]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn refused_certificate_is_reported_with_the_tls_alert() {
+    let cluster = TestCluster::start_uninitialized(1, true).await;
+    let other_authority =
+        twinlog_net::CertificateAuthority::create(&cluster.directory.path().join("other"), 1).unwrap();
+    let mut options = other_authority.issue_certificate("client", Role::Client, &[], 1).unwrap();
+    options.ca = Some(cluster.directory.path().join("ca.pem"));
+    let network = twinlog_net::Network::new(&options).unwrap();
+    let config =
+        twinlog_client::ClientConfig { network, timeout: std::time::Duration::from_secs(60), ..Default::default() };
+    for _ in 0..300 {
+        let error = twinlog_client::Client::connect(&[&cluster.nodes[0].info.client_address], config.clone())
+            .await
+            .unwrap_err();
+        assert!(error.message.contains("fatal alert: UnknownCA"), "{error}");
+    }
+}
