@@ -16,7 +16,7 @@ use twinlog_proto::v1::{
     NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
 };
 
-use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports};
+use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports, upgrade::get_node_info};
 
 /// Bounds a call that only reports. It lets a status complete within 2 s although nodes are silent.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -66,17 +66,17 @@ impl AdminClient {
         let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| metadata.find_node(*peer_id)).collect();
         let results = join_all(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;
         let (metadata, mut reports) = self.inspect_cluster(endpoints).await?;
-        for (peer, has_store_contact) in peers.iter().zip(results) {
+        for (peer, result) in peers.iter().zip(results) {
             if let Some(Ok(status)) = reports.get_mut(&peer.node_id) {
-                status.store_unreachable |= !has_store_contact;
+                status.store_unreachable |= result.is_err();
             }
         }
         Ok(summarize_reports(&metadata, &reports))
     }
 
-    /// Returns whether the node at `address` has now found the cluster's metadata in its store, and has written there.
+    /// Succeeds if the node at `address` has now found the cluster's metadata in its store, and has written there.
     /// A node of release 0.1.0 cannot be asked, and passes.
-    pub(crate) async fn check_store(&self, address: &str) -> bool {
+    pub(crate) async fn check_store(&self, address: &str) -> Result<(), String> {
         let call = |channel| async move {
             match create_stub(channel).check_store(CheckStoreRequest {}).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
@@ -84,12 +84,43 @@ impl AdminClient {
             }
         };
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
-        self.call_node(address, call_timeout, call).await.is_ok_and(|reply| reply.error.is_empty())
+        let reply = self.call_node(address, call_timeout, call).await.map_err(|error| error.to_string())?;
+        if reply.error.is_empty() { Ok(()) } else { Err(reply.error) }
     }
 
     /// Returns the newest metadata that any node has, and the report of every node in it.
     pub async fn inspect_cluster(&self, endpoints: &[String]) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
-        let mut metadata = self.fetch_metadata(endpoints).await?;
+        self.inspect_nodes(self.fetch_metadata(endpoints).await?).await
+    }
+
+    /// Fails if one of `endpoints` answers as a node of another cluster, or as a copy of a node of `reports`. A command
+    /// that changes something must not act on another cluster than the operator has named.
+    pub async fn check_endpoints(
+        &self,
+        endpoints: &[String],
+        cluster_id: u64,
+        reports: &NodeReports,
+    ) -> Result<(), ClusterError> {
+        let infos = join_all(endpoints.iter().map(|address| self.get_node_info(address))).await;
+        for (address, info) in endpoints.iter().zip(infos) {
+            let Some(info) = info.ok().filter(|info| info.cluster_id != 0) else { continue };
+            let reason = match get_node_info(info.node_id, reports) {
+                _ if info.cluster_id != cluster_id => format!("it belongs to cluster {:016x}", info.cluster_id),
+                Some(listed) if listed.client_address != info.client_address => {
+                    format!("it is a copy of node {}, which runs at {}", info.node_id, listed.client_address)
+                }
+                _ => continue,
+            };
+            return Err(ClusterError::ForeignEndpoint { address: address.clone(), cluster_id, reason });
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::inspect_cluster`], for the cluster of `metadata`.
+    pub(crate) async fn inspect_nodes(
+        &self,
+        mut metadata: ClusterMetadata,
+    ) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
         let mut reports = self.collect_reports(&metadata).await;
         if let Some(info) = find_newest_node(&reports).filter(|info| info.metadata_version > metadata.version) {
             metadata = self.fetch_metadata(std::slice::from_ref(&info.client_address)).await?;

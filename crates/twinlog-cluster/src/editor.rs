@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use twinlog_proto::v1::{ClusterMetadata, NodeInfo, NodeStatus};
+use futures::future::join_all;
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{
@@ -11,6 +12,8 @@ use crate::{
 };
 
 const MAX_EDIT_ATTEMPTS: usize = 20;
+/// All nodes of a cluster use one store, so a few suffice to identify it.
+const STORE_CHECK_NODE_COUNT: usize = 4;
 
 /// Changes a running cluster. Any number of editors may run at once, and any of them may crash:
 /// each edit is one compare-and-swap, and the metadata holds all state.
@@ -33,6 +36,32 @@ impl ClusterEditor {
             }
         }
         Ok((stored, reports))
+    }
+
+    /// Fails unless the store, the nodes that it lists and `endpoints` belong to one installation. A copy of a store
+    /// lists the nodes of the original.
+    pub async fn check_installation(&self, endpoints: &[String]) -> Result<(), ClusterError> {
+        let metadata = self.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata;
+        let reports = self.admin.collect_health_reports(metadata.cluster_id, &Vec::from_iter(&metadata.nodes)).await;
+        self.admin.check_endpoints(endpoints, metadata.cluster_id, &reports).await?;
+        let nodes = list_active_nodes(&metadata, &reports).filter(|(_, status)| !status.store_unreachable);
+        self.require_store_of_nodes(nodes.map(|(node, _)| node).take(STORE_CHECK_NODE_COUNT)).await
+    }
+
+    /// Makes each of `nodes` write to its store, and fails if one succeeds and this command cannot see that write.
+    pub(crate) async fn require_store_of_nodes(
+        &self,
+        nodes: impl Iterator<Item = &NodeDescriptor>,
+    ) -> Result<(), ClusterError> {
+        let (node_ids, addresses): (Vec<u32>, Vec<_>) = nodes.map(|node| (node.node_id, &node.client_address)).unzip();
+        let values_before = self.witness.read_write_checks(&node_ids).await?;
+        let results = join_all(addresses.iter().map(|address| self.admin.check_store(address))).await;
+        let values_after = self.witness.read_write_checks(&node_ids).await?;
+        match (0..node_ids.len()).find(|index| results[*index].is_ok() && values_before[*index] == values_after[*index])
+        {
+            Some(index) => Err(ClusterError::OtherStore { node_id: node_ids[index] }),
+            None => Ok(()),
+        }
     }
 
     /// Returns the identity of the node at `address`, unless another running process has its node ID.
@@ -121,6 +150,33 @@ impl ClusterEditor {
     pub async fn distribute_metadata(&self, metadata: &ClusterMetadata, is_selected: impl Fn(u32) -> bool) {
         for error in self.admin.distribute_metadata(metadata, is_selected).await {
             tracing::warn!(%error, version = metadata.version, "a node will read the new metadata from the store");
+        }
+    }
+}
+
+/// Returns the nodes that write when they check their store. One at an unlisted address passes without a write.
+pub(crate) fn list_active_nodes<'a>(
+    metadata: &'a ClusterMetadata,
+    reports: &'a NodeReports,
+) -> impl Iterator<Item = (&'a NodeDescriptor, &'a NodeStatus)> {
+    let nodes = metadata.nodes.iter().filter_map(|node| Some((node, reports.get(&node.node_id)?.as_ref().ok()?)));
+    nodes.filter(|(_, status)| status.inactive_reason.is_empty())
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::Arc;
+
+    use twinlog_net::Network;
+    use twinlog_witness::MemoryStore;
+
+    use super::*;
+
+    /// Returns an editor with an empty store.
+    pub(crate) fn create_editor() -> ClusterEditor {
+        ClusterEditor {
+            admin: AdminClient::new(Network::default()),
+            witness: Witness::new(Arc::new(MemoryStore::default())),
         }
     }
 }

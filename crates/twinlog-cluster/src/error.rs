@@ -82,6 +82,16 @@ pub enum ClusterError {
     EditConflict { attempt_count: usize },
     #[error("nothing was changed: another command has just changed the retention policy; run this one again")]
     RetentionChanged,
+    #[error(
+        "the limits are stored, but the nodes {node_ids:?} have not confirmed them, and can delete by the previous limits \
+         until they reach the witness store or a peer; start, reconnect or remove these nodes, then run this command again"
+    )]
+    RetentionNotConfirmed { node_ids: Vec<u32> },
+    #[error(
+        "nothing was changed, because the endpoint {address} is not part of cluster {cluster_id:016x}: {reason}; check \
+         --endpoints and the witness settings"
+    )]
+    ForeignEndpoint { address: String, cluster_id: u64, reason: String },
     #[error("node {node_id} is in rack {rack:?}, expected one of {expected_racks:?}")]
     WrongRack { node_id: u32, rack: String, expected_racks: Vec<String> },
     #[error("node {node_id} is the last active node of rack {rack:?}; add another node to that rack first")]
@@ -101,7 +111,30 @@ pub enum ClusterError {
     ReplicaNotRetired { group: u32, node_id: u32 },
     #[error("node {node_id} is attested to be stopped, but it answers")]
     NodeNotStopped { node_id: u32 },
-    #[error("group {group} has no leader of a new generation after {timeout:?}; see `twinlog cluster status`")]
+    #[error(
+        "node {node_id} may have a replica of group {group} and does not report it, because it is inactive: {reason}; \
+         correct that, or stop the node for good and attest that with --stopped-node {node_id}"
+    )]
+    ReplicaUnknown { group: u32, node_id: u32, reason: String },
+    #[error(
+        "both replicas of group {group} are intact and connected, so it needs no forced recovery; see `twinlog cluster status`"
+    )]
+    GroupIsElecting { group: u32 },
+    #[error("nothing was changed, because node {node_id} cannot recover a group now: {reason}")]
+    KeptNodeNotReady { node_id: u32, reason: String },
+    #[error(
+        "nothing was changed, because the plan of group {group} no longer holds; run the command again with --dry-run"
+    )]
+    RecoveryPlanChanged { group: u32 },
+    #[error(
+        "group {group} does not continue from node {node_id}, because another forced recovery has superseded that \
+         replica; see `twinlog cluster status`"
+    )]
+    RecoverySuperseded { group: u32, node_id: u32 },
+    #[error(
+        "the recovery of group {group} is not complete after {timeout:?}, and the node has abandoned it unless it had \
+         written the register; see `twinlog cluster status`, then run this command again"
+    )]
     RecoveryTimeout { group: u32, timeout: Duration },
 }
 

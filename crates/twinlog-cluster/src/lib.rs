@@ -31,7 +31,10 @@ pub use membership::MetadataChange;
 pub use move_planner::{Move, MoveGoal, MoveLimits, MovePlan, RequestedMove, plan_moves};
 pub use node_health::NodeFault;
 pub use placement::create_placement;
-pub use recovery::{RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery};
+pub use recovery::{
+    GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery, record_recoveries,
+    select_unavailable_groups,
+};
 pub use restarts::{plan_restart_waves, select_nodes};
 pub use retention::RetentionImpact;
 pub use slow_nodes::{SlowNodeGoal, SlowStage, Slowness};

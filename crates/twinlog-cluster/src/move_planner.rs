@@ -320,9 +320,9 @@ impl<'a> Planner<'a> {
         // unfinished one still changes only one side of the pair.
         let Some((_, leader)) = self.leaders[group] else { return MoveStart::Delayed };
         let find_member = |is_in_rack| leader.pair_node_ids.iter().copied().find(|id| rack.contains(id) == is_in_rack);
-        let (Some(leaving_node_id), Some(staying_node_id)) = (find_member(true), find_member(false)) else {
-            return MoveStart::Delayed;
-        };
+        let Some(staying_node_id) = find_member(false) else { return MoveStart::Delayed };
+        // After a forced recovery the leader is the only member.
+        let leaving_node_id = find_member(true).unwrap_or(from_node_id);
         let replicas = &self.replicas_by_group[group];
         let is_staying_damaged = replicas.get(&staying_node_id).is_some_and(|replica| replica.damaged);
         if is_staying_damaged && replicas.contains_key(&leaving_node_id) && leader.state() == GroupState::Paired {
@@ -464,6 +464,20 @@ mod tests {
         let goal = MoveGoal { dead_node_ids: BTreeSet::from([0]), ..MoveGoal::default() };
         let expected_placement =
             GroupPlacement { primary_node_id: 2, secondary_node_id: 1, moved: true, leaving_node_id: Some(0) };
+        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);
+    }
+
+    #[test]
+    fn dead_node_is_replaced_after_a_forced_recovery() {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        reports.insert(2, Err("timeout".to_owned()));
+        let leader = &mut get_node(&mut reports, 0).replicas[0];
+        leader.pair_node_ids = vec![0, 0];
+        leader.set_state(GroupState::Solo);
+        let goal = MoveGoal { dead_node_ids: BTreeSet::from([2]), ..MoveGoal::default() };
+        let expected_placement =
+            GroupPlacement { primary_node_id: 0, secondary_node_id: 3, moved: true, leaving_node_id: Some(2) };
         assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);
     }
 }

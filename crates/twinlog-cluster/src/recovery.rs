@@ -1,17 +1,23 @@
-//! Forced recovery of unavailable groups (R12).
+//! Plans the forced recovery of unavailable groups (R12).
 
-use std::{collections::BTreeSet, time::Duration};
+mod execution;
 
-use serde::Serialize;
-use tokio::time::{Instant, sleep};
-use twinlog_proto::v1::{ClusterMetadata, GroupState, RecoverReplicaRequest, ReplicaRole, RetireReplicaRequest};
-
-use crate::{
-    AdminClient, ClusterError, NodeReports,
-    status::{GroupReplicas, find_leader, index_replicas},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use serde::Serialize;
+use twinlog_proto::v1::{
+    ClusterMetadata, Epoch, ExpectedLog, GroupPlacement, GroupState, RecoverReplicaRequest, ReplicaRole, ReplicaStatus,
+    RetireReplicaRequest,
+};
+
+pub use self::execution::execute_recovery;
+use crate::{
+    ClusterError, NodeReports,
+    status::{GroupReplicas, find_leader, index_replicas, list_possible_holders, lists_replicas},
+};
 
 /// The operator's decisions for a forced recovery.
 #[derive(Clone, Debug)]
@@ -35,6 +41,8 @@ pub struct RecoveryPlan {
     pub retired_replicas: Vec<ReplicaExtent>,
     /// The nodes whose replicas cannot be inspected, and may hold any number of later records.
     pub stopped_node_ids: Vec<u32>,
+    /// The node with the best log, if that is one of `retired_replicas`. Keeping it would lose less.
+    pub better_node_id: Option<u32>,
 }
 
 /// How much of a group's log one replica holds.
@@ -42,25 +50,164 @@ pub struct RecoveryPlan {
 pub struct ReplicaExtent {
     pub node_id: u32,
     pub generation: u64,
-    pub term: u64,
+    /// The epoch of the last entry. A node of release 0.3.0 or earlier does not report it.
+    pub term: Option<u64>,
+    pub subterm: Option<u64>,
     pub last_index: u64,
     /// The replica knows the records below this offset to be committed. It may hold more.
     pub end_offset: u64,
+    /// Whether the replica reports that it leads and can commit.
+    #[serde(skip)]
+    is_available: bool,
+}
+
+impl ReplicaExtent {
+    fn new(node_id: u32, replica: &ReplicaStatus) -> Self {
+        Self {
+            node_id,
+            generation: replica.generation,
+            term: replica.last_epoch.map(|epoch| epoch.term),
+            subterm: replica.last_epoch.map(|epoch| epoch.subterm),
+            last_index: replica.last_index,
+            end_offset: replica.end_offset,
+            is_available: replica.state() != GroupState::Unavailable,
+        }
+    }
+
+    /// Compares two logs of one generation as an election does, or by their committed records if an epoch is unknown.
+    fn is_better_than(&self, other: &Self) -> bool {
+        if self.term.is_none() || other.term.is_none() {
+            return self.end_offset > other.end_offset;
+        }
+        (self.term, self.subterm, self.last_index) > (other.term, other.subterm, other.last_index)
+    }
 }
 
 impl RecoveryPlan {
     /// Returns the node and the request of each retirement.
     pub fn list_retirements(&self) -> impl Iterator<Item = (u32, RetireReplicaRequest)> {
-        let create_request = |replica: &ReplicaExtent| {
-            (replica.node_id, RetireReplicaRequest { group: self.group, generation: replica.generation })
+        let create_request = |&ReplicaExtent { node_id, generation, is_available, .. }: &ReplicaExtent| {
+            (node_id, RetireReplicaRequest { group: self.group, generation, unless_available: !is_available })
         };
         self.retired_replicas.iter().map(create_request)
     }
 
-    /// Returns the request for the kept replica. Send it only after every retirement has succeeded.
-    pub fn create_recovery_request(&self) -> RecoverReplicaRequest {
-        RecoverReplicaRequest { group: self.group, minimum_generation: self.new_generation }
+    /// Returns the request for the kept replica, which abandons it after `timeout`. Send it only after every retirement
+    /// has succeeded.
+    pub fn create_recovery_request(&self, timeout: Duration) -> RecoverReplicaRequest {
+        let kept_log = self.kept_replica.map(|extent| ExpectedLog {
+            generation: extent.generation,
+            last_epoch: extent.term.zip(extent.subterm).map(|(term, subterm)| Epoch { term, subterm }),
+            last_index: extent.last_index,
+        });
+        RecoverReplicaRequest {
+            group: self.group,
+            minimum_generation: self.new_generation,
+            expected_log: Some(kept_log.unwrap_or_default()),
+            timeout_ms: Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)),
+        }
     }
+}
+
+/// The unavailable groups of which one node has a replica.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct GroupSelection {
+    /// The groups of which no reachable node has a better log.
+    pub groups: Vec<u32>,
+    /// The node with the best log of each other group.
+    pub skipped_groups: BTreeMap<u32, u32>,
+}
+
+/// Selects the unavailable groups that should continue from `keep_node_id`.
+pub fn select_unavailable_groups(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    keep_node_id: u32,
+) -> GroupSelection {
+    let mut selection = GroupSelection::default();
+    for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
+        if !replicas.contains_key(&keep_node_id)
+            || find_leader(&replicas).is_some()
+            || can_elect_leader(reports, &replicas)
+        {
+            continue;
+        }
+        match find_better_node(&list_usable_logs(metadata, group, &replicas), keep_node_id) {
+            Some(node_id) => selection.skipped_groups.extend([(group, node_id)]),
+            None => selection.groups.push(group),
+        }
+    }
+    selection
+}
+
+/// Returns the logs that a recovery can keep. They are of the newest generation of which any replica has an entry.
+fn list_usable_logs(metadata: &ClusterMetadata, group: u32, replicas: &GroupReplicas) -> Vec<ReplicaExtent> {
+    let generation = replicas.values().map(|replica| replica.generation).fold(metadata.get_generation(group), u64::max);
+    // The replica that a recovery has kept can return on an earlier disk, before its new peer has any entry.
+    let log_generation =
+        replicas.values().filter(|replica| replica.last_index > 0).map(|replica| replica.generation).max();
+    let is_usable = |replica: &ReplicaStatus| {
+        let is_excluded = replica.superseding_generation > 0
+            || (replica.generation < generation && replica.role() == ReplicaRole::Stopped);
+        Some(replica.generation) == log_generation && replica.last_index > 0 && !is_excluded
+    };
+    let usable_replicas = replicas.iter().filter(|(_, replica)| is_usable(replica));
+    usable_replicas.map(|(&node_id, replica)| ReplicaExtent::new(node_id, replica)).collect()
+}
+
+/// Returns the node with the best of `logs`, unless that of `node_id` is as good.
+fn find_better_node(logs: &[ReplicaExtent], node_id: u32) -> Option<u32> {
+    let own_log = logs.iter().find(|log| log.node_id == node_id);
+    let best_log =
+        own_log.into_iter().chain(logs).reduce(|best, log| if log.is_better_than(best) { log } else { best })?;
+    Some(best_log.node_id).filter(|best_node_id| *best_node_id != node_id)
+}
+
+/// Returns whether both members of the newest pair are intact and connected, so that they elect a leader by themselves.
+fn can_elect_leader(reports: &NodeReports, replicas: &GroupReplicas) -> bool {
+    let get_rank = |replica: &&&ReplicaStatus| {
+        (replica.generation, replica.last_epoch.map(|epoch| (epoch.term, epoch.subterm)), replica.last_index)
+    };
+    let Some(newest) = replicas.values().max_by_key(get_rank) else { return false };
+    let [first_node_id, second_node_id] = newest.pair_node_ids[..] else { return false };
+    let can_vote = |node_id: u32, peer_node_id: u32| {
+        let mut peers = reports.get(&node_id).into_iter().flatten().flat_map(|status| &status.peers);
+        replicas.get(&node_id).is_some_and(|replica| {
+            (replica.generation, &replica.pair_node_ids) == (newest.generation, &newest.pair_node_ids)
+                && ![ReplicaRole::Learner, ReplicaRole::Stopped].contains(&replica.role())
+                && !replica.unverified
+                && !replica.register_invalid
+        }) && peers.any(|peer| peer.node_id == peer_node_id && peer.healthy)
+    };
+    can_vote(first_node_id, second_node_id) && can_vote(second_node_id, first_node_id)
+}
+
+/// Records `generations`, which `leader_node_id` leads after a forced recovery, and returns whether one was new.
+///
+/// Calls reach only the nodes of a group's placement. So a leader that had left the group replaces the placed node of
+/// its rack.
+pub fn record_recoveries(
+    metadata: &mut ClusterMetadata,
+    leader_node_id: u32,
+    generations: &BTreeMap<u32, u64>,
+) -> bool {
+    for (&group, &generation) in generations {
+        let Some(placement) = metadata.groups.get(group as usize) else { continue };
+        let get_rack = |node_id| metadata.find_node(node_id).map(|node| &node.rack);
+        if generation > metadata.get_generation(group)
+            && placement.list_node_ids().all(|node_id| node_id != leader_node_id)
+            && let Some(leader_rack) = get_rack(leader_node_id)
+            && let Some(secondary_node_id) = placement.list_node_ids().find(|id| get_rack(*id) != Some(leader_rack))
+        {
+            metadata.groups[group as usize] = GroupPlacement {
+                primary_node_id: leader_node_id,
+                secondary_node_id,
+                moved: true,
+                leaving_node_id: None,
+            };
+        }
+    }
+    metadata.raise_generations(generations)
 }
 
 /// Plans the forced recovery of each group of `request`, or refuses all of them.
@@ -77,6 +224,9 @@ pub fn plan_recovery(
             }
             Some(Err(reason)) if node_id == request.keep_node_id => {
                 return Err(ClusterError::Node { address: node.client_address.clone(), reason: reason.clone() });
+            }
+            Some(Ok(status)) if !status.store_loss_reason.is_empty() => {
+                return Err(ClusterError::KeptNodeNotReady { node_id, reason: status.store_loss_reason.clone() });
             }
             _ => {}
         }
@@ -105,137 +255,64 @@ fn plan_group_recovery(
     let keep_node_id = request.keep_node_id;
     // A leader without a second copy may be kept, which loses nothing. After the loss of the store,
     // that is how it gets the register without which a rebooted or empty peer cannot follow it.
-    if let Some((leader_node_id, leader)) = find_leader(replicas)
-        && (leader_node_id != keep_node_id || leader.state() == GroupState::Paired)
-    {
-        return Err(ClusterError::GroupAvailable { group, leader_node_id });
+    let leader = find_leader(replicas);
+    match leader {
+        Some((leader_node_id, leader)) if leader_node_id != keep_node_id || leader.state() == GroupState::Paired => {
+            return Err(ClusterError::GroupAvailable { group, leader_node_id });
+        }
+        None if can_elect_leader(reports, replicas) => return Err(ClusterError::GroupIsElecting { group }),
+        _ => {}
     }
-    let mut node_ids: BTreeSet<u32> = metadata.groups[group as usize].list_node_ids().collect();
-    let generation = replicas.values().map(|replica| replica.generation).max().unwrap_or(1);
-    let log_generation =
-        replicas.values().filter(|replica| replica.last_index > 0).map(|replica| replica.generation).max();
-    let holds_entries = |node_id: &u32| {
-        replicas.get(node_id).is_some_and(|replica| {
-            // The replica that a recovery has kept can return on an earlier disk, before its new peer has any entry.
-            let is_excluded = replica.superseding_generation > 0
-                || (replica.generation < generation && replica.role() == ReplicaRole::Stopped);
-            Some(replica.generation) == log_generation && replica.last_index > 0 && !is_excluded
-        })
-    };
+    let mut stopped_node_ids = Vec::new();
+    for node_id in list_possible_holders(metadata, group, replicas) {
+        match reports.get(&node_id) {
+            Some(Err(_)) => stopped_node_ids.push(node_id),
+            Some(Ok(status)) if !lists_replicas(status) => {
+                return Err(ClusterError::ReplicaUnknown { group, node_id, reason: status.inactive_reason.clone() });
+            }
+            _ => {}
+        }
+    }
+    if replicas.get(&keep_node_id).is_some_and(|replica| replica.halted) {
+        let reason = format!("its replica of group {group} has halted, so the node must restart first");
+        return Err(ClusterError::KeptNodeNotReady { node_id: keep_node_id, reason });
+    }
+    let usable_logs = list_usable_logs(metadata, group, replicas);
+    let kept_replica = usable_logs.iter().copied().find(|log| log.node_id == keep_node_id);
     // An empty log is the last resort, so a mistyped node ID must not select one.
-    let is_candidate = node_ids.contains(&keep_node_id) && !replicas.keys().any(holds_entries);
-    if !holds_entries(&keep_node_id) && !is_candidate {
+    let is_placed = metadata.groups[group as usize].list_node_ids().any(|node_id| node_id == keep_node_id);
+    if kept_replica.is_none() && !(is_placed && usable_logs.is_empty()) {
         return Err(ClusterError::NoReplica { group, node_id: keep_node_id });
     }
-    node_ids.extend(replicas.values().flat_map(|replica| &replica.pair_node_ids));
-    let stopped_node_ids: Vec<u32> =
-        node_ids.into_iter().filter(|id| reports.get(id).is_some_and(Result::is_err)).collect();
     if let Some(&node_id) = stopped_node_ids.iter().find(|node_id| !request.stopped_node_ids.contains(node_id)) {
         return Err(ClusterError::ReplicaNotRetired { group, node_id });
     }
-    let extents = replicas.iter().map(|(&node_id, replica)| ReplicaExtent {
-        node_id,
-        generation: replica.generation,
-        term: replica.term,
-        last_index: replica.last_index,
-        end_offset: replica.end_offset,
-    });
-    let kept_replica = extents.clone().find(|extent| extent.node_id == keep_node_id && holds_entries(&keep_node_id));
+    let generation = replicas.values().map(|replica| replica.generation).max().unwrap_or(1);
+    let extents = replicas.iter().map(|(&node_id, replica)| ReplicaExtent::new(node_id, replica));
     // A kept log may be completing the very recovery that superseded its peer. An empty or older log must follow it.
     let may_complete_recovery = kept_replica.is_some_and(|extent| extent.generation == generation);
     let superseding_generations = replicas.values().map(|replica| replica.superseding_generation);
-    let last_generation = superseding_generations.filter(|_| !may_complete_recovery).fold(generation, u64::max);
+    // The metadata remembers a generation whose replicas and register are lost.
+    let last_generation = (superseding_generations.filter(|_| !may_complete_recovery))
+        .fold(generation.max(metadata.get_generation(group)), u64::max);
     Ok(RecoveryPlan {
         group,
-        // The metadata remembers a generation whose replicas and register are lost.
-        new_generation: last_generation.max(metadata.get_generation(group)) + 1,
+        new_generation: last_generation + 1,
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
             .filter(|extent| extent.node_id != keep_node_id || extent.generation < last_generation)
             .collect(),
         stopped_node_ids,
+        // The reports are not simultaneous, so a follower can seem to be ahead of its leader.
+        better_node_id: find_better_node(&usable_logs, keep_node_id).filter(|_| leader.is_none()),
     })
-}
-
-/// Executes the `plans` of `request`, and waits up to `timeout` until every group has a leader of its new generation.
-/// Returns the plans that took effect.
-pub async fn execute_recovery(
-    admin: &AdminClient,
-    metadata: &ClusterMetadata,
-    request: &RecoveryRequest,
-    mut plans: Vec<RecoveryPlan>,
-    timeout: Duration,
-) -> Result<Vec<RecoveryPlan>, ClusterError> {
-    for plan in &plans {
-        start_recovery(admin, metadata, request.keep_node_id, plan).await?;
-    }
-    let deadline = Instant::now() + timeout;
-    loop {
-        let reports = admin.collect_reports(metadata).await;
-        let replicas_by_group = index_replicas(metadata, &reports);
-        let is_recovered = |plan: &&RecoveryPlan| {
-            let leader = find_leader(&replicas_by_group[plan.group as usize]);
-            leader.is_some_and(|(_, leader)| leader.generation >= plan.new_generation)
-        };
-        match plans.iter().find(|plan| !is_recovered(plan)) {
-            None => return Ok(plans),
-            Some(plan) if Instant::now() >= deadline => {
-                return Err(ClusterError::RecoveryTimeout { group: plan.group, timeout });
-            }
-            Some(_) => {}
-        }
-        for plan in &mut plans {
-            let replicas = &replicas_by_group[plan.group as usize];
-            if let Some(next_plan) = replan_empty_restart(metadata, &reports, request, plan, replicas) {
-                *plan = next_plan;
-                start_recovery(admin, metadata, request.keep_node_id, plan).await?;
-            }
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-}
-
-async fn start_recovery(
-    admin: &AdminClient,
-    metadata: &ClusterMetadata,
-    keep_node_id: u32,
-    plan: &RecoveryPlan,
-) -> Result<(), ClusterError> {
-    let get_address = |node_id| {
-        metadata.find_node(node_id).map(|node| &node.client_address).ok_or(ClusterError::UnknownNode { node_id })
-    };
-    for (node_id, request) in plan.list_retirements() {
-        admin.change_node(get_address(node_id)?, |mut stub| async move { stub.retire_replica(request).await }).await?;
-    }
-    let request = plan.create_recovery_request();
-    admin
-        .change_node(get_address(keep_node_id)?, |mut stub| async move { stub.recover_replica(request).await })
-        .await?;
-    Ok(())
-}
-
-/// Returns the successor of an empty restart whose generation the register shows to be taken. Nodes on empty disks know
-/// no earlier recovery until the kept one has read the register. A plan that keeps entries is never replaced, because
-/// the operator has accepted only its loss.
-fn replan_empty_restart(
-    metadata: &ClusterMetadata,
-    reports: &NodeReports,
-    request: &RecoveryRequest,
-    plan: &RecoveryPlan,
-    replicas: &GroupReplicas,
-) -> Option<RecoveryPlan> {
-    let superseding_generation = replicas.get(&request.keep_node_id)?.superseding_generation;
-    if plan.kept_replica.is_some() || superseding_generation < plan.new_generation {
-        return None;
-    }
-    plan_group_recovery(metadata, reports, request, plan.group, replicas)
-        .ok()
-        .filter(|plan| plan.kept_replica.is_none())
 }
 
 #[cfg(test)]
 mod tests {
+    use twinlog_proto::v1::{NodeStatus, PeerStatus};
+
     use super::*;
     use crate::status::tests::{create_healthy_reports, create_metadata, get_node};
 
@@ -322,5 +399,112 @@ mod tests {
     #[test]
     fn node_without_a_replica_is_refused() {
         assert!(matches!(plan(true, 3, &[0]), Err(ClusterError::NoReplica { group: 0, node_id: 3 })));
+    }
+
+    /// Returns reports in which no replica leads, and each log ends at index 1 of epoch 1.0.
+    pub(super) fn create_leaderless_reports(metadata: &ClusterMetadata) -> NodeReports {
+        let mut reports = create_healthy_reports(metadata);
+        for replica in reports.values_mut().flatten().flat_map(|status| &mut status.replicas) {
+            replica.set_role(ReplicaRole::Candidate);
+            replica.set_state(GroupState::Unavailable);
+            replica.last_epoch = Some(Epoch { term: 1, subterm: 0 });
+        }
+        reports
+    }
+
+    pub(super) fn plan_group(
+        metadata: &ClusterMetadata,
+        reports: &NodeReports,
+        keep_node_id: u32,
+    ) -> Result<RecoveryPlan, ClusterError> {
+        let stopped_node_ids = reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
+        Ok(plan_recovery(metadata, reports, &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids })?
+            .remove(0))
+    }
+
+    #[test]
+    fn replica_that_a_recorded_recovery_has_retired_is_not_planned_as_kept() {
+        let mut metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        reports.insert(0, Err("timeout".to_owned()));
+        get_node(&mut reports, 1).replicas[0].set_role(ReplicaRole::Stopped);
+        assert!(plan_group(&metadata, &reports, 1).unwrap().kept_replica.is_some());
+        metadata.generations.insert(0, 2);
+        let plan = plan_group(&metadata, &reports, 1).unwrap();
+        assert_eq!((plan.kept_replica, plan.new_generation), (None, 3));
+        assert_eq!(plan.retired_replicas[0].node_id, 1);
+    }
+
+    #[test]
+    fn node_that_answers_without_its_replicas_blocks_the_recovery() {
+        let metadata = create_metadata(1, 1);
+        let inactive_status = NodeStatus { inactive_reason: "another address".into(), ..NodeStatus::default() };
+        let result = plan_group(&metadata, &[(0, Ok(inactive_status)), (1, Ok(NodeStatus::default()))].into(), 1);
+        assert!(matches!(result, Err(ClusterError::ReplicaUnknown { group: 0, node_id: 0, .. })), "{result:?}");
+    }
+
+    #[test]
+    fn later_epoch_is_better_than_a_longer_log_whatever_the_current_terms_are() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        for (node_id, term, last_index) in [(0, 1, 53), (1, 2, 9)] {
+            let replica = &mut get_node(&mut reports, node_id).replicas[0];
+            (replica.term, replica.last_epoch, replica.last_index) = (3, Some(Epoch { term, subterm: 0 }), last_index);
+        }
+        let plans = [0, 1].map(|node_id| plan_group(&metadata, &reports, node_id).unwrap());
+        let results = plans.map(|plan| (plan.kept_replica.unwrap().term, plan.better_node_id));
+        assert_eq!(results, [(Some(1), Some(1)), (Some(2), None)]);
+    }
+
+    #[test]
+    fn selection_skips_a_group_that_has_left_the_kept_node_unless_its_members_are_lost() {
+        let metadata = create_metadata(2, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        reports.insert(0, Err("timeout".to_owned()));
+        let former_replica =
+            ReplicaStatus { pair_node_ids: vec![0, 3], ..get_node(&mut reports, 2).replicas[0].clone() };
+        get_node(&mut reports, 3).replicas.push(former_replica);
+        get_node(&mut reports, 2).replicas[0].last_epoch = Some(Epoch { term: 1, subterm: 2 });
+        let selected = GroupSelection { groups: vec![0], skipped_groups: [].into() };
+        let skipped = GroupSelection { groups: vec![], skipped_groups: [(0, 2)].into() };
+        assert_eq!(select_unavailable_groups(&metadata, &reports, 2), selected);
+        assert_eq!(select_unavailable_groups(&metadata, &reports, 3), skipped);
+        reports.insert(2, Err("timeout".to_owned()));
+        assert_eq!(select_unavailable_groups(&metadata, &reports, 3), selected);
+    }
+
+    #[test]
+    fn intact_and_connected_pair_is_not_recovered_between_two_leaders() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        for node_id in [0, 1] {
+            get_node(&mut reports, node_id).peers =
+                vec![PeerStatus { node_id: 1 - node_id, healthy: true, ..PeerStatus::default() }];
+        }
+        assert_eq!(select_unavailable_groups(&metadata, &reports, 1), GroupSelection::default());
+        assert!(matches!(plan_group(&metadata, &reports, 1), Err(ClusterError::GroupIsElecting { group: 0 })));
+        get_node(&mut reports, 0).replicas[0].unverified = true;
+        assert_eq!(plan_group(&metadata, &reports, 1).unwrap().new_generation, 2);
+    }
+
+    #[test]
+    fn recovery_that_the_kept_node_would_refuse_has_no_plan() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        get_node(&mut reports, 0).store_loss_reason = "the store is empty".into();
+        get_node(&mut reports, 1).replicas[0].halted = true;
+        for node_id in [0, 1] {
+            assert!(matches!(plan_group(&metadata, &reports, node_id), Err(ClusterError::KeptNodeNotReady { .. })));
+        }
+    }
+
+    #[test]
+    fn recovered_leader_replaces_the_placed_node_of_its_rack_once() {
+        let mut metadata = create_metadata(2, 1);
+        let expected = GroupPlacement { primary_node_id: 3, secondary_node_id: 0, moved: true, leaving_node_id: None };
+        for (leader_node_id, generation, is_new) in [(3, 2, true), (2, 2, false), (0, 3, true)] {
+            assert_eq!(record_recoveries(&mut metadata, leader_node_id, &[(0, generation)].into()), is_new);
+            assert_eq!((metadata.groups[0], metadata.get_generation(0)), (expected, generation));
+        }
     }
 }

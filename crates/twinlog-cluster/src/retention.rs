@@ -1,11 +1,11 @@
 //! Changes the retention policy, and determines which existing records a change would delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, ReplicaRole, RetentionPolicy};
 
-use crate::{AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports};
+use crate::{AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports, upgrade::get_node_info};
 
 /// What a retention policy would delete.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -19,6 +19,9 @@ pub struct RetentionImpact {
 
 impl ClusterEditor {
     /// Sets `policy`, unless a concurrent edit has replaced `expected_policy`, from which it is derived.
+    ///
+    /// A node that misses the change keeps its limits. So unless the change only lowers limits, this fails after the
+    /// edit if a node with replicas has not confirmed it.
     pub async fn replace_retention(
         &self,
         expected_policy: RetentionPolicy,
@@ -30,8 +33,39 @@ impl ClusterEditor {
             }
             MetadataChange::SetRetention(policy).apply_to(metadata)
         };
-        self.edit_metadata(edit).await.map(drop)
+        let (metadata, ()) = self.edit_metadata(edit).await?;
+        let mut limits = list_limits(policy).into_iter().zip(list_limits(expected_policy));
+        if policy != expected_policy && limits.all(|(limit, previous_limit)| limit <= previous_limit) {
+            return Ok(());
+        }
+        self.require_adoption(&metadata).await
     }
+
+    /// Fails unless each node with replicas has at least the version of `metadata`, or adopts it now.
+    async fn require_adoption(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
+        let mut node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|group| group.list_node_ids()).collect();
+        let reports = self.remove_current_nodes(metadata, &mut node_ids).await;
+        self.distribute_metadata(metadata, |node_id| node_ids.contains(&node_id) && reports[&node_id].is_ok()).await;
+        self.remove_current_nodes(metadata, &mut node_ids).await;
+        if node_ids.is_empty() {
+            return Ok(());
+        }
+        Err(ClusterError::RetentionNotConfirmed { node_ids: node_ids.into_iter().collect() })
+    }
+
+    /// Removes those of `node_ids` that report at least the version of `metadata`, and returns the reports.
+    async fn remove_current_nodes(&self, metadata: &ClusterMetadata, node_ids: &mut BTreeSet<u32>) -> NodeReports {
+        let nodes: Vec<_> = metadata.nodes.iter().filter(|node| node_ids.contains(&node.node_id)).collect();
+        let reports = self.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
+        node_ids.retain(|id| get_node_info(*id, &reports).is_none_or(|info| info.metadata_version < metadata.version));
+        reports
+    }
+}
+
+/// Returns the limits of `policy`. A higher one keeps more.
+fn list_limits(policy: RetentionPolicy) -> [u128; 3] {
+    let convert_limit = |limit: u64| if limit == 0 { u128::MAX } else { limit.into() };
+    [convert_limit(policy.max_age_ms), convert_limit(policy.max_bytes), policy.get_idempotency_window().as_millis()]
 }
 
 impl AdminClient {
@@ -69,18 +103,13 @@ impl AdminClient {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use twinlog_net::Network;
-    use twinlog_witness::{MemoryStore, Witness};
-
     use super::*;
+    use crate::{editor::tests::create_editor, status::tests::create_metadata};
 
     #[tokio::test]
     async fn change_of_the_age_does_not_undo_a_concurrent_change_of_the_window() {
-        let witness = Witness::new(Arc::new(MemoryStore::default()));
-        witness.create_metadata(ClusterMetadata { format_version: 3, ..Default::default() }).await.unwrap();
-        let editor = ClusterEditor { admin: AdminClient::new(Network::default()), witness };
+        let editor = create_editor();
+        editor.witness.create_metadata(ClusterMetadata { format_version: 3, ..Default::default() }).await.unwrap();
         let initial_policy = RetentionPolicy::default();
         let expected_policy = RetentionPolicy { idempotency_window_ms: 1 << 40, ..initial_policy };
         editor.replace_retention(initial_policy, expected_policy).await.unwrap();
@@ -88,5 +117,18 @@ mod tests {
             editor.replace_retention(initial_policy, RetentionPolicy { max_age_ms: 5, ..initial_policy }).await;
         assert!(matches!(result, Err(ClusterError::RetentionChanged)), "{result:?}");
         assert_eq!(editor.load_cluster().await.unwrap().0.metadata.retention, Some(expected_policy));
+    }
+
+    #[tokio::test]
+    async fn silent_nodes_fail_a_raised_limit_and_its_repetition_but_no_lowered_limit() {
+        let editor = create_editor();
+        editor.witness.create_metadata(create_metadata(2, 1)).await.unwrap();
+        let create_policy = |max_age_ms| RetentionPolicy { max_age_ms, ..RetentionPolicy::default() };
+        editor.replace_retention(create_policy(0), create_policy(5)).await.unwrap();
+        for (previous_age_ms, age_ms) in [(5, 6), (6, 0), (0, 0)] {
+            let result = editor.replace_retention(create_policy(previous_age_ms), create_policy(age_ms)).await;
+            let Err(ClusterError::RetentionNotConfirmed { node_ids }) = result else { panic!("{result:?}") };
+            assert_eq!(node_ids, [0, 2]);
+        }
     }
 }

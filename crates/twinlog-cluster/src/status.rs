@@ -158,6 +158,17 @@ pub(crate) fn index_replicas<'a>(metadata: &ClusterMetadata, reports: &'a NodeRe
     replicas_by_group
 }
 
+/// Returns false for the status of a process that the metadata lists at another address. It has not opened its replicas.
+pub(crate) fn lists_replicas(status: &NodeStatus) -> bool {
+    status.inactive_reason.is_empty() || status.disk_space.is_some()
+}
+
+/// Returns the nodes that have a replica of `group`, or may have one by its placement or by a reported pair.
+pub(crate) fn list_possible_holders(metadata: &ClusterMetadata, group: u32, replicas: &GroupReplicas) -> BTreeSet<u32> {
+    let member_node_ids = replicas.values().flat_map(|replica| &replica.pair_node_ids);
+    metadata.groups[group as usize].list_node_ids().chain(replicas.keys().chain(member_node_ids).copied()).collect()
+}
+
 /// Returns the node and the status of the group's current leader, if that leader can commit.
 pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a ReplicaStatus)> {
     let (&node_id, &leader) = replicas
@@ -221,8 +232,9 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
             }
             None => {
                 status.groups.unavailable += 1;
-                status.unavailable_groups.push(explain_unavailable_group(metadata, &nodes, group, replicas));
-                replicas.keys().copied().collect()
+                status.unavailable_groups.push(explain_unavailable_group(metadata, reports, &nodes, group, replicas));
+                // A node that does not report may lead the group, or have its only current copy.
+                list_possible_holders(metadata, group, replicas)
             }
         };
         for node_id in required_node_ids {
@@ -349,15 +361,20 @@ fn find_committing_nodes(
                     && node.inactive_reason.is_empty()
             })
     };
+    let is_disk_full = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_disk_full);
+    let can_replace = |other: &u32, node_id: &u32| {
+        other != node_id && can_commit_alone(other) && (!is_disk_full(other) || is_disk_full(node_id))
+    };
     let pair = &leader.pair_node_ids;
-    pair.iter()
-        .copied()
-        .filter(|node_id| !pair.iter().any(|other| other != node_id && can_commit_alone(other)))
-        .collect()
+    // A member that does not report may have fenced this leader.
+    let is_required =
+        |node_id: &u32| !replicas.contains_key(node_id) || !pair.iter().any(|other| can_replace(other, node_id));
+    pair.iter().copied().filter(is_required).collect()
 }
 
 fn explain_unavailable_group(
     metadata: &ClusterMetadata,
+    reports: &NodeReports,
     nodes: &BTreeMap<u32, NodeSummary>,
     group: u32,
     replicas: &GroupReplicas,
@@ -366,6 +383,9 @@ fn explain_unavailable_group(
     let node_ids: BTreeSet<u32> = placement.list_node_ids().chain(replicas.keys().copied()).collect();
     let is_reachable = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_reachable);
     let describe_node = |node_id: &u32| match replicas.get(node_id) {
+        None if matches!(reports.get(node_id), Some(Ok(status)) if !lists_replicas(status)) => {
+            format!("node {node_id} is inactive, and does not report its replicas")
+        }
         None if is_reachable(node_id) => format!("node {node_id} has no replica"),
         None => format!("node {node_id} does not answer"),
         Some(replica) if replica.blocked_reason.is_empty() => {
@@ -497,5 +517,28 @@ pub(crate) mod tests {
         let status = summarize_reports(&metadata, &reports);
         assert_eq!(status.unavailable_groups[0].reason, "node 0 does not answer; node 1: fenced by node 0");
         assert!(status.unavailable_groups[0].action.starts_with("start or reconnect the nodes [0]"));
+    }
+
+    #[test]
+    fn node_that_does_not_report_its_replica_is_not_safe_to_stop() {
+        let metadata = create_metadata(2, 1);
+        let inactive_status = NodeStatus { inactive_reason: "another address".into(), ..NodeStatus::default() };
+        for report in [Err("timeout".to_owned()), Ok(inactive_status)] {
+            for node_id in [0, 2] {
+                let mut reports = create_healthy_reports(&metadata);
+                reports.insert(node_id, report.clone());
+                assert_eq!(get_safe_node_ids(&summarize_reports(&metadata, &reports)), [1, 3], "node {node_id}");
+            }
+        }
+    }
+
+    #[test]
+    fn node_is_not_safe_to_stop_if_only_its_peer_is_full() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        for (full_node_id, expected_node_ids) in [(1, vec![1]), (0, vec![0, 1])] {
+            get_node(&mut reports, full_node_id).disk_space.get_or_insert_default().full = true;
+            assert_eq!(get_safe_node_ids(&summarize_reports(&metadata, &reports)), expected_node_ids);
+        }
     }
 }

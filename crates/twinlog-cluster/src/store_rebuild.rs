@@ -15,7 +15,7 @@ use twinlog_proto::v1::{ClusterMetadata, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
 
 use crate::upgrade::{check_editable, find_format_version};
-use crate::{ClusterEditor, ClusterError};
+use crate::{ClusterEditor, ClusterError, editor::list_active_nodes};
 
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
 /// next multiple of this step, so that such a node adopts it too.
@@ -73,7 +73,8 @@ impl ClusterEditor {
         is_restored: bool,
     ) -> Result<StoreCondition, ClusterError> {
         check_editable(cached_metadata)?;
-        self.require_store_of_nodes(cached_metadata).await?;
+        let reports = self.admin.collect_reports(cached_metadata).await;
+        self.require_store_of_nodes(list_active_nodes(cached_metadata, &reports).map(|(node, _)| node)).await?;
         match self.witness.get_metadata().await? {
             Some(stored) if stored.metadata.cluster_id != cached_metadata.cluster_id => {
                 Err(ClusterError::new_store_initialized(&stored.metadata))
@@ -86,22 +87,6 @@ impl ClusterEditor {
                 Ok(StoreCondition::Current(stored.metadata))
             }
             stored => Ok(StoreCondition::Lost(stored)),
-        }
-    }
-
-    /// Makes each node write to its store, and fails if one succeeds and this command cannot see that write.
-    async fn require_store_of_nodes(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
-        // A node without metadata, or at an unlisted address, passes the check without a write.
-        let reports = self.admin.collect_reports(metadata).await;
-        let is_active = |node_id| reports[&node_id].as_ref().is_ok_and(|status| status.inactive_reason.is_empty());
-        let nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_active(node.node_id)).collect();
-        let node_ids: Vec<u32> = nodes.iter().map(|node| node.node_id).collect();
-        let values_before = self.witness.read_write_checks(&node_ids).await?;
-        let has_written = join_all(nodes.iter().map(|node| self.admin.check_store(&node.client_address))).await;
-        let values_after = self.witness.read_write_checks(&node_ids).await?;
-        match (0..node_ids.len()).find(|index| has_written[*index] && values_before[*index] == values_after[*index]) {
-            Some(index) => Err(ClusterError::OtherStore { node_id: node_ids[index] }),
-            None => Ok(()),
         }
     }
 
@@ -189,6 +174,10 @@ impl ClusterEditor {
         let stored_format_version = stored_metadata.map_or(0, |stored| stored.format_version);
         metadata.format_version = find_format_version(cached_metadata, &reports).max(stored_format_version);
         check_editable(&metadata)?;
+        // A node that misses the rebuild would go on using the registers of its identity, and the others forget the
+        // records with which they could detect the rollback. A second run would skip any step after the next write.
+        let predecessors = [cached_metadata].into_iter().chain(stored_metadata);
+        self.witness.revoke_identities(predecessors.map(|previous| StoreId(previous.store_id))).await?;
         let written = match &stored {
             None => self.witness.create_metadata(metadata).await?,
             Some(stored) => self.witness.replace_metadata(stored, metadata).await?,
@@ -230,13 +219,8 @@ fn is_successor(previous: &Register, register: &Register) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use twinlog_net::Network;
-    use twinlog_witness::{MemoryStore, Witness};
-
     use super::*;
-    use crate::AdminClient;
+    use crate::editor::tests::create_editor;
 
     #[test]
     fn rebuilt_version_is_far_above_any_cached_one() {
@@ -265,8 +249,7 @@ mod tests {
 
     #[tokio::test]
     async fn store_is_lost_only_if_it_is_empty_outdated_or_declared_restored() {
-        let witness = Witness::new(Arc::new(MemoryStore::default()));
-        let editor = ClusterEditor { admin: AdminClient::new(Network::default()), witness };
+        let editor = create_editor();
         let is_lost = async |version, is_restored| {
             let cached_metadata = ClusterMetadata { version, ..ClusterMetadata::default() };
             matches!(editor.check_store(&cached_metadata, is_restored).await.unwrap(), StoreCondition::Lost(_))
@@ -275,5 +258,16 @@ mod tests {
         editor.witness.create_metadata(ClusterMetadata { version: 2, ..ClusterMetadata::default() }).await.unwrap();
         assert!(!is_lost(1, false).await && !is_lost(2, false).await);
         assert!(is_lost(3, false).await && is_lost(2, true).await);
+    }
+
+    #[tokio::test]
+    async fn rebuild_revokes_the_restored_identity() {
+        let editor = create_editor();
+        let metadata = ClusterMetadata { store_id: 7, ..ClusterMetadata::default() };
+        editor.witness.create_metadata(metadata.clone()).await.unwrap();
+        let condition = editor.check_store(&metadata, true).await.unwrap();
+        let rebuilt = editor.rebuild_store(&metadata, condition).await.unwrap();
+        assert!(!editor.witness.has_identity(StoreId(7)).await.unwrap());
+        assert!(editor.witness.has_identity(StoreId(rebuilt.store_id)).await.unwrap());
     }
 }

@@ -76,7 +76,7 @@ fn check_node(node_id: u32, reports: &NodeReports) -> Result<(), String> {
     check_format_support(info, FormatVersion::NEWEST.get_number())
 }
 
-fn get_node_info(node_id: u32, reports: &NodeReports) -> Option<&NodeInfo> {
+pub(crate) fn get_node_info(node_id: u32, reports: &NodeReports) -> Option<&NodeInfo> {
     reports.get(&node_id)?.as_ref().ok()?.info.as_ref()
 }
 

@@ -147,6 +147,19 @@ fn create_value_reply(register: Register) -> RegisterReply {
 }
 
 #[test]
+fn forced_recovery_writes_the_register_only_within_its_timeout() {
+    for (elapsed_s, is_write_expected) in [(30, true), (31, false)] {
+        let mut driver = Driver::recover(&[1]);
+        let outputs = driver
+            .run(|replica, context| replica.force_recovery(context, Generation(2), Duration::from_secs(30)).unwrap());
+        driver.now = driver.now + Duration::from_secs(elapsed_s);
+        let outputs = driver.answer_call(&outputs, create_value_reply(Register::new_initial(STORE_ID, create_pair())));
+        let is_recovering = driver.replica.get_status().blocked_reason == Some(BlockedReason::RecoveryInProgress);
+        assert_eq!((find_call_tag(&outputs).is_some(), is_recovering), (is_write_expected, is_write_expected));
+    }
+}
+
+#[test]
 fn retry_delay_doubles_up_to_its_limit() {
     let mut driver = Driver::recover(&[1]);
     let mut outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
@@ -307,8 +320,9 @@ fn halted_replica_takes_no_further_part() {
     let refusal = Output::Send { recipient: REMOTE.replica_id, message: create_message(1, MessageBody::Unavailable) };
     assert_eq!(outputs, [refusal]);
     assert_eq!(driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed)), []);
-    driver
-        .run(|replica, context| assert_eq!(replica.force_recovery(context, Generation(2)), Err(RequestError::Halted)));
+    driver.run(|replica, context| {
+        assert_eq!(replica.force_recovery(context, Generation(2), Duration::MAX), Err(RequestError::Halted))
+    });
 }
 
 #[test]

@@ -14,6 +14,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
+use twinlog_cluster::record_recoveries;
 use twinlog_consensus::StoreId;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::{FormatVersion, NodeFile};
@@ -149,7 +150,37 @@ impl MetadataCache {
                 )));
             }
         }
+        if let Some(current) = current.filter(|current| current.version < metadata.version) {
+            // A copy of the store has the same identities. A node without its store must still learn of raised limits.
+            if let Ok(Ok(Some((summary, false)))) =
+                timeout(STORE_CHECK_TIMEOUT, witness.compare_metadata(&metadata)).await
+                && summary.cluster_id == current.cluster_id
+            {
+                return self.adopt_stored_successor(witness, metadata).await;
+            }
+        }
         self.adopt_metadata(metadata).await
+    }
+
+    /// Adopts the store's metadata instead of `pushed`, which differs. Fails unless that is `pushed` or a later version.
+    async fn adopt_stored_successor(
+        self: &Arc<Self>,
+        witness: &Witness,
+        mut pushed: ClusterMetadata,
+    ) -> Result<(), Error> {
+        raise_to_directory_version(&mut pushed, &self.node_file);
+        validate_metadata(&pushed).map_err(Error::invalid_argument)?;
+        self.refresh_from_store(witness).await.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error))?;
+        let current = self.get_current().unwrap_or_default();
+        check_successor(&current, &pushed).map_err(Error::invalid_argument)?;
+        if current.version > pushed.version || is_cached_form(&current, &pushed) {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "node {} does not find this metadata of version {} in its witness store, which has version {}; the sender \
+             uses another store, such as a copy",
+            self.node_id, pushed.version, current.version
+        )))
     }
 
     /// Saves and publishes `metadata`, unless the current version is at least as new.
@@ -204,7 +235,7 @@ impl MetadataCache {
             return Err(format!("the store's metadata (version {}) does not continue this node's", metadata.version));
         }
         metadata.restore_dropped_fields(&cached);
-        metadata.raise_generations(generations);
+        record_recoveries(&mut metadata, self.node_id, generations);
         if metadata == stored.metadata {
             return Ok(true);
         }
@@ -319,6 +350,13 @@ fn raise_to_directory_version(metadata: &mut ClusterMetadata, node_file: &NodeFi
     if node_file.get_cluster_id().is_some() {
         metadata.format_version = metadata.format_version.max(node_file.get_format_version().get_number());
     }
+}
+
+/// Returns whether a node that adopts `metadata` may store it as `cached`.
+fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
+    let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };
+    metadata.restore_dropped_fields(cached);
+    metadata == *cached
 }
 
 fn log_retention_change(predecessor: &ClusterMetadata, metadata: &ClusterMetadata) {

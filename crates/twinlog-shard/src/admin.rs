@@ -1,11 +1,15 @@
 //! Dispatches operator requests, and performs retirement and forced recovery (R12).
 
-use twinlog_consensus::{Generation, GroupId, Role};
+use std::time::Duration;
+
+use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogPosition, Replica, Role, Subterm, Term};
 use twinlog_proto::v1 as api;
 use twinlog_storage::WriteSequence;
 
 use crate::status::get_superseding_generation;
 use crate::{AdminReply, AdminRequest, Output, Shard};
+
+const DEFAULT_RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Shard {
     pub(crate) fn handle_admin_request(&mut self, request_id: u64, request: AdminRequest) {
@@ -37,6 +41,10 @@ impl Shard {
         let (context, group_id) = (&mut self.context, GroupId(request.group));
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
         group.check_generation(context, Some(request.generation))?;
+        if request.unless_available && group.get_replica_status(context).state() != api::GroupState::Unavailable {
+            let message = format!("group {group_id} has become available on this node, so it needs no forced recovery");
+            return Err(api::Error::invalid_argument(message));
+        }
         tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
         group.step_replica(context, |replica, step_context| replica.retire(step_context));
         Ok(group_id)
@@ -49,7 +57,7 @@ impl Shard {
             return Err(api::Error::invalid_argument(format!("group {group_id} cannot be recovered yet: {loss}")));
         }
         // Without a replica that may serve again, the group restarts empty.
-        if self.context.is_placed_here(group_id) {
+        if self.context.is_placed_here(group_id) && request.expected_log.is_none_or(|log| log.last_index == 0) {
             let generation = Generation(request.minimum_generation);
             if let Some(status) = self.groups.get(group_id).map(|group| group.replica.get_status())
                 && (get_superseding_generation(&status).is_some() || status.generation.0 + 1 < generation.0)
@@ -63,12 +71,32 @@ impl Shard {
         }
         let context = &mut self.context;
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+        if request.expected_log.is_some_and(|log| !has_expected_log(&group.replica, log)) {
+            return Err(api::Error::invalid_argument(format!(
+                "the replica of group {group_id} has generation {} and last index {}, which is not the log that the plan \
+                 keeps; run the command again",
+                group.replica.get_generation(),
+                group.replica.get_log().get_last_index()
+            )));
+        }
+        let timeout = request.timeout_ms.map_or(DEFAULT_RECOVERY_TIMEOUT, Duration::from_millis);
         tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
         group
             .step_replica(context, |replica, step_context| {
-                replica.force_recovery(step_context, Generation(request.minimum_generation))
+                replica.force_recovery(step_context, Generation(request.minimum_generation), timeout)
             })
             .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
         Ok(group_id)
     }
+}
+
+fn has_expected_log(replica: &Replica, expected: api::ExpectedLog) -> bool {
+    let last_position = replica.get_log().get_last_position();
+    if expected.last_index == 0 {
+        return last_position.index == LogIndex(0);
+    }
+    let api::Epoch { term, subterm } = expected.last_epoch.unwrap_or_default();
+    let epoch = Epoch { term: Term(term), subterm: Subterm(subterm) };
+    replica.get_generation().0 == expected.generation
+        && last_position >= LogPosition { epoch, index: LogIndex(expected.last_index) }
 }

@@ -15,6 +15,8 @@ pub(crate) struct MaintenanceState {
     next_group_id: GroupId,
     /// Grows with each tick, and one visit costs `maintenance_interval`.
     visit_credit: Duration,
+    /// The highest metadata version that any peer has reported.
+    peer_metadata_version: u64,
 }
 
 impl Shard {
@@ -24,6 +26,9 @@ impl Shard {
         context
             .outputs
             .extend(context.clock.take_unsaved_time(context.now).map(|unix_ms| Output::SaveTime { unix_ms }));
+        let reported_versions = context.peers.nodes.values().map(|peer| peer.detector.get_report().metadata_version);
+        state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
+        let is_metadata_outdated = state.peer_metadata_version > context.metadata.version;
         state.visit_credit += context.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(context.config.maintenance_interval) {
             state.visit_credit = remaining_credit;
@@ -31,21 +36,21 @@ impl Shard {
             let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
             state.next_group_id = GroupId(group_id.0 + 1);
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.run_maintenance(context);
+                group.run_maintenance(context, is_metadata_outdated);
             }
         }
     }
 }
 
 impl Group {
-    fn run_maintenance(&mut self, context: &mut ShardContext) {
+    fn run_maintenance(&mut self, context: &mut ShardContext, is_metadata_outdated: bool) {
         self.replica.compact_log(context.get_log(self.id).get_first_index().get_previous());
         self.calls.release_unused_memory();
         self.check_invariants(context);
         self.observe_time(context);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.log_due_time_mark(context);
-            self.apply_retention(context);
+            self.apply_retention(context, is_metadata_outdated);
             let limits = self.get_producer_limits(context);
             self.expire_excess_producers(context, &limits, None);
         }

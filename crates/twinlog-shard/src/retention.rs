@@ -47,10 +47,13 @@ impl Group {
         self.log_trim(context, compacted_offset, "a trim before a forced recovery");
     }
 
-    /// Logs the trim and the expiries that are due.
-    pub(crate) fn apply_retention(&mut self, context: &mut ShardContext) {
-        self.trim_expired_segments(context);
-        self.expire_idempotency_keys(context);
+    /// Logs the trim and the expiries that are due. Outdated metadata deletes nothing, because the operator may have
+    /// raised its limits.
+    pub(crate) fn apply_retention(&mut self, context: &mut ShardContext, is_metadata_outdated: bool) {
+        if !is_metadata_outdated {
+            self.trim_expired_segments(context);
+            self.expire_idempotency_keys(context);
+        }
         self.expire_idle_producers(context);
     }
 

@@ -83,6 +83,7 @@ impl Group {
         };
         let (commit_index, two_copy_index) = (self.replica.get_commit_index(), self.replica.get_two_copy_index());
         let exposed_bytes = log.get_bytes_after(two_copy_index).saturating_sub(log.get_bytes_after(commit_index));
+        let last_epoch = self.replica.get_log().get_last_position().epoch;
         let register_problem = status.register_error.map(|error| error.to_string());
         let single_copy_duration_ms = self
             .reconcile
@@ -133,6 +134,9 @@ impl Group {
                 peer_node_id: report.peer.node_id.0,
                 peer_storage_id: report.peer.storage_id.0,
             }),
+            last_epoch: Some(api::Epoch { term: last_epoch.term.0, subterm: last_epoch.subterm.0 }),
+            started_generation: Some(self.replica.has_started_generation()),
+            halted: matches!(status.blocked_reason, Some(BlockedReason::Halted(_))),
             superseding_generation: get_superseding_generation(&status).map_or(0, |generation| generation.0),
             ..Default::default()
         }

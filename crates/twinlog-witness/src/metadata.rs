@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Key, Operation, Outcome, ValueVersion, Witness, WitnessError,
     codec::{decode_value, encode_guarded_value, encode_value},
+    witness::get_identity_key,
 };
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -111,6 +112,24 @@ impl Witness {
     /// Returns the identity and version of the stored metadata, with one small read.
     pub async fn get_metadata_summary(&self) -> Result<Option<MetadataSummary>, WitnessError> {
         Ok(self.read_head().await?.map(|stored| stored.head.summary))
+    }
+
+    /// Like [`Self::get_metadata_summary`], and also returns whether the stored metadata equals `metadata`.
+    pub async fn compare_metadata(
+        &self,
+        metadata: &ClusterMetadata,
+    ) -> Result<Option<(MetadataSummary, bool)>, WitnessError> {
+        let Some(StoredHead { head, .. }) = self.read_head().await? else { return Ok(None) };
+        let is_equal = head.summary.version == metadata.version && head.checksum == xxh3_64(&metadata.encode_to_vec());
+        Ok(Some((head.summary, is_equal)))
+    }
+
+    /// Deletes the identities `store_ids`, so that no node acts on their registers any more (R17).
+    pub async fn revoke_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), WitnessError> {
+        for store_id in store_ids {
+            self.execute_with_retries(vec![(get_identity_key(store_id), Operation::Delete)]).await?;
+        }
+        Ok(())
     }
 
     /// Returns the stored metadata, or `None` if the store has none.

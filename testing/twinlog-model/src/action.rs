@@ -74,6 +74,8 @@ pub enum Action {
     CreateRegister(NodeIndex, NodeIndex),
     Retire(NodeIndex),
     ForceRecovery(NodeIndex),
+    /// The timeout of a forced recovery passes.
+    AbandonRecovery(NodeIndex),
 
     /// Ends the faults, and checks that the group returns to two copies.
     CheckLiveness,
@@ -175,6 +177,8 @@ impl Action {
             Self::ReportLog(_) => Budget::LogReport,
             Self::Retire(_) => Budget::Retire,
             Self::ForceRecovery(_) => Budget::ForcedRecovery,
+            // It interrupts a recovery as a crash does.
+            Self::AbandonRecovery(_) => Budget::Crash,
         })
     }
 }

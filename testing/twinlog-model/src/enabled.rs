@@ -142,6 +142,8 @@ impl World {
     fn list_operator_actions(&self, index: NodeIndex, replica: &Replica, actions: &mut Vec<Action>) {
         let status = replica.get_status();
         actions.extend((status.role != Role::Stopped).then_some(Action::Retire(index)));
+        let is_recovering = status.blocked_reason == Some(BlockedReason::RecoveryInProgress);
+        actions.extend(is_recovering.then_some(Action::AbandonRecovery(index)));
         // R13's condition: the disks are current. A replica that knows that it is old reports nothing.
         let report = replica.create_log_report().filter(|_| !self.nodes[index].is_rolled_back);
         actions

@@ -167,9 +167,10 @@ impl World {
                 let hard_states = self.nodes.iter().filter_map(|node| node.get_cached_disk().hard_state.as_ref());
                 let generation = hard_states.map(|state| state.generation).fold(self.history.generation, Ord::max);
                 self.call_replica(node, |replica, context| {
-                    replica.force_recovery(context, Generation(generation.0 + 1))
+                    replica.force_recovery(context, Generation(generation.0 + 1), std::time::Duration::MAX)
                 })
             }
+            Action::AbandonRecovery(node) => self.call_replica(node, Replica::abandon_forced_recovery),
             Action::CheckLiveness => self.check_liveness(),
             _ => {
                 self.change_environment(action);

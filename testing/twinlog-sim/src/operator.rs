@@ -9,7 +9,7 @@ use std::{
 use rand::Rng;
 use twinlog_cluster::{
     ClusterStatus, MetadataChange, MoveGoal, MoveLimits, NodeReports, RecoveryPlan, RecoveryRequest,
-    build_rebuilt_metadata, plan_moves, plan_recovery, summarize_reports,
+    build_rebuilt_metadata, plan_moves, plan_recovery, record_recoveries, summarize_reports,
 };
 use twinlog_consensus::{Generation, StoreId};
 use twinlog_proto::v1::{ClusterMetadata, Error, GetNodeStatusRequest};
@@ -18,6 +18,8 @@ use twinlog_shard::{AdminReply, AdminRequest, Input};
 use crate::{Simulation, Target, Violation, event::Event, violation::violation};
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The default of `twinlog cluster recover`.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The loop iterations within which a shard answers a status request.
 const MAX_STATUS_STEP_COUNT: usize = 32;
 const CONTROLLER_INTERVAL: Duration = Duration::from_millis(250);
@@ -123,7 +125,8 @@ impl Simulation {
         }
     }
 
-    fn execute_recovery(&mut self, plan: &RecoveryPlan, keep_node_id: u32) -> Result<bool, Violation> {
+    /// Sends the requests of `plan`. Returns false if a node refuses one.
+    pub fn execute_recovery(&mut self, plan: &RecoveryPlan, keep_node_id: u32) -> Result<bool, Violation> {
         self.statistics.add_count("forced_recoveries", 1);
         self.operator.recovering_groups.insert(plan.group);
         for (node_id, request) in plan.list_retirements() {
@@ -135,7 +138,9 @@ impl Simulation {
         let register_generation = self.get_register(plan.group).map_or(0, |register| register.generation.0);
         self.checker
             .allow_generation(plan.group as usize, Generation(plan.new_generation.max(register_generation + 1)));
-        Ok(self.call_admin(keep_node_id, AdminRequest::RecoverReplica(plan.create_recovery_request()))?.is_some())
+        Ok(self
+            .call_admin(keep_node_id, AdminRequest::RecoverReplica(plan.create_recovery_request(RECOVERY_TIMEOUT)))?
+            .is_some())
     }
 
     /// Rebuilds a lost store under a new identity (R13).
@@ -179,7 +184,9 @@ impl Simulation {
     /// Makes the edit of the metadata that a node asks for after a forced recovery.
     pub(crate) fn record_generations(&mut self, node_id: u32, generations: &BTreeMap<u32, u64>) {
         let mut metadata = ClusterMetadata::clone(self.get_metadata());
-        if self.is_connected(Target::Node(node_id), Target::Witness) && metadata.raise_generations(generations) {
+        if self.is_connected(Target::Node(node_id), Target::Witness)
+            && record_recoveries(&mut metadata, node_id, generations)
+        {
             self.commit_edit(metadata);
         }
     }

@@ -1,9 +1,11 @@
 //! Retirement and forced recovery (R12).
 
+use std::time::Duration;
+
 use super::{PeerHealth, Replica};
 use crate::{
-    Ballot, Context, Generation, HardState, LogIndex, Pair, Register, ReplicationSet, RequestError, StopReason,
-    Verification,
+    Ballot, Context, Generation, HardState, LogIndex, MessageBody, Pair, Register, ReplicationSet, RequestError,
+    StopReason, Verification,
 };
 
 impl Replica {
@@ -18,10 +20,13 @@ impl Replica {
     /// Makes this replica the only member of a new generation, at least `minimum_generation` (R12). Every other
     /// replica of the group must be retired or stopped for good. The replica writes or creates the register by
     /// itself, and then leads. It has succeeded when the status shows that generation, and is then a no-op.
+    ///
+    /// The recovery is abandoned after `timeout`, because the group may have resumed without it by then.
     pub fn force_recovery(
         &mut self,
         context: &mut Context,
         minimum_generation: Generation,
+        timeout: Duration,
     ) -> Result<(), RequestError> {
         if self.defect.is_some() {
             return Err(RequestError::Halted);
@@ -33,6 +38,7 @@ impl Replica {
             Some(reason @ StopReason::Retired) if has_missed_generation => return Err(RequestError::Stopped(reason)),
             _ => {}
         }
+        self.recovery_deadline = context.now + timeout;
         if self.hard_state.generation < minimum_generation && self.recovery_generation != Some(minimum_generation) {
             self.process_input(context, |replica, context| {
                 replica.suspend(context);
@@ -43,8 +49,35 @@ impl Replica {
         Ok(())
     }
 
+    /// Ends a forced recovery in progress, as its timeout or a restart does. If its write has reached the register,
+    /// the replica later reports an interrupted recovery.
+    pub fn abandon_forced_recovery(&mut self, context: &mut Context) {
+        self.process_input(context, |replica, context| replica.discard_recovery(context));
+    }
+
+    /// Returns whether a forced recovery that kept this replica has started its generation.
+    pub fn has_started_generation(&self) -> bool {
+        let replica_id = self.get_replica_id();
+        self.hard_state.initial_pair == Some(Pair::new(replica_id, replica_id))
+    }
+
+    fn discard_recovery(&mut self, context: &mut Context) {
+        if self.recovery_generation.take().is_none() {
+            return;
+        }
+        // A suspended replica has not applied R4 and R10.1 to the registers that it read.
+        self.witness.forget_store();
+        self.witness.has_read_register = false;
+        if let Some(peer) = self.get_peer().filter(|_| !self.is_suspended() && !self.must_read_register()) {
+            self.send_message(context, peer, MessageBody::NotLeading);
+        }
+    }
+
     pub(super) fn advance_forced_recovery(&mut self, context: &mut Context) {
         let Some(minimum_generation) = self.recovery_generation else { return };
+        if context.now > self.recovery_deadline {
+            return self.discard_recovery(context);
+        }
         if !self.witness.is_observation_current {
             return self.read_register(context, false);
         }

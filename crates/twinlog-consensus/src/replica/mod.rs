@@ -61,6 +61,8 @@ pub struct Replica {
     campaign: Option<Campaign>,
     /// The minimum generation of a forced recovery in progress (R12).
     recovery_generation: Option<Generation>,
+    /// The time after which that recovery is abandoned.
+    recovery_deadline: MonotonicTime,
     /// Why the replica has halted. It is not durable: a restart derives the state from the disk again.
     defect: Option<Box<Defect>>,
 }
@@ -81,6 +83,7 @@ impl Replica {
             following: Following::default(),
             campaign: None,
             recovery_generation: None,
+            recovery_deadline: MonotonicTime(u64::MAX),
             defect: None,
         }
     }

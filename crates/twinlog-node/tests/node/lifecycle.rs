@@ -1,5 +1,7 @@
 //! A node before and after `cluster init`, its monitoring endpoints, and its graceful stop.
 
+use std::sync::Arc;
+
 use futures::StreamExt;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -11,11 +13,13 @@ use tonic_reflection::pb::v1::{
     ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
     server_reflection_request::MessageRequest,
 };
-use twinlog_cluster::{InitOptions, initialize_cluster};
+use twinlog_cluster::{ClusterEditor, ClusterError, InitOptions, initialize_cluster};
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
-use twinlog_proto::v1::{ClusterMetadata, GetMetadataRequest, SubscribeRequest, admin_client::AdminClient};
-use twinlog_witness::WitnessConfig;
+use twinlog_proto::v1::{
+    ClusterMetadata, GetMetadataRequest, RetentionPolicy, SubscribeRequest, admin_client::AdminClient,
+};
+use twinlog_witness::{MemoryStore, Witness, WitnessConfig};
 
 use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
 
@@ -86,6 +90,54 @@ async fn reflection_lists_the_services() {
     assert!(format!("{reply:?}").contains("twinlog.v1.Log"), "{reply:?}");
 }
 
+fn connect_store(cluster: &TestCluster) -> Witness {
+    let config = WitnessConfig { endpoints: cluster.witness.get_addresses(), ..WitnessConfig::default() };
+    config.connect(&Network::default()).unwrap()
+}
+
+async fn store_metadata(witness: &Witness, metadata: &ClusterMetadata) {
+    let stored = witness.get_metadata().await.unwrap().unwrap();
+    witness.replace_metadata(&stored, metadata.clone()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn copy_of_the_store_is_refused_by_the_command_and_by_the_node() {
+    let cluster = TestCluster::start(2, false).await;
+    let witness = Witness::new(Arc::new(MemoryStore::default()));
+    witness.create_metadata(cluster.metadata.clone()).await.unwrap();
+    let editor = ClusterEditor { admin: twinlog_cluster::AdminClient::new(Network::default()), witness };
+    let result = editor.check_installation(&[]).await;
+    assert!(matches!(result, Err(ClusterError::OtherStore { .. })), "{result:?}");
+
+    let retention = Some(RetentionPolicy { max_age_ms: 1, ..RetentionPolicy::default() });
+    let edited_copy = ClusterMetadata { version: 2, retention, ..cluster.metadata.clone() };
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    for version in [1, 2] {
+        let expected = ClusterMetadata { version, ..cluster.metadata.clone() };
+        store_metadata(&connect_store(&cluster), &expected).await;
+        let status = admin.update_metadata(edited_copy.clone()).await.unwrap_err();
+        assert!(status.message().contains("the sender uses another store"), "{status}");
+        let cached = cluster.nodes[0].create_client().get_metadata(GetMetadataRequest {}).await.unwrap();
+        assert_eq!(cached.into_inner(), expected);
+    }
+}
+
+#[tokio::test]
+async fn endpoint_of_another_cluster_is_refused() {
+    let (cluster, other_cluster) = tokio::join!(TestCluster::start(2, false), TestCluster::start(2, false));
+    let editor = ClusterEditor {
+        admin: twinlog_cluster::AdminClient::new(Network::default()),
+        witness: connect_store(&cluster),
+    };
+    let endpoints = [&cluster, &other_cluster].map(|cluster| cluster.nodes[0].info.client_address.clone());
+    editor.check_installation(&endpoints[..1]).await.unwrap();
+    let result = editor.check_installation(&endpoints).await;
+    assert!(
+        matches!(&result, Err(ClusterError::ForeignEndpoint { address, .. }) if *address == endpoints[1]),
+        "{result:?}"
+    );
+}
+
 #[tokio::test]
 async fn invalid_or_older_metadata_is_not_adopted() {
     let cluster = TestCluster::start(2, false).await;
@@ -105,6 +157,7 @@ async fn invalid_or_older_metadata_is_not_adopted() {
         let status = admin.update_metadata(metadata).await.unwrap_err();
         assert!(status.code() == Code::InvalidArgument && status.message().contains(expected), "{status}");
     }
+    store_metadata(&connect_store(&cluster), &newer_metadata).await;
     for metadata in [newer_metadata, cluster.metadata.clone()] {
         assert_eq!(admin.update_metadata(metadata).await.unwrap().get_ref().metadata_version, 9);
     }
@@ -115,6 +168,7 @@ async fn newer_metadata_does_not_lower_the_format_version() {
     let cluster = TestCluster::start(2, false).await;
     let channel = cluster.nodes[0].create_channel(&Network::default());
     let metadata = ClusterMetadata { version: 9, format_version: 2, ..cluster.metadata.clone() };
+    store_metadata(&connect_store(&cluster), &metadata).await;
     let info = AdminClient::new(channel.clone()).update_metadata(metadata).await.unwrap().into_inner();
     assert_eq!((info.metadata_version, info.format_version), (9, cluster.metadata.format_version));
     let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);

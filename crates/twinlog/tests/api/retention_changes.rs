@@ -44,6 +44,7 @@ async fn ambiguous_limit_is_refused() {
         ("--retention-size 0.2B", "below 1 byte"),
         ("--retention-age 500us", "below 1 ms"),
         ("--retention-age 84m", "write min or months"),
+        ("--retention-age 84m --yes", "write min or months"),
         ("--retention-age 1y6m", "write min or months"),
         ("--idempotency-window 0s --yes", "no window or no limit"),
         ("--idempotency-window 0 --yes", "no window or no limit"),
@@ -54,7 +55,6 @@ async fn ambiguous_limit_is_refused() {
     }
     assert_eq!(run_retention(&cluster, "--retention-age 84months").unwrap()["max_age_ms"], 220_921_344_000_u64);
     assert_eq!(run_retention(&cluster, "--retention-age 85min").unwrap()["max_age_ms"], 85 * 60_000);
-    assert_eq!(run_retention(&cluster, "--retention-age 84m --yes").unwrap()["max_age_ms"], 84 * 60_000);
     assert_eq!(run_retention(&cluster, "--retention-size 20GB").unwrap()["max_bytes"], 20_000_000_000_u64);
     assert_eq!(run_retention(&cluster, "--retention-size 0").unwrap()["max_bytes"], 0);
 }
@@ -97,13 +97,15 @@ async fn only_a_stricter_limit_needs_yes_while_groups_do_not_answer() {
     run_retention(&cluster, "--retention-age 30d").unwrap();
     cluster.inject("kill --target nodes").await;
     assert_change_refused(&cluster, "--retention-age 20d", "an unknown number in 2 groups");
-    run_retention(&cluster, "--retention-age 40d").unwrap();
+    let message = run_retention(&cluster, "--retention-age 40d").unwrap_err();
+    assert!(message.contains("the limits are stored, but the nodes [0, 1] have not confirmed them"), "{message}");
+    assert_eq!(run_retention(&cluster, "").unwrap()["max_age_ms"], 40 * 86_400_000_u64);
 }
 
 #[tokio::test]
 async fn only_a_shorter_idempotency_window_needs_yes() {
     let cluster = TestCluster::start(2, 1).await;
-    assert_change_refused(&cluster, "--idempotency-window 6m", "would fall from 7d to 6m");
+    assert_change_refused(&cluster, "--idempotency-window 6min", "would fall from 7d to 6min");
     run_retention(&cluster, "--idempotency-window 30d").unwrap();
     assert_change_refused(&cluster, "--idempotency-window 7d", "would fall from 30d to 7d");
     assert_eq!(run_retention(&cluster, "--idempotency-window 1h --yes").unwrap()["idempotency_window_ms"], 3_600_000);

@@ -1,5 +1,7 @@
 //! A data directory that starts at another address than the metadata lists.
 
+use twinlog_cluster::MetadataChange;
+
 use crate::{fixture::*, support::TestCluster};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,10 +49,9 @@ async fn running_process_ends_when_the_metadata_lists_another_address() {
     let mut process = original.start_process();
     wait_for_balance(&original.address, 100).await;
 
-    let admin = cluster.create_admin_client();
-    let mut metadata = admin.fetch_metadata(std::slice::from_ref(&original.address)).await.unwrap();
-    metadata.version += 1;
-    metadata.nodes[0].peer_address = "127.0.0.1:0".into();
-    admin.distribute_metadata(&metadata, |node_id| node_id == 0).await;
+    let editor = cluster.create_editor();
+    let mut info = editor.admin.get_node_info(&original.address).await.unwrap();
+    info.peer_address = "127.0.0.1:0".into();
+    editor.apply_changes(&[MetadataChange::AddNode(info)]).await.unwrap();
     assert!(process.wait_for_failure().await.contains("lists node 0 with peer_address 127.0.0.1:0"));
 }

@@ -2,9 +2,19 @@
 
 use std::path::PathBuf;
 
+use twinlog_cluster::ClusterEditor;
 use twinlog_harness::workload::Endpoint;
+use twinlog_witness::WitnessConfig;
 
 use crate::{fixture::*, support::TestCluster};
+
+impl TestCluster {
+    pub fn create_editor(&self) -> ClusterEditor {
+        let get_address = |index| self.get_layout().find_process(Endpoint::Witness(index)).unwrap().address.clone();
+        let config = WitnessConfig { endpoints: (0..3).map(get_address).collect(), ..WitnessConfig::default() };
+        ClusterEditor { admin: self.create_admin_client(), witness: config.connect(self.get_network()).unwrap() }
+    }
+}
 
 async fn back_up_store(cluster: &TestCluster) -> Vec<PathBuf> {
     let pause = cluster.inject("pause --target witness").await;

@@ -21,7 +21,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    let editor = arguments.store.create_editor()?;
+    let editor = arguments.store.create_checked_editor().await?;
     let Finalization { previous_version, format_version } =
         if arguments.dry_run { editor.preview_finalization().await? } else { editor.finalize_upgrade().await? };
     if output.json {

@@ -28,7 +28,6 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    arguments.retention.check_units()?;
     let options = InitOptions {
         node_addresses: arguments.store.cluster.resolve_endpoints()?,
         group_count: arguments.groups,

@@ -13,8 +13,9 @@ mod top;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use twinlog_cluster::{AdminClient, ClusterEditor};
+use twinlog_cluster::{AdminClient, ClusterEditor, NodeReports};
 use twinlog_net::{LogOptions, initialize_logging, load_toml_file, raise_open_file_limit};
+use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{WitnessArgs, WitnessConfig};
 
 use crate::arguments::{ClusterArguments, ClusterFile, OutputArguments};
@@ -75,6 +76,14 @@ struct StoreArguments {
 }
 
 impl StoreArguments {
+    /// Returns an editor for an existing cluster, unless the arguments mix it with a copy or with another cluster.
+    async fn create_checked_editor(&self) -> anyhow::Result<ClusterEditor> {
+        let editor = self.create_editor()?;
+        // The endpoints are optional, because the store lists the nodes.
+        editor.check_installation(&self.cluster.resolve_endpoints().unwrap_or_default()).await?;
+        Ok(editor)
+    }
+
     fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
         let base_config = match (&self.cluster.dir, &self.node_config) {
             (_, Some(path)) => load_witness_table(path)?,
@@ -92,6 +101,17 @@ impl StoreArguments {
         let network = self.cluster.create_network()?;
         Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
     }
+}
+
+/// Returns the metadata and the reports on which a change is based, unless the endpoints belong to several clusters.
+async fn inspect_selected_cluster(
+    admin: &AdminClient,
+    cluster: &ClusterArguments,
+) -> anyhow::Result<(ClusterMetadata, NodeReports)> {
+    let endpoints = cluster.resolve_endpoints()?;
+    let (metadata, reports) = admin.inspect_cluster(&endpoints).await?;
+    admin.check_endpoints(&endpoints, metadata.cluster_id, &reports).await?;
+    Ok((metadata, reports))
 }
 
 fn load_witness_table(path: &Path) -> anyhow::Result<WitnessConfig> {

@@ -124,7 +124,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::MoveGroup { options, .. }
     | Command::MoveLeader { options, .. }
     | Command::Rebalance { options }) = &command;
-    let editor = options.store.create_editor()?;
+    let editor = options.store.create_checked_editor().await?;
     let procedure = create_procedure(&command, &editor).await?;
     let preview = editor.preview_moves(&procedure.first_changes, &procedure.goal).await?;
     if options.dry_run {

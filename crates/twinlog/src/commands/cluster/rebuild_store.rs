@@ -8,7 +8,7 @@ use twinlog_cluster::{ClusterEditor, DiskEvidence, StoreCondition, summarize_rep
 use twinlog_consensus::{GroupId, StoreId};
 use twinlog_proto::v1::ClusterMetadata;
 
-use super::{StoreArguments, status::format_group_list};
+use super::{StoreArguments, inspect_selected_cluster, status::format_group_list};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
@@ -38,7 +38,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let editor = arguments.store.create_editor()?;
-    let (metadata, reports) = editor.admin.inspect_cluster(&arguments.store.cluster.resolve_endpoints()?).await?;
+    let (metadata, reports) = inspect_selected_cluster(&editor.admin, &arguments.store.cluster).await?;
     let condition = editor.check_store(&metadata, arguments.restored_from_backup).await?;
     if let StoreCondition::Current(stored_metadata) = &condition {
         ensure!(

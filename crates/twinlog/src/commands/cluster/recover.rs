@@ -5,9 +5,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
-    AdminClient, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery, summarize_reports,
+    AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery,
+    select_unavailable_groups,
 };
 
+use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
 
@@ -24,7 +26,7 @@ pub struct Arguments {
         required_unless_present = "all_unavailable"
     )]
     groups: Vec<u32>,
-    /// Recover every unavailable group that has a replica on the kept node
+    /// Recover every unavailable group of which the kept node has the best reachable replica
     #[arg(long, conflicts_with = "groups")]
     all_unavailable: bool,
     /// The node whose replica is kept
@@ -39,7 +41,7 @@ pub struct Arguments {
     /// Confirm the possible loss that --dry-run prints
     #[arg(long, required_unless_present = "dry_run")]
     accept_data_loss: bool,
-    /// How long to wait for the recovered groups to elect their leaders
+    /// How long to wait for the witness store, and then for the new leaders. The node abandons the recovery after this
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
@@ -48,20 +50,24 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let admin = AdminClient::new(arguments.cluster.create_network()?);
-    let (metadata, reports) = admin.inspect_cluster(&arguments.cluster.resolve_endpoints()?).await?;
+    let (metadata, reports) = inspect_selected_cluster(&admin, &arguments.cluster).await?;
     let keep_node_id = arguments.keep_node;
-    let mut groups = arguments.groups;
-    if arguments.all_unavailable {
-        let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
-        groups = summarize_reports(&metadata, &reports).unavailable_groups.iter().map(|group| group.group).collect();
-        groups.retain(|group| kept_replicas.clone().any(|replica| replica.group == *group));
+    let GroupSelection { mut groups, skipped_groups } = if arguments.all_unavailable {
+        select_unavailable_groups(&metadata, &reports, keep_node_id)
+    } else {
+        GroupSelection { groups: arguments.groups, ..GroupSelection::default() }
+    };
+    for (group, node_id) in &skipped_groups {
+        eprintln!(
+            "group {group} is skipped, because node {node_id} has a better log; recover it with --keep-node {node_id}"
+        );
     }
     groups.sort_unstable();
     groups.dedup();
     let request =
         RecoveryRequest { groups, keep_node_id, stopped_node_ids: arguments.stopped_nodes.into_iter().collect() };
     let mut plans = plan_recovery(&metadata, &reports, &request)?;
-    ensure!(!plans.is_empty(), "node {keep_node_id} has no replica of an unavailable group");
+    ensure!(!plans.is_empty(), "node {keep_node_id} has the best replica of no group that needs a forced recovery");
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
@@ -73,7 +79,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         plans = executed_plans;
     }
     if output.json {
-        print_json(&json!({ "dry_run": arguments.dry_run, "groups": plans }))
+        print_json(&json!({ "dry_run": arguments.dry_run, "groups": plans, "skipped_groups": skipped_groups }))
     } else if arguments.dry_run {
         print_line("dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss")
     } else {
@@ -83,20 +89,29 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
 
 fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
     let describe = |replica: &ReplicaExtent| {
-        let ReplicaExtent { node_id, generation, term, last_index, end_offset } = replica;
+        let ReplicaExtent { node_id, generation, last_index, end_offset, .. } = replica;
+        let epoch = replica.term.zip(replica.subterm);
+        let epoch = epoch.map_or("unknown".to_owned(), |(term, subterm)| format!("{term}.{subterm}"));
         format!(
-            "node {node_id}: generation {generation}, term {term}, last index {last_index}, end offset {end_offset}"
+            "node {node_id}: generation {generation}, last epoch {epoch}, last index {last_index}, end offset {end_offset}"
         )
     };
     print_line(format_args!("group {}: new generation {}", plan.group, plan.new_generation))?;
-    let kept =
-        plan.kept_replica.as_ref().map_or_else(|| "an empty log, because no replica is left".to_owned(), describe);
+    let kept = plan
+        .kept_replica
+        .as_ref()
+        .map_or_else(|| "an empty log, because no replica is left that can be kept".to_owned(), describe);
     print_line(format_args!("  keep     {kept}"))?;
     plan.retired_replicas
         .iter()
         .try_for_each(|replica| print_line(format_args!("  retire   {}", describe(replica))))?;
     for node_id in &plan.stopped_node_ids {
         print_line(format_args!("  stopped  node {node_id}: its log is unknown"))?;
+    }
+    if let Some(node_id) = plan.better_node_id {
+        print_line(format_args!(
+            "  warning  node {node_id} has a better log, so --keep-node {node_id} loses less unless it is damaged"
+        ))?;
     }
     let first_offset = plan.kept_replica.map_or(0, |replica| replica.end_offset);
     print_line(format_args!(

@@ -36,32 +36,26 @@ pub struct Arguments {
 pub struct RetentionArguments {
     /// Drop records that are older than this, such as 90d. 0s turns the limit off
     #[arg(long, value_name = "DURATION", value_parser = parse_limit)]
-    retention_age: Option<DurationLimit>,
+    retention_age: Option<Duration>,
     /// Drop a group's oldest records beyond this size, such as 20GB. 0 turns the limit off
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     retention_size: Option<ByteSize>,
     /// Remember an idempotency key for at least this long, even if its record is trimmed. 7d in a new cluster
     #[arg(long, value_name = "DURATION", value_parser = parse_window)]
-    idempotency_window: Option<DurationLimit>,
+    idempotency_window: Option<Duration>,
 }
 
-#[derive(Clone, Copy)]
-struct DurationLimit {
-    duration: Duration,
-    /// True for the unit `m`, which is minutes, and easily meant as months.
-    has_ambiguous_unit: bool,
-}
-
-fn parse_limit(text: &str) -> anyhow::Result<DurationLimit> {
+fn parse_limit(text: &str) -> anyhow::Result<Duration> {
     let duration = humantime::parse_duration(text)?;
     ensure!(duration.is_zero() || duration.as_millis() > 0, "the duration is below 1 ms");
     let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
-    Ok(DurationLimit { duration, has_ambiguous_unit })
+    ensure!(duration.is_zero() || !has_ambiguous_unit, "the unit m means minutes: write min or months");
+    Ok(duration)
 }
 
-fn parse_window(text: &str) -> anyhow::Result<DurationLimit> {
+fn parse_window(text: &str) -> anyhow::Result<Duration> {
     let window = parse_limit(text)?;
-    ensure!(!window.duration.is_zero(), "0 could mean no window or no limit: write a duration, such as 1s or 100years");
+    ensure!(!window.is_zero(), "0 could mean no window or no limit: write a duration, such as 1s or 100years");
     Ok(window)
 }
 
@@ -75,20 +69,13 @@ fn parse_size(text: &str) -> anyhow::Result<ByteSize> {
 }
 
 impl RetentionArguments {
-    /// Fails if a duration may have been meant as months.
-    pub fn check_units(&self) -> anyhow::Result<()> {
-        for (flag, limit) in
-            [("--retention-age", self.retention_age), ("--idempotency-window", self.idempotency_window)]
-        {
-            let is_ambiguous = limit.is_some_and(|limit| limit.has_ambiguous_unit && !limit.duration.is_zero());
-            ensure!(!is_ambiguous, "{flag} has the unit m, which means minutes: write min or months");
-        }
-        Ok(())
+    fn has_limit(&self) -> bool {
+        self.retention_age.is_some() || self.retention_size.is_some() || self.idempotency_window.is_some()
     }
 
     /// Returns `policy` with each limit that is set replaced.
     pub fn apply_to(&self, policy: RetentionPolicy) -> RetentionPolicy {
-        let convert_to_ms = |limit: DurationLimit| u64::try_from(limit.duration.as_millis()).unwrap_or(u64::MAX);
+        let convert_to_ms = |limit: Duration| u64::try_from(limit.as_millis()).unwrap_or(u64::MAX);
         RetentionPolicy {
             max_age_ms: self.retention_age.map_or(policy.max_age_ms, convert_to_ms),
             max_bytes: self.retention_size.map_or(policy.max_bytes, |size| size.as_u64()),
@@ -98,7 +85,7 @@ impl RetentionArguments {
 }
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
-    let editor = arguments.store.create_editor()?;
+    let editor = arguments.store.create_checked_editor().await?;
     let metadata = editor.load_cluster().await?.0.metadata;
     let current_policy = metadata.retention.unwrap_or_default();
     let policy = arguments.retention.apply_to(current_policy);
@@ -107,10 +94,10 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
     let window = policy.get_idempotency_window();
     let impact = editor.admin.preview_retention(&metadata, policy).await;
-    if policy != current_policy && !arguments.dry_run {
+    if arguments.retention.has_limit() && !arguments.dry_run {
         if !arguments.yes {
             check_window_is_kept(current_policy.get_idempotency_window(), window)?;
-            check_harmless(&arguments.retention, policy, impact)?;
+            check_harmless(policy, impact)?;
         }
         editor.replace_retention(current_policy, policy).await?;
     }
@@ -132,14 +119,14 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
 }
 
 /// Fails unless the change can be applied without a confirmation.
-fn check_harmless(limits: &RetentionArguments, policy: RetentionPolicy, impact: RetentionImpact) -> anyhow::Result<()> {
+fn check_harmless(policy: RetentionPolicy, impact: RetentionImpact) -> anyhow::Result<()> {
     ensure!(
         impact == RetentionImpact::default(),
         "nothing was changed: the limits ({}) would permanently delete {}; to confirm, add --yes",
         describe_policy(policy),
         describe_impact(impact)
     );
-    limits.check_units().map_err(|error| anyhow!("nothing was changed: {error}, or add --yes"))
+    Ok(())
 }
 
 /// Fails for a shorter window, which can make the repeat of a trimmed request apply a second time.
@@ -174,6 +161,21 @@ fn format_duration(duration: Duration) -> String {
     // `humantime` would print 90 days as months, days, hours, minutes and seconds.
     match duration.as_millis() % DAY_MS {
         0 => format!("{}d", duration.as_millis() / DAY_MS),
-        _ => humantime::format_duration(duration).to_string(),
+        _ => format!("{} ", humantime::format_duration(duration)).replace("m ", "min ").trim_end().to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unit_m_is_neither_accepted_nor_printed() {
+        for text in ["6m", "1h 6m", "1h6m30s"] {
+            assert!(parse_limit(text).unwrap_err().to_string().contains("minutes"), "{text}");
+        }
+        for text in ["6min", "1h 6min 5ms", "90d"] {
+            assert_eq!(format_duration(parse_limit(text).unwrap()), text);
+        }
     }
 }

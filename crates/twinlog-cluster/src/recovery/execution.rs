@@ -1,0 +1,222 @@
+//! Executes the plans of a forced recovery, if they still describe the cluster.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use twinlog_proto::v1::ClusterMetadata;
+
+use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
+use crate::{
+    AdminClient, ClusterError, NodeReports,
+    status::{GroupReplicas, find_leader, index_replicas},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A group that is only between two leaders gets this long to become available.
+const ELECTION_DELAY: Duration = Duration::from_secs(1);
+
+/// Executes the `plans` of `request`, and returns the plans that took effect. `timeout` bounds the wait for the kept
+/// node's store, and then that for the leaders of the new generations. The node abandons each recovery after it.
+pub async fn execute_recovery(
+    admin: &AdminClient,
+    metadata: &ClusterMetadata,
+    request: &RecoveryRequest,
+    plans: Vec<RecoveryPlan>,
+    timeout: Duration,
+) -> Result<Vec<RecoveryPlan>, ClusterError> {
+    let execution = Execution { admin, metadata, request, timeout };
+    execution.wait_for_kept_node().await?;
+    sleep(ELECTION_DELAY).await;
+    let plans = execution.confirm_plans(plans).await?;
+    let (mut started_plans, mut start_result) = (Vec::new(), Ok(()));
+    for plan in plans {
+        start_result = execution.start_recovery(&plan).await;
+        if start_result.is_err() {
+            break;
+        }
+        started_plans.push(plan);
+    }
+    // Also after a failure, so that no recovery is still in progress when the command ends.
+    let wait_result = execution.wait_for_leaders(&mut started_plans).await;
+    start_result.and(wait_result).map(|()| started_plans)
+}
+
+struct Execution<'a> {
+    admin: &'a AdminClient,
+    metadata: &'a ClusterMetadata,
+    request: &'a RecoveryRequest,
+    timeout: Duration,
+}
+
+impl Execution<'_> {
+    fn get_address(&self, node_id: u32) -> Result<&String, ClusterError> {
+        self.metadata.find_node(node_id).map(|node| &node.client_address).ok_or(ClusterError::UnknownNode { node_id })
+    }
+
+    async fn inspect_cluster(&self) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
+        self.admin.inspect_nodes(self.metadata.clone()).await
+    }
+
+    /// Waits until the kept node can write a register. A retirement cannot be undone, so none may precede that.
+    async fn wait_for_kept_node(&self) -> Result<(), ClusterError> {
+        let (node_id, start_time) = (self.request.keep_node_id, Instant::now());
+        let address = self.get_address(node_id)?;
+        let check_node = async || {
+            self.admin
+                .check_store(address)
+                .await
+                .map_err(|error| format!("it cannot use the witness store: {error}"))?;
+            let status = self.admin.get_node_status(address).await.map_err(|error| error.to_string())?;
+            match status.inactive_reason.as_str() {
+                "" => Ok(()),
+                reason => Err(format!("it is inactive: {reason}")),
+            }
+        };
+        while let Err(reason) = check_node().await {
+            if start_time.elapsed() >= self.timeout {
+                return Err(ClusterError::KeptNodeNotReady { node_id, reason });
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Plans again, and fails if that would keep another log: the operator has accepted only the loss that `plans`
+    /// describe. Otherwise returns them, updated if a group has another generation or other replicas to retire.
+    async fn confirm_plans(&self, mut plans: Vec<RecoveryPlan>) -> Result<Vec<RecoveryPlan>, ClusterError> {
+        let (metadata, reports) = self.inspect_cluster().await?;
+        let get_identity = |extent: &ReplicaExtent| (extent.node_id, extent.generation);
+        let get_loss = |plan: &RecoveryPlan| (plan.kept_replica.as_ref().map(get_identity), plan.better_node_id);
+        for (plan, current_plan) in plans.iter_mut().zip(plan_recovery(&metadata, &reports, self.request)?) {
+            if get_loss(plan) != get_loss(&current_plan) {
+                return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
+            }
+            plan.new_generation = current_plan.new_generation;
+            if plan.retired_replicas.iter().map(get_identity).ne(current_plan.retired_replicas.iter().map(get_identity))
+            {
+                plan.retired_replicas = current_plan.retired_replicas;
+            }
+        }
+        Ok(plans)
+    }
+
+    async fn start_recovery(&self, plan: &RecoveryPlan) -> Result<(), ClusterError> {
+        for (node_id, request) in plan.list_retirements() {
+            let address = self.get_address(node_id)?;
+            self.admin.change_node(address, |mut stub| async move { stub.retire_replica(request).await }).await?;
+        }
+        let (address, request) =
+            (self.get_address(self.request.keep_node_id)?, plan.create_recovery_request(self.timeout));
+        self.admin.change_node(address, |mut stub| async move { stub.recover_replica(request).await }).await.map(drop)
+    }
+
+    /// Waits until each group continues from the kept replica, and has a leader that calls can reach.
+    async fn wait_for_leaders(&self, plans: &mut [RecoveryPlan]) -> Result<(), ClusterError> {
+        let mut start_time = Instant::now();
+        loop {
+            let is_last_poll = start_time.elapsed() >= self.timeout;
+            let (metadata, reports) =
+                self.inspect_cluster().await.unwrap_or_else(|_| (self.metadata.clone(), NodeReports::new()));
+            let replicas_by_group = index_replicas(&metadata, &reports);
+            let (mut pending_group, mut superseded_group) = (None, None);
+            for plan in plans.iter_mut() {
+                let replicas = &replicas_by_group[plan.group as usize];
+                if let Some(next_plan) =
+                    replan_empty_restart(&metadata, &reports, self.request, plan, replicas).filter(|_| !is_last_poll)
+                {
+                    *plan = next_plan;
+                    self.start_recovery(plan).await?;
+                    (pending_group, start_time) = (Some(plan.group), Instant::now());
+                    continue;
+                }
+                match get_progress(&metadata, self.request.keep_node_id, plan, replicas) {
+                    Progress::Pending => pending_group = pending_group.or(Some(plan.group)),
+                    Progress::Superseded => superseded_group = superseded_group.or(Some(plan.group)),
+                    Progress::Complete => {}
+                }
+            }
+            if pending_group.is_some() && !is_last_poll {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            if metadata.groups != self.metadata.groups {
+                // A node that misses the new placement reads it from the store.
+                self.admin.distribute_metadata(&metadata, |id| matches!(reports.get(&id), Some(Ok(_)))).await;
+            }
+            return match (superseded_group, pending_group) {
+                (Some(group), _) => Err(ClusterError::RecoverySuperseded { group, node_id: self.request.keep_node_id }),
+                (None, Some(group)) => Err(ClusterError::RecoveryTimeout { group, timeout: self.timeout }),
+                (None, None) => Ok(()),
+            };
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Progress {
+    Pending,
+    Complete,
+    /// Another recovery has continued the group without the kept replica.
+    Superseded,
+}
+
+fn get_progress(
+    metadata: &ClusterMetadata,
+    keep_node_id: u32,
+    plan: &RecoveryPlan,
+    replicas: &GroupReplicas,
+) -> Progress {
+    let Some(kept_replica) = replicas.get(&keep_node_id) else { return Progress::Pending };
+    let has_new_generation = kept_replica.generation >= plan.new_generation;
+    if kept_replica.superseding_generation > 0 || (has_new_generation && kept_replica.started_generation == Some(false))
+    {
+        return Progress::Superseded;
+    }
+    let is_placed = |node_id| metadata.groups[plan.group as usize].list_node_ids().any(|id| id == node_id);
+    if has_new_generation && find_leader(replicas).is_some_and(|(node_id, _)| is_placed(node_id)) {
+        Progress::Complete
+    } else {
+        Progress::Pending
+    }
+}
+
+/// Returns the successor of an empty restart whose generation the register shows to be taken. Nodes on empty disks know
+/// no earlier recovery until the kept one has read the register. A plan that keeps entries is never replaced, because
+/// the operator has accepted only its loss.
+fn replan_empty_restart(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    request: &RecoveryRequest,
+    plan: &RecoveryPlan,
+    replicas: &GroupReplicas,
+) -> Option<RecoveryPlan> {
+    let superseding_generation = replicas.get(&request.keep_node_id)?.superseding_generation;
+    if plan.kept_replica.is_some() || superseding_generation < plan.new_generation {
+        return None;
+    }
+    plan_group_recovery(metadata, reports, request, plan.group, replicas)
+        .ok()
+        .filter(|plan| plan.kept_replica.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::tests::{create_leaderless_reports, plan_group};
+    use crate::status::tests::{create_healthy_reports, create_metadata, get_node};
+
+    #[test]
+    fn only_the_recovery_that_started_the_generation_is_complete() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        for node_id in [0, 1] {
+            let replica = &mut get_node(&mut reports, node_id).replicas[0];
+            (replica.generation, replica.started_generation) = (2, Some(node_id == 1));
+        }
+        let progress = [0, 1].map(|node_id| {
+            let plan = plan_group(&metadata, &create_leaderless_reports(&metadata), node_id).unwrap();
+            get_progress(&metadata, node_id, &plan, &index_replicas(&metadata, &reports)[0])
+        });
+        assert_eq!(progress, [Progress::Superseded, Progress::Complete]);
+    }
+}
