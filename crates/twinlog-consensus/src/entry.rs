@@ -29,7 +29,8 @@ pub struct EpochStart {
     pub is_solo: bool,
     pub generation: Generation,
     pub store_id: StoreId,
-    /// The index up to which the leader knew the log to be on both replicas when the epoch started.
+    /// The leader's two-copy index when the epoch started, or this entry's own index if no register could name one
+    /// replica alone (R7).
     pub two_copy_index: LogIndex,
 }
 

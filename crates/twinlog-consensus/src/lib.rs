@@ -38,7 +38,7 @@ pub use register::{
     Register, RegisterCallTag, RegisterRank, RegisterReply, RegisterRequest, RegisterVersion, ReplicationSet,
     VersionedRegister, Vote,
 };
-pub use replica::{PeerHealth, RecoveredState, Replica, ReplicaConfig};
+pub use replica::{PeerHealth, RecoveredState, Replica, ReplicaConfig, TwoCopyStatus};
 pub use status::{
     BlockedReason, CommitMode, FollowerProgress, GroupState, ReadRound, ReadStatus, RegisterError, RequestError, Role,
     Status,

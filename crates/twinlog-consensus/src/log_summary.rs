@@ -11,6 +11,13 @@ pub struct EpochRun {
     pub start: EpochStart,
 }
 
+impl EpochRun {
+    /// Returns whether no register could name one replica alone when the epoch started (R7).
+    pub(crate) fn is_unfenced(&self) -> bool {
+        !self.start.is_solo && self.start.two_copy_index == self.first_index
+    }
+}
+
 /// The bounds and epochs of a log. The default is the empty log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LogSummary {

@@ -42,8 +42,8 @@ pub enum Output {
     /// Call [`Replica::handle_deadline`](crate::Replica::handle_deadline) at this time or later.
     /// Calls for superseded deadlines are harmless.
     SetDeadline(MonotonicTime),
-    /// The commit index or the two-copy index has changed. `commit_index` never decreases, and is durable locally.
-    Committed { commit_index: LogIndex, two_copy_index: LogIndex },
+    /// One of these indexes has changed. `commit_index` never decreases, and is durable locally.
+    Committed { commit_index: LogIndex, replicated_index: LogIndex, two_copy_index: LogIndex },
     /// The replica leads from here on. The write of its first entry follows.
     BecameLeader,
     /// The replica no longer leads. The outcome of its uncommitted entries is unknown, and its read rounds are void.

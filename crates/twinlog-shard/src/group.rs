@@ -9,7 +9,7 @@ use twinlog_consensus::{
 use twinlog_proto::v1 as api;
 use twinlog_witness_scheduler::Priority;
 
-use crate::calls::{GroupCalls, LogTail};
+use crate::calls::{CopyIndexes, GroupCalls, LogTail};
 use crate::context::{ReplicaHandle, ShardContext, UnflushedWrite};
 use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
@@ -161,8 +161,8 @@ impl Group {
                 Output::SetDeadline(deadline) => {
                     context.replica_deadlines.insert((deadline, self.id));
                 }
-                Output::Committed { commit_index, two_copy_index } => {
-                    self.apply_commit(context, commit_index, two_copy_index)
+                Output::Committed { commit_index, replicated_index, two_copy_index } => {
+                    self.apply_commit(context, commit_index, CopyIndexes { replicated_index, two_copy_index })
                 }
                 Output::BecameLeader => {
                     context.counters.elections_won += 1;
@@ -195,12 +195,12 @@ impl Group {
         }
     }
 
-    fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, two_copy_index: LogIndex) {
+    fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, copy_indexes: CopyIndexes) {
         let result = context.storage.commit(self.id, commit_index);
         context.require_success(self.id, result);
         if let Some(tail) = &mut self.tail {
             tail.handle_commit(commit_index);
-            self.release_committed_replies(context, commit_index, two_copy_index);
+            self.release_committed_replies(context, commit_index, copy_indexes);
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, DiskCheckResult, GroupState, PeerHealth, Register, Replica, ReplicationSet, Role,
-    Verification,
+    BlockedReason, CommitMode, DiskCheckResult, GroupState, PeerHealth, Register, RegisterRequest, Replica,
+    ReplicationSet, Role, StoreId, Verification,
 };
 
 use crate::{Action, Call, Delivery, Disk, Node, NodeIndex, RestartKind, World, store::get_written_register};
@@ -121,11 +121,22 @@ impl World {
     }
 
     fn iterate_writes_in_flight(&self) -> impl Iterator<Item = &Register> {
+        self.iterate_requests_in_flight().filter_map(get_written_register)
+    }
+
+    fn iterate_requests_in_flight(&self) -> impl Iterator<Item = &RegisterRequest> {
         let sent = self.nodes.iter().filter_map(|node| match &node.call {
             Some(Call::Sent { request, .. }) => Some(request),
             _ => None,
         });
-        sent.chain(self.abandoned_writes.iter().map(|(_, request)| request)).filter_map(get_written_register)
+        sent.chain(self.abandoned_writes.iter().map(|(_, request)| request))
+    }
+
+    /// Returns the values of the writes in flight to `store_id` whose condition holds.
+    pub(crate) fn iterate_applicable_writes(&self, store_id: StoreId) -> impl Iterator<Item = &Register> {
+        let store = &self.stores[store_id.0 as usize];
+        let requests = self.iterate_requests_in_flight().filter(|request| store.is_condition_met(request));
+        requests.filter_map(get_written_register).filter(move |register| register.store_id == store_id)
     }
 
     /// R13's limit: a replica detects a restored store only if it has durably seen a newer register.

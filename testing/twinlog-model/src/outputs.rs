@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{
     BlockedReason, CommitMode, Context, DiskWrite, LogIndex, LogPosition, Output, ReadStatus, Replica, ReplicaConfig,
-    ReplicaId, Status, StopReason,
+    ReplicaId, ReplicationSet, Status, StopReason,
 };
 
 use crate::{Call, Disk, NodeIndex, Payload, World, node::Unhashed};
@@ -92,8 +92,9 @@ impl World {
                     }
                 }
                 Output::SetDeadline(_) => self.get_node_mut(index).has_deadline = true,
-                Output::Committed { commit_index, two_copy_index } => {
-                    self.apply_commit(index, commit_index, two_copy_index)?
+                Output::Committed { commit_index, replicated_index, two_copy_index } => {
+                    self.apply_commit(index, commit_index, replicated_index)?;
+                    self.check_two_copy_index(index, two_copy_index, replicated_index)?
                 }
                 Output::BecameLeader => {
                     let node = self.nodes[index].clone();
@@ -135,7 +136,7 @@ impl World {
         &mut self,
         index: NodeIndex,
         commit_index: LogIndex,
-        two_copy_index: LogIndex,
+        replicated_index: LogIndex,
     ) -> Result<(), String> {
         let node = self.nodes[index].clone();
         let replica = self.get_replica(index)?;
@@ -148,7 +149,7 @@ impl World {
         }
         if replica.is_leader() {
             let is_new = commit_index > node.applied_index;
-            self.check_copies(index, Some(commit_index).filter(|_| is_new), two_copy_index)?;
+            self.check_copies(index, Some(commit_index).filter(|_| is_new), replicated_index)?;
         }
         if commit_index > node.applied_index {
             let term = replica.get_epoch().term;
@@ -163,7 +164,7 @@ impl World {
         &self,
         index: NodeIndex,
         commit_index: Option<LogIndex>,
-        two_copy_index: LogIndex,
+        replicated_index: LogIndex,
     ) -> Result<(), String> {
         let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
         let is_on_peer = |log_index: LogIndex| {
@@ -171,8 +172,10 @@ impl World {
             position == LogPosition::default()
                 || replica.get_peer().is_some_and(|peer| self.has_held_entry(peer, position))
         };
-        if !is_on_peer(two_copy_index) {
-            return Err(format!("two copies: the peer of node {index} does not hold two_copy_index {two_copy_index}"));
+        if !is_on_peer(replicated_index) {
+            return Err(format!(
+                "two copies: the peer of node {index} does not hold replicated_index {replicated_index}"
+            ));
         }
         let Some(commit_index) = commit_index else { return Ok(()) };
         let epoch = replica.get_epoch();
@@ -184,6 +187,31 @@ impl World {
             return Err(format!("durability: index {commit_index} commits in epoch {epoch} without a copy or a fence"));
         }
         Ok(())
+    }
+
+    /// Checks that no entry up to a leader's `two_copy_index` depends on one disk. A replica that a register names
+    /// alone can be elected on any old disk that has the first entry of the register's epoch (R10.2).
+    fn check_two_copy_index(
+        &self,
+        index: NodeIndex,
+        two_copy_index: LogIndex,
+        replicated_index: LogIndex,
+    ) -> Result<(), String> {
+        let (node, replica) = (&self.nodes[index], self.get_replica(index)?);
+        if two_copy_index > replicated_index {
+            return Err(format!("two copies: two_copy_index {two_copy_index} exceeds index {replicated_index}"));
+        }
+        let predecessor = node.disk.get_entry(LogIndex(two_copy_index.0.saturating_sub(1)));
+        let Some(predecessor) = predecessor.filter(|_| replica.is_leader()) else { return Ok(()) };
+        let stored = self.stores[node.config.store_id.0 as usize].register.iter();
+        let fence = stored.chain(self.iterate_applicable_writes(node.config.store_id)).find(|register| {
+            let is_restored = Some((register.store_id, register.get_rank())) < replica.get_hard_state().newest_register;
+            matches!(register.replication_set, ReplicationSet::Alone(_))
+                && register.generation == replica.get_generation()
+                && register.last_epoch <= predecessor.epoch
+                && !is_restored
+        });
+        fence.map_or(Ok(()), |fence| Err(format!("two copies: index {two_copy_index} follows the fence {fence:?}")))
     }
 
     fn has_held_entry(&self, replica_id: ReplicaId, position: LogPosition) -> bool {

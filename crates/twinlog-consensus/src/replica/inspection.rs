@@ -78,12 +78,6 @@ impl Replica {
         self.commit_index
     }
 
-    /// Returns the index up to which committed entries are known to be durable on both replicas.
-    /// It decreases when the peer turns out to have lost entries.
-    pub fn get_two_copy_index(&self) -> LogIndex {
-        self.peer_index.min(self.commit_index)
-    }
-
     /// Returns the last pair in the log (R11). Pairs of earlier generations do not count (R12).
     pub(super) fn get_pair(&self) -> Option<Pair> {
         let start = self.log.get_last_epoch_start().filter(|start| start.generation == self.hard_state.generation);

@@ -20,6 +20,10 @@ pub(super) struct Leadership {
     pub pair_change_index: LogIndex,
     /// The register names both replicas, and no fence of an earlier epoch can still land (R7).
     pub is_register_paired: bool,
+    /// Bounds the two-copy index while the register can name one replica alone (R7).
+    pub two_copy_limit: Option<LogIndex>,
+    /// The current subterm completes a planned move, and no register call has failed since (R11).
+    pub is_completing_move: bool,
     /// Absent after a forced recovery.
     pub peer: Option<Follower>,
     pub learner: Option<Follower>,
@@ -65,13 +69,15 @@ impl Follower {
 }
 
 impl Leadership {
-    pub fn new(term_start_index: LogIndex, peer: Option<ReplicaId>) -> Self {
+    pub fn new(term_start_index: LogIndex, peer: Option<ReplicaId>, two_copy_limit: Option<LogIndex>) -> Self {
         Self {
             mode: CommitMode::Paired,
             term_start_index,
             epoch_start_index: term_start_index,
             pair_change_index: LogIndex(0),
             is_register_paired: false,
+            two_copy_limit,
+            is_completing_move: false,
             peer: peer.map(Follower::new),
             learner: None,
             reads: ReadRounds::default(),
@@ -174,7 +180,7 @@ impl Replica {
 
     pub(super) fn step_down(&mut self, context: &mut Context) {
         if self.leadership.take().is_some() {
-            self.peer_index = self.get_two_copy_index();
+            self.peer_index = self.get_replicated_index();
             self.cancel_back_off();
             context.outputs.push(Output::SteppedDown);
         }

@@ -15,6 +15,7 @@ mod snapshot;
 mod store_loss;
 mod subterm;
 mod transfer;
+mod two_copies;
 mod validation;
 mod voting;
 
@@ -27,6 +28,7 @@ use crate::{
 };
 pub use election::PeerHealth;
 pub use restart::RecoveredState;
+pub use two_copies::TwoCopyStatus;
 
 /// The identity of a replica's process and of the store that it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -173,12 +175,11 @@ impl Replica {
 
     /// Raises the commit index to `commit_index` if that is higher, sets `peer_index`, and reports any change.
     fn update_indexes(&mut self, context: &mut Context, commit_index: LogIndex, peer_index: LogIndex) {
-        let previous_indexes = (self.commit_index, self.get_two_copy_index());
+        let previous_indexes = (self.commit_index, self.get_replicated_index());
         self.commit_index = self.commit_index.max(commit_index);
         self.peer_index = peer_index;
-        let two_copy_index = self.get_two_copy_index();
-        if (self.commit_index, two_copy_index) != previous_indexes {
-            context.outputs.push(Output::Committed { commit_index: self.commit_index, two_copy_index });
+        if (self.commit_index, self.get_replicated_index()) != previous_indexes {
+            self.report_indexes(context);
         }
     }
 

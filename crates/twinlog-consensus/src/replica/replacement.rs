@@ -60,12 +60,21 @@ impl Replica {
 
     /// Ends the `Moving` mode after its fence has succeeded.
     pub(super) fn complete_move(&mut self, context: &mut Context) {
-        if self.is_learner_ready() { self.promote_learner(context) } else { self.cancel_move(context) }
+        if !self.is_learner_ready() {
+            return self.cancel_move(context);
+        }
+        self.promote_learner(context);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.is_completing_move = true;
+        }
     }
 
-    /// Returns from the `Moving` mode to the old peer, which has kept receiving the log.
+    /// Returns from the `Moving` mode to the old peer, which has kept receiving the log. After the change of the
+    /// pair, it only ends the wait for R7's write.
     pub(super) fn cancel_move(&mut self, context: &mut Context) {
-        if self.get_commit_mode() == Some(CommitMode::Moving) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.is_completing_move = false;
+        if leadership.mode == CommitMode::Moving {
             self.start_subterm(context, CommitMode::Paired);
         }
     }

@@ -31,12 +31,7 @@ impl Replica {
         let mut replica = Self::new(config, config.process_id.boot_id.0, state.hard_state, state.log);
 
         replica.commit_index = state.commit_index.clamp(replica.commit_index, replica.log.get_last_index());
-        replica.peer_index =
-            match replica.log.get_runs().last().filter(|run| run.start.generation == replica.hard_state.generation) {
-                Some(run) if !run.start.is_solo && replica.commit_index >= run.first_index => replica.commit_index,
-                Some(run) => run.start.two_copy_index,
-                None => LogIndex(0),
-            };
+        replica.peer_index = replica.read_logged_peer_index();
         if state.disk_verification > replica.hard_state.verification {
             replica.hard_state.verification = state.disk_verification;
             replica.save_hard_state(context);

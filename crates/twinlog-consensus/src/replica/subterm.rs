@@ -41,7 +41,8 @@ impl Replica {
         self.campaign = None;
         self.mark_verified(context);
         let peer = self.get_peer();
-        self.leadership = Some(Box::new(Leadership::new(self.log.get_last_index().get_next(), peer)));
+        let leadership = Leadership::new(self.log.get_last_index().get_next(), peer, self.read_logged_two_copy_limit());
+        self.leadership = Some(Box::new(leadership));
         context.outputs.push(Output::BecameLeader);
         self.start_subterm(context, CommitMode::Paired);
         if let Some(peer) = peer {
@@ -72,13 +73,17 @@ impl Replica {
         leadership.mode = mode;
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;
+        leadership.is_completing_move = false;
         leadership.transfer = None;
+        if mode != CommitMode::Paired {
+            leadership.two_copy_limit.get_or_insert(index);
+        }
         let start = EpochStart {
             pair: Pair::new(replica_id, leadership.peer.as_ref().map_or(replica_id, |peer| peer.replica_id)),
             is_solo: mode != CommitMode::Paired,
             generation: self.hard_state.generation,
             store_id: self.config.store_id,
-            two_copy_index,
+            two_copy_index: if leadership.two_copy_limit.is_some() { two_copy_index } else { index },
         };
         let entry = Entry { index, epoch: Epoch { term, subterm }, payload: EntryPayload::EpochStart(Box::new(start)) };
         self.write_entries(context, smallvec![entry]);
@@ -121,14 +126,17 @@ impl Replica {
             return self.complete_move(context);
         }
         leadership.mode = CommitMode::Solo;
+        let epoch_start_index = leadership.epoch_start_index;
+        self.set_two_copy_limit(context, Some(epoch_start_index));
         self.advance_leader_commit(context);
         context.outputs.push(Output::ReadsConfirmed);
     }
 
     /// The last step of R7. Its first read also caches the version that a later fence needs.
     fn advance_rejoin(&mut self, context: &mut Context) {
+        let Some(&Leadership { two_copy_limit, is_completing_move, .. }) = self.leadership.as_deref() else { return };
         if !self.witness.is_observation_current {
-            return self.read_register(context, true);
+            return self.read_register(context, !is_completing_move);
         }
         let Some(register) = self.witness.get_current_register() else { return };
         let Some(both) = self.get_pair().map(ReplicationSet::Both).filter(|_| self.is_epoch_committed()) else {
@@ -136,7 +144,11 @@ impl Replica {
         };
         // The fence of a later solo epoch may still be in flight, and only a write invalidates its expected version.
         if register.replication_set != both || self.log.may_have_solo_epoch_after(register.last_epoch) {
-            self.write_replication_set(context, both, true);
+            self.write_replication_set(context, both, !is_completing_move);
+        } else if two_copy_limit.is_some() {
+            // The new subterm tells every later leader that the register names the pair.
+            self.set_two_copy_limit(context, None);
+            self.start_subterm(context, CommitMode::Paired);
         } else if let Some(leadership) = &mut self.leadership {
             leadership.is_register_paired = true;
         }

@@ -1,7 +1,7 @@
 //! Takes an append through the state machine, with the storage reads that this needs (R16).
 
 use bytes::Bytes;
-use twinlog_consensus::{CommitMode, LogIndex};
+use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::{
     Append, AppendInputs, AppliedState, CommandHeader, IndexValue, ProducerLimits, Record, Refusal, RequestResult,
@@ -74,7 +74,7 @@ impl Group {
         self.check_capacity(context, request.min_copies).map_err(EarlyExit::Refuse)?;
 
         let first_offset = self.get_tail_state().get_next_offset();
-        let evaluation = if request.min_copies == 2 && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+        let evaluation = if request.min_copies == 2 && !self.expects_two_copies(context) {
             Refusal::InsufficientCopies.into()
         } else {
             append.evaluate(first_offset, inputs)

@@ -22,7 +22,7 @@ mod scan;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
+use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply};
 use twinlog_state_machine::CommandEncoder;
 pub(crate) use twinlog_state_machine::LogTail;
@@ -33,6 +33,7 @@ use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};
 pub use self::read_reply::UnbuiltReadReply;
 pub use self::readiness::UnreadyReason;
+pub(crate) use self::release::CopyIndexes;
 use self::release::PendingReply;
 use crate::context::ShardContext;
 use crate::{AdminReply, ClientId, Output};
@@ -115,7 +116,7 @@ pub(crate) struct GroupCalls {
     awaiting_proof: Vec<PendingReply>,
     /// Set if a reply in `awaiting_proof` may have become releasable. An isolated leader holds thousands of them.
     pub has_new_proof: bool,
-    two_copy_index: LogIndex,
+    copy_indexes: CopyIndexes,
     unconfirmed_reads: VecDeque<UnconfirmedRead>,
     long_polls: Vec<LongPoll>,
     is_in_waiting_groups: bool,

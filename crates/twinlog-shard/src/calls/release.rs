@@ -3,7 +3,7 @@
 
 use std::mem;
 
-use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus};
+use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus, TwoCopyStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 
 use super::{Caller, Expiry};
@@ -18,6 +18,13 @@ pub(super) enum ReplyBasis {
     NewEntry(LogIndex),
     /// The whole current log. The index is that of the request's own entry, or 0.
     ExistingEntries(LogIndex),
+}
+
+/// How far a leader's committed entries are on both replicas, and how far they count as two copies (R7).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct CopyIndexes {
+    pub replicated_index: LogIndex,
+    pub two_copy_index: LogIndex,
 }
 
 /// A reply that is decided and not yet released.
@@ -87,6 +94,26 @@ impl Group {
             || calls.awaiting_commit.iter().chain(&calls.awaiting_proof).any(|pending| !pending.needs_two_copies)
     }
 
+    /// Returns whether a new entry has two copies at its commit, or after a register write that the store is answering.
+    pub(super) fn expects_two_copies(&self, context: &ShardContext) -> bool {
+        match self.replica.get_two_copy_status() {
+            TwoCopyStatus::Available => true,
+            TwoCopyStatus::AwaitingRegister { .. } => {
+                let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
+                context.registers.is_store_answering(context.now.monotonic, timeout)
+                    && self.replica.get_status().register_error.is_none()
+            }
+            TwoCopyStatus::Unavailable => false,
+        }
+    }
+
+    fn get_copy_indexes(&self) -> CopyIndexes {
+        CopyIndexes {
+            replicated_index: self.replica.get_replicated_index(),
+            two_copy_index: self.replica.get_two_copy_index(),
+        }
+    }
+
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,
@@ -120,7 +147,7 @@ impl Group {
             committed_at: now,
         };
         if required_index <= self.replica.get_commit_index() {
-            self.release_or_hold(context, pending, self.replica.get_two_copy_index());
+            self.release_or_hold(context, pending, self.get_copy_indexes());
         } else {
             self.calls.awaiting_commit.push_back(pending);
         }
@@ -131,30 +158,35 @@ impl Group {
         &mut self,
         context: &mut ShardContext,
         commit_index: LogIndex,
-        two_copy_index: LogIndex,
+        copy_indexes: CopyIndexes,
     ) {
-        self.calls.has_new_proof |= mem::replace(&mut self.calls.two_copy_index, two_copy_index) != two_copy_index;
+        self.calls.has_new_proof |= mem::replace(&mut self.calls.copy_indexes, copy_indexes) != copy_indexes;
         while let Some(mut pending) =
             self.calls.awaiting_commit.pop_front_if(|pending| pending.required_index <= commit_index)
         {
             pending.committed_at = context.now.monotonic;
-            self.release_or_hold(context, pending, two_copy_index);
+            self.release_or_hold(context, pending, copy_indexes);
         }
     }
 
     /// Releases the committed replies that have all their proofs.
     pub(super) fn release_proven_replies(&mut self, context: &mut ShardContext) {
         self.calls.has_new_proof = false;
-        let two_copy_index = self.replica.get_two_copy_index();
+        let copy_indexes = self.get_copy_indexes();
         for pending in mem::take(&mut self.calls.awaiting_proof) {
-            self.release_or_hold(context, pending, two_copy_index);
+            self.release_or_hold(context, pending, copy_indexes);
         }
     }
 
-    fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, two_copy_index: LogIndex) {
-        let has_two_copies = pending.own_index <= two_copy_index;
+    fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, copy_indexes: CopyIndexes) {
+        let has_two_copies = pending.own_index <= copy_indexes.two_copy_index;
+        let is_completing_move = || {
+            self.replica.get_two_copy_status() == TwoCopyStatus::AwaitingRegister { is_move: true }
+                && self.expects_two_copies(context)
+        };
+        let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || is_completing_move());
         // The peer's answer to a new entry, or to a read round, was sent after the write arrived.
-        let has_peer_contact = pending.required_index <= two_copy_index
+        let has_peer_contact = pending.required_index <= copy_indexes.replicated_index
             && (pending.read_round.is_none() || self.replica.get_commit_mode() == Some(CommitMode::Paired));
         let has_contact = has_peer_contact
             || context.probes.get_proven_sequence(context.now.monotonic) >= pending.caller.probe_sequence;
@@ -165,7 +197,7 @@ impl Group {
             context.probes.request_contact(pending.caller.probe_sequence);
             context.calls.probe_groups.insert(self.id);
         }
-        if !has_contact || !is_leadership_proven || (pending.needs_two_copies && !has_two_copies) {
+        if !has_contact || !is_leadership_proven || awaits_second_copy {
             return self.calls.awaiting_proof.push(pending);
         }
         if let Reply::Append(reply) = &mut pending.reply {
@@ -192,6 +224,13 @@ impl Group {
     }
 
     pub(super) fn expire_pending_replies(&mut self, context: &mut ShardContext, expiry: Expiry) {
+        if matches!(self.replica.get_two_copy_status(), TwoCopyStatus::AwaitingRegister { .. })
+            && !self.calls.awaiting_proof.is_empty()
+        {
+            context.registers.raise_priority(self.id, self.get_register_priority());
+            // The replies of a move stop waiting when the store stops answering.
+            self.release_proven_replies(context);
+        }
         let is_expired = |pending: &PendingReply| expiry.ends_call(&pending.caller);
         let mut expired: Vec<_> = self.calls.awaiting_proof.extract_if(.., |pending| is_expired(pending)).collect();
         if self.calls.awaiting_commit.iter().any(is_expired) {

@@ -8,3 +8,4 @@ mod regressions;
 mod restarts;
 mod storm;
 mod test_group;
+mod two_copies;

@@ -122,7 +122,9 @@ fn check_success(
     let has_contact = has_witness_contact || contact.peer_frame_time >= attempt.arrival_time;
     match (&operation.request, result) {
         (Request::Append(request), CallResult::Append(reply)) => {
-            let is_connected = if reply.copies == 2 { has_contact } else { has_witness_contact };
+            // A paired subterm reports one copy until the register names the pair, and needs no probe (R7).
+            let is_paired = reply.copies == 2 || count_copies(group, history, reply.first_offset) > 1;
+            let is_connected = if is_paired { has_contact } else { has_witness_contact };
             require!(is_connected, Isolation, "the node had no contact since the write arrived");
             check_append(group, history, request, reply)
         }

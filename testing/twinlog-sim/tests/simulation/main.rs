@@ -13,4 +13,5 @@ mod relays;
 mod scenarios;
 mod seeds;
 mod support;
+mod two_copies;
 mod upgrade;

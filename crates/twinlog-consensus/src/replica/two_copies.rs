@@ -1,0 +1,87 @@
+//! Which committed entries a leader reports as having two copies (R7).
+//!
+//! A replica that the register names alone is elected without its peer, also on a disk that has lost every entry after
+//! the start of the register's epoch (R10.2). So later entries survive the loss of either disk only once no register
+//! can name one replica alone.
+
+use super::Replica;
+use crate::{CommitMode, Context, EpochRun, LogIndex, Output};
+
+/// Whether a leader reports new entries with two copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TwoCopyStatus {
+    Available,
+    /// Entries commit on both replicas, and have two copies once R7's write has succeeded.
+    AwaitingRegister {
+        /// The subterm completes a planned move, and no register call has failed since.
+        is_move: bool,
+    },
+    /// The replica does not lead a paired subterm.
+    Unavailable,
+}
+
+impl Replica {
+    /// Returns the index up to which committed entries are known to be durable on both replicas.
+    /// It decreases when the peer turns out to have lost entries.
+    pub fn get_replicated_index(&self) -> LogIndex {
+        self.peer_index.min(self.commit_index)
+    }
+
+    /// Returns the index up to which committed entries survive the loss or the rollback of either disk.
+    pub fn get_two_copy_index(&self) -> LogIndex {
+        let limit = self.leadership.as_ref().and_then(|leadership| leadership.two_copy_limit);
+        self.get_replicated_index().min(limit.unwrap_or(self.commit_index))
+    }
+
+    /// Returns whether new entries get two copies.
+    pub fn get_two_copy_status(&self) -> TwoCopyStatus {
+        match self.leadership.as_ref().filter(|leadership| leadership.mode == CommitMode::Paired) {
+            None => TwoCopyStatus::Unavailable,
+            Some(leadership) if leadership.two_copy_limit.is_none() => TwoCopyStatus::Available,
+            Some(leadership) => TwoCopyStatus::AwaitingRegister { is_move: leadership.is_completing_move },
+        }
+    }
+
+    /// Returns the `peer_index` that the log proves after a restart.
+    pub(super) fn read_logged_peer_index(&self) -> LogIndex {
+        match self.get_last_run() {
+            Some(run) if run.is_unfenced() || (!run.start.is_solo && self.commit_index >= run.first_index) => {
+                self.commit_index
+            }
+            Some(run) => run.start.two_copy_index,
+            None => LogIndex(0),
+        }
+    }
+
+    /// Returns the `two_copy_limit` of a new leader. The log determines it, so a pair needs no witness to resume.
+    pub(super) fn read_logged_two_copy_limit(&self) -> Option<LogIndex> {
+        match self.get_last_run() {
+            Some(run) => (!run.is_unfenced()).then_some(run.start.two_copy_index),
+            // A new group's register names the pair, and that of a forced recovery one replica.
+            None => self.get_peer().is_none().then_some(LogIndex(0)),
+        }
+    }
+
+    /// Sets a leader's `two_copy_limit`, and reports a change of the two-copy index.
+    pub(super) fn set_two_copy_limit(&mut self, context: &mut Context, limit: Option<LogIndex>) {
+        let previous_index = self.get_two_copy_index();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.two_copy_limit = limit;
+        }
+        if self.get_two_copy_index() != previous_index {
+            self.report_indexes(context);
+        }
+    }
+
+    pub(super) fn report_indexes(&self, context: &mut Context) {
+        context.outputs.push(Output::Committed {
+            commit_index: self.commit_index,
+            replicated_index: self.get_replicated_index(),
+            two_copy_index: self.get_two_copy_index(),
+        });
+    }
+
+    fn get_last_run(&self) -> Option<&EpochRun> {
+        self.log.get_runs().last().filter(|run| run.start.generation == self.hard_state.generation)
+    }
+}

@@ -1,0 +1,67 @@
+//! When a leader reports two copies (R7).
+
+use twinlog_consensus::{PeerHealth, TwoCopyStatus};
+use twinlog_model::{Action, NodeIndex, RestartKind};
+
+use crate::test_group::*;
+
+/// Commits an entry at `leader`, and returns its number of copies.
+#[track_caller]
+fn commit_entry(group: &mut TestGroup, leader: NodeIndex) -> u32 {
+    assert!(group.try_commit(leader));
+    let replica = group.get_replica(leader);
+    if replica.get_two_copy_index() == replica.get_commit_index() { 2 } else { 1 }
+}
+
+/// Crashes A, and elects B by A's vote while neither reaches the store.
+fn elect_peer_without_store(group: &mut TestGroup) {
+    group.hold(Hold::Requests(A));
+    group.hold(Hold::Requests(B));
+    group.restart(A, RestartKind::Crash);
+    group.run(Action::Connect(A, B));
+    group.run(Action::Campaign(B, PeerHealth::Healthy));
+}
+
+#[test]
+fn rejoin_has_two_copies_once_the_register_names_the_pair() {
+    let mut group = TestGroup::start_solo();
+    group.hold(Hold::Requests(A));
+    group.connect_and_pair(A, B);
+    assert_eq!(commit_entry(&mut group, A), 1);
+    group.release(Hold::Requests(A));
+    assert_eq!(commit_entry(&mut group, A), 2);
+}
+
+#[test]
+fn successor_of_an_unrecorded_rejoin_has_one_copy() {
+    let mut group = TestGroup::start_solo();
+    group.hold(Hold::Requests(A));
+    group.connect_and_pair(A, B);
+    elect_peer_without_store(&mut group);
+    assert_eq!(commit_entry(&mut group, B), 1);
+    group.release(Hold::Requests(B));
+    assert_eq!(commit_entry(&mut group, B), 2);
+}
+
+#[test]
+fn successor_of_a_recorded_rejoin_has_two_copies_without_the_store() {
+    let mut group = TestGroup::start_solo();
+    group.connect_and_pair(A, B);
+    group.assert_paired(A);
+    group.run(Action::Compact(B));
+    elect_peer_without_store(&mut group);
+    assert_eq!(commit_entry(&mut group, B), 2);
+}
+
+#[test]
+fn move_stops_waiting_for_the_register_when_a_call_fails() {
+    let mut group = TestGroup::start_paired();
+    group.run(Action::SetLearner { leader: A, learner: Some(C) });
+    group.hold(Hold::AcknowledgementsFrom(C));
+    group.run(Action::PairWith { leader: A, follower: C });
+    group.hold(Hold::Requests(A));
+    group.release(Hold::AcknowledgementsFrom(C));
+    assert_eq!(group.get_replica(A).get_two_copy_status(), TwoCopyStatus::AwaitingRegister { is_move: true });
+    group.time_out_call(A);
+    assert_eq!(group.get_replica(A).get_two_copy_status(), TwoCopyStatus::AwaitingRegister { is_move: false });
+}
