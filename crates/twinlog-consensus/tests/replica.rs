@@ -367,6 +367,25 @@ fn log_summary_rejects_entries_that_do_not_continue_it() {
     assert_eq!(log, create_log(&[1, 2]));
 }
 
+#[test]
+fn replica_that_has_read_its_fence_neither_uses_nor_grants_a_vote_for_an_earlier_log() {
+    let mut driver = Driver::recover(&[1, 1]);
+    let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let register = Register {
+        term: Term(1),
+        last_epoch: Epoch { term: Term(1), subterm: Subterm(1) },
+        replication_set: ReplicationSet::Alone(REMOTE.replica_id),
+        ..Register::new_initial(STORE_ID, create_pair())
+    };
+    let version = RegisterVersion(Bytes::new());
+    driver.answer_call(&outputs, RegisterReply::Value(VersionedRegister { register, version }));
+
+    driver.receive(create_message(1, MessageBody::PreVoteReply { decision: VoteDecision::Granted }));
+    assert_eq!(driver.replica.get_epoch().term, Term(1));
+    driver.receive(create_message(2, MessageBody::RequestVote { last_position: create_position(1, 3) }));
+    assert_eq!(driver.replica.get_hard_state().ballot, Ballot::Unused);
+}
+
 proptest! {
     #[test]
     fn log_summary_agrees_with_the_entries(

@@ -106,6 +106,9 @@ impl EventLoop {
         self.shard.poll_outputs(now, &mut outputs);
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
         self.publish_readiness();
+        if self.shard.may_open_links() {
+            self.peers.open_links();
+        }
 
         self.context.metrics.record_iteration(self.clock.convert_to_instant(now.monotonic).elapsed());
         self.outputs = outputs;

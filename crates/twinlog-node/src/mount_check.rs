@@ -1,7 +1,8 @@
 //! Refuses a data directory that a mount hides, or that stands in for a disk that is not mounted.
 //!
-//! Both look like a replaced disk: the node has another storage ID. But a new disk takes the mount point of the old
-//! one, so the directory keeps its path within its file system. A missing or an additional mount changes that path.
+//! Both look like a replaced disk: the node has another storage ID, or an old copy of its directory. But a new disk
+//! takes the mount point of the old one, so the directory keeps its path within its file system.
+//! A missing or an additional mount changes that path.
 
 use std::{
     fs, io,
@@ -11,20 +12,26 @@ use std::{
 };
 
 use tokio::sync::{SetOnce, watch};
-use twinlog_consensus::StorageId;
+use twinlog_consensus::{
+    CounterWriter, DiskCheckResult, GroupId, NodeId, NodeRecord, RecordKey, RecordRequest, ReplicaId, ReplicationSet,
+    StorageId, StoreId,
+};
 use twinlog_proto::v1::ClusterMetadata;
-use twinlog_witness::{DirectoryRecord, StoreError, Witness};
+use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness};
 
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
 const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const FOREIGN_STORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_READ_REGISTER_COUNT: usize = 16;
 
 /// Compares the node's data directory with the one that the store records, and then records it.
 pub(crate) struct MountCheck {
     node_id: u32,
     own_record: DirectoryRecord,
     abandoned_storage_id: Option<StorageId>,
+    is_old_disk: bool,
     witness: Witness,
     passed: Arc<SetOnce<()>>,
 }
@@ -36,6 +43,7 @@ impl MountCheck {
             node_id,
             own_record: DirectoryRecord { storage_id, configured_path, path_in_file_system: path },
             abandoned_storage_id: config.abandoned_storage_id.map(StorageId),
+            is_old_disk: config.is_old_disk,
             witness,
             passed: Arc::default(),
         }
@@ -48,14 +56,44 @@ impl MountCheck {
     }
 
     /// Fails if the directory is refused. Otherwise records it, and again in each rebuilt store until `metadata` ends.
-    pub async fn run_check(self, mut metadata: watch::Receiver<Arc<ClusterMetadata>>) -> Result<(), NodeError> {
+    /// `writer` and `is_empty` describe the directory at the start: its state of R17, and whether it has no log entry.
+    pub async fn run_check(
+        self,
+        mut metadata: watch::Receiver<Arc<ClusterMetadata>>,
+        writer: CounterWriter,
+        is_empty: bool,
+    ) -> Result<(), NodeError> {
         loop {
             let store_id = metadata.borrow().store_id;
-            let stored_record = retry_request(|| self.witness.read_directory_record(self.node_id)).await;
-            if let Some(stored_record) = &stored_record {
-                self.compare_with(stored_record)?;
+            let read_record = retry_request(|| self.witness.read_directory_record(self.node_id));
+            let (summary, stored_record) = tokio::join!(read_own_summary(&self.witness, &metadata), read_record);
+            let Some(summary) = summary else {
+                // The record is another cluster's, or the store is empty. The shard must get replies to report that.
+                let _has_passed_before = self.passed.set(());
+                tokio::time::sleep(FOREIGN_STORE_POLL_INTERVAL).await;
+                continue;
+            };
+            // Once the shard has used the store, the node's record no longer describes the directory at the start.
+            let is_first_check = !self.passed.initialized();
+            match &stored_record {
+                Some(stored) if self.has_other_mount(stored) => {
+                    if stored.storage_id != self.own_record.storage_id
+                        || (is_first_check && self.is_outdated_copy(summary.store_id, &writer).await)
+                    {
+                        return Err(self.create_mount_error(stored));
+                    }
+                }
+                None if is_first_check && is_empty => {
+                    let metadata = metadata.borrow().clone();
+                    self.check_unrecorded_directory(summary.store_id, &metadata).await?;
+                }
+                _ => {}
             }
             let _has_passed_before = self.passed.set(());
+            // A node's former machine exits at this version, and must not record its directory.
+            if metadata.wait_for(|metadata| metadata.version >= summary.version).await.is_err() {
+                return Ok(());
+            }
             if stored_record.as_ref() != Some(&self.own_record) {
                 retry_request(|| self.witness.write_directory_record(self.node_id, &self.own_record)).await;
             }
@@ -65,25 +103,82 @@ impl MountCheck {
         }
     }
 
-    fn compare_with(&self, stored: &DirectoryRecord) -> Result<(), NodeError> {
-        let own = &self.own_record;
-        let has_other_mount =
-            stored.configured_path == own.configured_path && stored.path_in_file_system != own.path_in_file_system;
-        let is_abandoned = self.abandoned_storage_id == Some(stored.storage_id);
-        if stored.storage_id == own.storage_id || !has_other_mount || is_abandoned {
+    /// Returns whether a mount has changed since `stored` was written, and the operator has not abandoned its data.
+    fn has_other_mount(&self, stored: &DirectoryRecord) -> bool {
+        stored.configured_path == self.own_record.configured_path
+            && stored.path_in_file_system != self.own_record.path_in_file_system
+            && self.abandoned_storage_id != Some(stored.storage_id)
+    }
+
+    /// Returns whether a newer copy of the directory has run (R17), although the operator has not declared it old.
+    async fn is_outdated_copy(&self, store_id: StoreId, writer: &CounterWriter) -> bool {
+        let record = self.read_node_record(store_id, self.own_record.storage_id).await;
+        !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
+    }
+
+    /// Refuses an empty directory if the node has run on another one without recording it, as release 0.2.0 does.
+    async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
+        let own_storage_id = self.own_record.storage_id;
+        let initial_storage_id = metadata.find_node(self.node_id).map(|node| StorageId(node.initial_storage_id));
+        if initial_storage_id == Some(own_storage_id) {
             return Ok(());
         }
-        Err(NodeError::Fatal(format!(
+        if let Some(storage_id) = self.find_registered_storage_id(metadata).await.or(initial_storage_id)
+            && self.abandoned_storage_id != Some(storage_id)
+            && self.read_node_record(store_id, storage_id).await.is_some()
+            && self.read_node_record(store_id, own_storage_id).await.is_none()
+        {
+            return Err(NodeError::Fatal(format!(
+                "data_dir {} is empty, and the store has no record of the directory on which this node has run, so the \
+                 node cannot tell whether a mount has changed. Mount the disk that has the data. To give up that data \
+                 instead, start with --abandon-storage {:016x}",
+                self.own_record.configured_path, storage_id.0
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the storage ID by which a register of one of this node's first groups names it.
+    async fn find_registered_storage_id(&self, metadata: &ClusterMetadata) -> Option<StorageId> {
+        let placements = metadata.groups.iter().zip((0..).map(GroupId));
+        let own_placements = placements.filter(|(placement, _)| placement.list_node_ids().any(|id| id == self.node_id));
+        let group_ids: Vec<_> = own_placements.map(|(_, group_id)| group_id).take(MAX_READ_REGISTER_COUNT).collect();
+        let registers = retry_request(|| self.witness.read_registers(&group_ids)).await;
+        let mut members = registers.into_iter().flatten().flat_map(|stored| match stored.register.replication_set {
+            ReplicationSet::Both(pair) => pair.get_members(),
+            ReplicationSet::Alone(replica_id) => [replica_id; 2],
+        });
+        members.find(|member| member.node_id.0 == self.node_id).map(|member| member.storage_id)
+    }
+
+    async fn read_node_record(&self, store_id: StoreId, storage_id: StorageId) -> Option<NodeRecord> {
+        let key = RecordKey { store_id, replica_id: ReplicaId { node_id: NodeId(self.node_id), storage_id } };
+        let read_record = || async { self.witness.execute_record_call(key, RecordRequest::Read).await.ok_or(()) };
+        retry_request(read_record).await.stored.map(|stored| stored.record)
+    }
+
+    fn create_mount_error(&self, stored: &DirectoryRecord) -> NodeError {
+        let own = &self.own_record;
+        NodeError::Fatal(format!(
             "data_dir {} does not hold this node's data, and a mount has changed: the data is at {} in its file system, \
              and this directory is at {}. Mount the disk that has the data, or unmount the one that hides it. To give \
              up that data instead, start with --abandon-storage {:016x}",
             own.configured_path, stored.path_in_file_system, own.path_in_file_system, stored.storage_id.0
-        )))
+        ))
     }
 }
 
+/// Returns the summary of the store's metadata, or `None` if the store does not hold the cluster of `metadata`.
+pub(crate) async fn read_own_summary(
+    witness: &Witness,
+    metadata: &watch::Receiver<Arc<ClusterMetadata>>,
+) -> Option<MetadataSummary> {
+    let summary = retry_request(|| witness.get_metadata_summary()).await;
+    summary.filter(|summary| summary.cluster_id == metadata.borrow().cluster_id)
+}
+
 /// The poll of the metadata reports a store that stays unusable.
-async fn retry_request<T, F: Future<Output = Result<T, StoreError>>>(send_request: impl Fn() -> F) -> T {
+async fn retry_request<T, E, F: Future<Output = Result<T, E>>>(send_request: impl Fn() -> F) -> T {
     loop {
         if let Ok(value) = send_request().await {
             return value;
@@ -122,7 +217,77 @@ fn look_up_path(mount_table: &str, path: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use super::look_up_path;
+    use twinlog_consensus::{BootId, ProcessId, RecordConfig, RecordStamp, RecordState};
+    use twinlog_proto::v1::NodeDescriptor;
+    use twinlog_witness::MemoryStore;
+
+    use super::*;
+
+    const STORAGE_ID: StorageId = StorageId(5);
+    const RECORD_KEY: RecordKey =
+        RecordKey { store_id: StoreId(3), replica_id: ReplicaId { node_id: NodeId(0), storage_id: STORAGE_ID } };
+    const CURRENT_STAMP: RecordStamp = RecordStamp { counter: 9, nonce: 1 };
+
+    fn create_metadata(cluster_id: u64) -> ClusterMetadata {
+        let nodes = vec![NodeDescriptor { initial_storage_id: STORAGE_ID.0, ..NodeDescriptor::default() }];
+        ClusterMetadata { cluster_id, store_id: RECORD_KEY.store_id.0, version: 1, nodes, ..ClusterMetadata::default() }
+    }
+
+    /// Returns the store of cluster 1, in which node 0 has written its record of R17.
+    async fn create_store() -> Witness {
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        witness.create_metadata(create_metadata(1)).await.unwrap();
+        let record = NodeRecord { stamp: CURRENT_STAMP, ..NodeRecord::default() };
+        witness.execute_record_call(RECORD_KEY, RecordRequest::Write { expected_version: None, record }).await.unwrap();
+        witness
+    }
+
+    fn create_check(witness: &Witness, storage_id: StorageId, path: &str) -> MountCheck {
+        MountCheck::new(&NodeConfig::default(), 0, storage_id, path.into(), witness.clone())
+    }
+
+    /// Runs `check` for a directory whose last record has `confirmed_stamp`, and returns whether it is refused.
+    async fn is_refused(check: MountCheck, cluster_id: u64, confirmed_stamp: RecordStamp) -> bool {
+        let RecordKey { store_id, replica_id } = RECORD_KEY;
+        let (process_id, period) = (ProcessId { replica_id, boot_id: BootId(1) }, Duration::from_secs(1));
+        let config = RecordConfig { process_id, store_id, period, single_copy_period: period };
+        let writer = CounterWriter::new(config, RecordState { store_id, confirmed_stamp, ..Default::default() }, false);
+        let (_, metadata) = watch::channel(Arc::new(create_metadata(cluster_id)));
+        let passed = check.passed.clone();
+        tokio::select! {
+            biased;
+            result = check.run_check(metadata, writer, confirmed_stamp.counter == 0) => result.is_err(),
+            _ = passed.wait() => false,
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_newest_copy_of_a_directory_may_change_its_mount() {
+        let witness = create_store().await;
+        assert!(!is_refused(create_check(&witness, STORAGE_ID, "/"), 1, CURRENT_STAMP).await);
+        let old_stamp = RecordStamp { counter: 8, nonce: 1 };
+        assert!(is_refused(create_check(&witness, STORAGE_ID, "/data"), 1, old_stamp).await);
+        assert!(!is_refused(create_check(&witness, STORAGE_ID, "/data"), 1, CURRENT_STAMP).await);
+    }
+
+    #[tokio::test]
+    async fn empty_directory_of_a_node_without_a_directory_record_needs_the_flag() {
+        let witness = create_store().await;
+        let create_empty_check = || create_check(&witness, StorageId(6), "/data");
+        assert!(is_refused(create_empty_check(), 1, RecordStamp::default()).await);
+        let check = MountCheck { abandoned_storage_id: Some(STORAGE_ID), ..create_empty_check() };
+        assert!(!is_refused(check, 1, RecordStamp::default()).await);
+    }
+
+    #[tokio::test]
+    async fn node_of_another_cluster_ignores_the_directory_record() {
+        let witness = create_store().await;
+        assert!(!is_refused(create_check(&witness, STORAGE_ID, "/"), 1, CURRENT_STAMP).await);
+        for path in ["/", "/data"] {
+            assert!(!is_refused(create_check(&witness, StorageId(6), path), 2, CURRENT_STAMP).await);
+            assert_eq!(witness.read_directory_record(0).await.unwrap().unwrap().storage_id, STORAGE_ID);
+        }
+    }
 
     #[test]
     fn only_the_mount_of_a_disk_changes_the_path() {

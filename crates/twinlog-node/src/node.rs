@@ -32,8 +32,8 @@ use crate::{
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
-    mount_check::{MountCheck, find_path_in_file_system},
-    peer::{PeerIdentity, PeerTransport},
+    mount_check::{MountCheck, find_path_in_file_system, read_own_summary},
+    peer::{PeerEvent, PeerIdentity, PeerTransport},
     shard_queue::ShardQueue,
     time_file::TimeFile,
     watched_file_system::DiskActivity,
@@ -249,6 +249,21 @@ fn convert_task_result<T>(result: Result<Result<T, NodeError>, JoinError>) -> Re
     result.map_err(|error| NodeError::Fatal(error.to_string()))?
 }
 
+/// Lets the peer transport open its links once the node runs on the store's metadata, or after a timeout. The cached
+/// metadata of a node's former machine still lists that machine's address.
+async fn check_own_address(context: Arc<NodeContext>, mut metadata: watch::Receiver<Arc<ClusterMetadata>>) {
+    let check = async {
+        if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
+            context.metadata.request_refresh();
+            metadata.wait_for(|metadata| metadata.version >= summary.version).await.ok()?;
+        }
+        Some(())
+    };
+    if timeout(Shard::STARTUP_CHECK_TIMEOUT, check).await != Ok(None) {
+        context.events.send_event(Event::Peer(PeerEvent::OwnAddressChecked));
+    }
+}
+
 /// What the shard needs apart from the cluster metadata.
 struct ShardLauncher {
     config: NodeConfig,
@@ -282,7 +297,9 @@ impl ShardLauncher {
         };
         let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
         let witness = self.mount_check.create_checked_witness();
-        let mount_task = AbortOnDropHandle::new(tokio::spawn(self.mount_check.run_check(metadata_receiver.clone())));
+        let mount_metadata = metadata_receiver.clone();
+        let _address_task =
+            AbortOnDropHandle::new(tokio::spawn(check_own_address(self.context.clone(), metadata_receiver.clone())));
         let context = self.context.clone();
         let report_slow_nodes = move |node_count| context.metrics.set_slow_node_count(node_count);
         let _controller =
@@ -303,6 +320,7 @@ impl ShardLauncher {
         }));
         let clock = Clock::new();
         let time_file = TimeFile::new(&crate::disk::resolve_marker_path(&self.config)?);
+        let is_empty = self.replicas.iter().all(|replica| replica.summary.get_last_index().0 == 0);
         let setup = ShardSetup {
             scheduler_config: self.config.witness.get_scheduler_config(),
             probe_config: self.config.witness.get_probe_config(),
@@ -320,6 +338,8 @@ impl ShardLauncher {
         if let Some(unix_ms) = saved_unix_ms {
             shard.restore_saved_time(unix_ms);
         }
+        let mount_check = self.mount_check.run_check(mount_metadata, shard.get_counter_writer().clone(), is_empty);
+        let mount_task = AbortOnDropHandle::new(tokio::spawn(mount_check));
         let events = self.context.events.clone();
         let create_event_loop =
             |workers| EventLoop::new(shard, clock, time_file, self.context, peers, witness, workers);

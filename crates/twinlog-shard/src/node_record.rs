@@ -30,6 +30,8 @@ pub(crate) struct NodeRecordDriver {
     held_probe_id: Option<ProbeId>,
     /// The value of the counter `single_copy_acks` that the writer has been told of.
     single_copy_ack_count: u64,
+    /// The time from which the node opens peer links without a reading of its record.
+    link_deadline: MonotonicTime,
     /// The state on which the shard has acted.
     reported_inactive_reason: Option<InactiveReason>,
     reported_store_loss: Option<StoreLoss>,
@@ -37,12 +39,18 @@ pub(crate) struct NodeRecordDriver {
 
 impl NodeRecordDriver {
     /// Restores the writer from the state that storage has recovered. Stops the node if that is unreadable.
-    pub fn new(context: &mut ShardContext, schedule: RecordSchedule, disk_status: DiskStatus) -> Self {
+    pub fn new(
+        context: &mut ShardContext,
+        schedule: RecordSchedule,
+        disk_status: DiskStatus,
+        has_replicas: bool,
+    ) -> Self {
         let state = decode_state(context.storage.get_node_state()).unwrap_or_else(|cause| {
             context.fail_node(format!("the saved state of the node's record is unreadable: {cause}"));
             RecordState::default()
         });
-        let writer = CounterWriter::new(create_config(context, schedule), state, disk_status == DiskStatus::Intact);
+        let is_intact = disk_status == DiskStatus::Intact;
+        let writer = CounterWriter::new(create_config(context, schedule), state, is_intact);
         Self {
             reported_inactive_reason: writer.get_inactive_reason(),
             reported_store_loss: None,
@@ -52,6 +60,9 @@ impl NodeRecordDriver {
             pending_save: None,
             held_probe_id: None,
             single_copy_ack_count: 0,
+            // New replicas, and those of a disk without a matching marker, wait for their registers (R10.1).
+            link_deadline: context.now.monotonic
+                + if is_intact && has_replicas { Shard::STARTUP_CHECK_TIMEOUT } else { Duration::ZERO },
         }
     }
 
@@ -85,6 +96,15 @@ impl NodeRecordDriver {
 }
 
 impl Shard {
+    /// How long a starting node waits for the store before it opens peer links. A pair restarts without the store too.
+    pub const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+
+    /// Returns whether the driver may start to dial and accept peers. An outdated directory can have a matching restart
+    /// marker, and its replicas would vote until the record shows that.
+    pub fn may_open_links(&self) -> bool {
+        self.node_record.writer.has_read_record() || self.context.now.monotonic >= self.node_record.link_deadline
+    }
+
     /// Runs the writer's part of a loop iteration.
     pub(crate) fn advance_node_record(&mut self) {
         let (context, driver) = (&mut self.context, &mut self.node_record);

@@ -17,6 +17,8 @@ use crate::{
 
 /// The pause after a failed connection attempt.
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// The pause of a connection attempt while either process waits for its first reading of its record.
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Both ends of a connection use its ID as their link ID.
 pub(crate) type ConnectionId = LinkId;
@@ -67,6 +69,10 @@ impl Simulation {
         dialer.pending_dials.remove(&(peer_id, kind));
         if !dialer.peer_ids.contains(&NodeId(peer_id)) || dialer.connection_ids.contains_key(&(peer_id, kind)) {
             return;
+        }
+        let is_checking = |node_id| self.get_process(node_id).is_some_and(|running| !running.shard.may_open_links());
+        if is_checking(process.node_id) || is_checking(peer_id) {
+            return self.schedule_dial(process, peer_id, kind, STARTUP_POLL_INTERVAL);
         }
         let peer = &self.nodes[peer_id as usize];
         let is_reachable = peer.is_powered

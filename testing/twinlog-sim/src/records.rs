@@ -6,7 +6,7 @@ use twinlog_consensus::{
     CounterWriter, InactiveReason, NodeId, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId,
     StoreId, VersionedRecord,
 };
-use twinlog_storage::DiskImage;
+use twinlog_storage::{DiskImage, FileSystem};
 
 use crate::{Simulation, Violation, violation::require};
 
@@ -79,6 +79,16 @@ impl Simulation {
     /// Returns the state of R17 on a node whose process runs.
     pub fn get_counter_writer(&self, node_id: u32) -> Option<&CounterWriter> {
         Some(self.get_process(node_id)?.shard.get_counter_writer())
+    }
+
+    /// Returns the node's restart marker.
+    pub fn read_restart_marker(&self, node_id: u32) -> std::io::Result<Vec<u8>> {
+        self.nodes[node_id as usize].file_system.read_restart_marker()
+    }
+
+    /// Overwrites the restart marker of a node that is down.
+    pub fn write_restart_marker(&mut self, node_id: u32, marker: &[u8]) -> std::io::Result<()> {
+        self.nodes[node_id as usize].file_system.write_restart_marker(marker)
     }
 
     /// Returns whether the node has a backup, and the store a record that shows that backup to be old.

@@ -9,7 +9,7 @@ use super::{
 use crate::MonotonicTime;
 
 /// A process without a restart marker waits until its own record is this many periods old.
-const WATCH_PERIOD_COUNT: u32 = 2;
+pub(super) const WATCH_PERIOD_COUNT: u32 = 2;
 /// Bounds that wait, because a rebooted survivor serves nothing during it.
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
 /// A process takes over another copy's record once that has not changed for this many periods.
@@ -41,7 +41,7 @@ impl CounterWriter {
             return RegisterTrust::Unknown;
         }
         self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
-        self.relay_deadline = self.relay_deadline.max(call_id.sent_at + self.config.period * WATCH_PERIOD_COUNT);
+        self.last_read_at = self.last_read_at.max(Some(call_id.sent_at));
         if !reading.has_identity {
             self.rollback_test = None;
             self.store_loss = Some(StoreLoss::IdentityMissing { store_id: call_id.key.store_id });
@@ -69,6 +69,13 @@ impl CounterWriter {
             _ => self.is_claim_settled() && !is_overtaken,
         };
         if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
+    }
+
+    /// Returns what the stored `record` says about the disk, or `None` if this disk has written it.
+    pub fn check_disk(&self, record: &NodeRecord) -> Option<DiskCheckResult> {
+        let is_displaced = record.displaced_stamps.iter().any(|stamp| self.is_own_stamp(*stamp));
+        let verdict = if is_displaced { DiskCheckResult::Displaced } else { DiskCheckResult::RolledBack };
+        (!self.is_own_stamp(record.stamp)).then_some(verdict)
     }
 
     pub(super) fn is_own_stamp(&self, stamp: RecordStamp) -> bool {
@@ -122,11 +129,10 @@ impl CounterWriter {
         self.is_observation_current = true;
         self.call.take_if(|call| call.is_read);
         self.next_read_at = context.now + self.config.period;
-        match stored.as_ref().map(|stored| &stored.record) {
-            Some(record) if !self.is_own_stamp(record.stamp) => {
-                self.handle_foreign_record(context, record, has_changed)
-            }
-            record => self.handle_own_record(context, record),
+        let record = stored.as_ref().map(|stored| &stored.record);
+        match record.and_then(|record| Some((record, self.check_disk(record)?))) {
+            Some((record, verdict)) => self.handle_foreign_record(context, record, verdict, has_changed),
+            None => self.handle_own_record(context, record),
         }
         self.newest = stored;
         let newest_counter = self.get_newest_counter();
@@ -172,9 +178,13 @@ impl CounterWriter {
         }
     }
 
-    fn handle_foreign_record(&mut self, context: &mut RecordContext, record: &NodeRecord, has_changed: bool) {
-        let is_displaced = record.displaced_stamps.iter().any(|stamp| self.is_own_stamp(*stamp));
-        let verdict = if is_displaced { DiskCheckResult::Displaced } else { DiskCheckResult::RolledBack };
+    fn handle_foreign_record(
+        &mut self,
+        context: &mut RecordContext,
+        record: &NodeRecord,
+        verdict: DiskCheckResult,
+        has_changed: bool,
+    ) {
         let (previous_verdict, change_count) = match self.standing {
             Standing::Duplicate => return,
             Standing::Superseded { .. } if !has_changed => return,

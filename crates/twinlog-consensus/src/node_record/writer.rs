@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordRequest, RecordStamp, RecordState,
-    StoreLoss, VersionedRecord,
+    StoreLoss, VersionedRecord, verdict::WATCH_PERIOD_COUNT,
 };
 use crate::MonotonicTime;
 
@@ -44,8 +44,8 @@ pub struct CounterWriter {
     pub(super) last_proposal_at: MonotonicTime,
     /// The end of a pause that no reading has followed yet.
     pub(super) resumed_at: Option<MonotonicTime>,
-    /// The time from which the latest reading is too old for a relay's answer to count.
-    pub(super) relay_deadline: MonotonicTime,
+    /// When the latest call was sent that has returned a reading of the current store.
+    pub(super) last_read_at: Option<MonotonicTime>,
     pub(super) is_stopping: bool,
     pub(super) is_disk_full: bool,
 }
@@ -106,7 +106,7 @@ impl CounterWriter {
             next_write_at: MonotonicTime(0),
             last_proposal_at: MonotonicTime(0),
             resumed_at: None,
-            relay_deadline: MonotonicTime(0),
+            last_read_at: None,
             is_stopping: false,
             is_disk_full: false,
         };
@@ -131,7 +131,7 @@ impl CounterWriter {
             Standing::Duplicate => Standing::Duplicate,
         };
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
-        (self.rollback_test, self.unconfirmed_proposal_count) = (None, 0);
+        (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
@@ -168,7 +168,12 @@ impl CounterWriter {
     /// Returns whether a relay may answer a probe (R9). A node that reaches only a relay cannot read its record, and
     /// would not notice that a copy has taken over.
     pub fn may_use_relay(&self, now: MonotonicTime) -> bool {
-        now < self.relay_deadline
+        self.last_read_at.is_some_and(|read_at| now < read_at + self.config.period * WATCH_PERIOD_COUNT)
+    }
+
+    /// Returns whether the current store has answered a reading, and so has shown whether the disk is old.
+    pub fn has_read_record(&self) -> bool {
+        self.last_read_at.is_some()
     }
 
     /// Returns why the store is lost, as the last reading showed it.

@@ -93,8 +93,13 @@ impl Replica {
         self.request_peer_vote(context);
     }
 
-    /// R10.3: an unverified replica helps to elect only a winner that the register admits.
+    /// R10.3: an unverified replica helps to elect only a winner that the register admits. No replica helps one whose
+    /// log ends before the epoch of a register that it has seen, because only an old disk would give the other vote.
     pub(super) fn may_support_winner(&self, winner: ReplicaId, last_epoch: Epoch) -> bool {
+        let newest_rank = self.get_newest_rank().filter(|rank| rank.generation == self.hard_state.generation);
+        if newest_rank.is_some_and(|rank| last_epoch < rank.last_epoch) {
+            return false;
+        }
         self.hard_state.verification == Verification::Verified
             || self.witness.get_last_register().is_some_and(|register| register.admits_candidate(winner, last_epoch))
     }

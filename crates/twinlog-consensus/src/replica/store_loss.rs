@@ -73,7 +73,7 @@ impl Replica {
     }
 
     /// Returns the rank of the newest register that the replica has seen in its current store.
-    fn get_newest_rank(&self) -> Option<RegisterRank> {
+    pub(super) fn get_newest_rank(&self) -> Option<RegisterRank> {
         let (store_id, rank) = self.hard_state.newest_register?;
         (store_id == self.config.store_id).then_some(rank)
     }

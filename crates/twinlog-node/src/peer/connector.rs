@@ -18,7 +18,7 @@ use twinlog_shard::ConnectionKind;
 
 use super::{
     PeerEvent,
-    handshake::{HandshakeError, Hello, PeerIdentity, accept_handshake, initiate_handshake},
+    handshake::{HandshakeError, Hello, PeerIdentity, accept_handshake, exchange_hellos, initiate_handshake},
 };
 use crate::event::{Event, EventSender};
 
@@ -78,6 +78,21 @@ impl Connector {
         }
     }
 
+    /// Reports which process answers at `address`. The handshake stays incomplete, so it replaces no link there.
+    pub async fn identify_peer(self, node_id: NodeId, address: String) {
+        let read_hello = async {
+            let mut connection = self.network.connect(&address, ServerIdentity::Node).await?;
+            exchange_hellos(&mut connection, self.create_hello(ConnectionKind::Replication), node_id).await
+        };
+        let hello = timeout(CONNECT_TIMEOUT, read_hello).await.ok().and_then(Result::ok);
+        let boot_id = hello.map(|hello| hello.identity.boot_id);
+        self.events.send_event(Event::Peer(PeerEvent::PeerIdentified { node_id, boot_id }));
+    }
+
+    fn create_hello(&self, kind: ConnectionKind) -> Hello {
+        Hello { identity: self.identity, kind, format_version: (self.get_format_version)() }
+    }
+
     async fn connect_once(
         &self,
         node_id: NodeId,
@@ -87,8 +102,7 @@ impl Connector {
         let handshake_start_time = Instant::now();
         let connect = self.network.connect(address, ServerIdentity::Node);
         let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
-        let hello = Hello { identity: self.identity, kind, format_version: (self.get_format_version)() };
-        let handshake = initiate_handshake(&mut connection, hello, node_id);
+        let handshake = initiate_handshake(&mut connection, self.create_hello(kind), node_id);
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
         Ok(PeerConnection { connection, peer, handshake_start_time })
     }

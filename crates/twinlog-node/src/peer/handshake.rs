@@ -114,13 +114,23 @@ pub(crate) async fn initiate_handshake(
     own: Hello,
     expected_node_id: NodeId,
 ) -> Result<Hello, HandshakeError> {
+    let peer = exchange_hellos(stream, own, expected_node_id).await?;
+    confirm_connection(stream, own.identity, peer.identity).await?;
+    Ok(peer)
+}
+
+/// Runs the dialer's side of step 1, and returns the peer's hello.
+pub(crate) async fn exchange_hellos(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    own: Hello,
+    expected_node_id: NodeId,
+) -> Result<Hello, HandshakeError> {
     own.send_to(stream).await?;
     let peer = Hello::receive_from(stream, own.identity).await?;
     let identity = peer.identity;
     if identity.node_id != expected_node_id {
         return Err(HandshakeError::WrongNode { actual: identity.node_id, expected: expected_node_id });
     }
-    confirm_connection(stream, own.identity, identity).await?;
     Ok(Hello { kind: own.kind, ..peer })
 }
 

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
-use twinlog_consensus::NodeId;
+use twinlog_consensus::{BootId, NodeId};
 use twinlog_net::{Listener, Network};
 use twinlog_shard::{ConnectionKind, Input, LinkId};
 
@@ -33,8 +33,20 @@ const MAX_REDIAL_JITTER: Duration = Duration::from_millis(20);
 /// A report from one of the transport's tasks.
 pub(crate) enum PeerEvent {
     Connected(Box<PeerConnection>),
-    ConnectionRefused { node_id: NodeId },
-    LinkEnded { link_id: LinkId, reason: String },
+    ConnectionRefused {
+        node_id: NodeId,
+    },
+    /// The store's metadata lists this process's address, or the store has not answered in time.
+    OwnAddressChecked,
+    /// The process at the listed address of `node_id` has `boot_id`, or has not answered.
+    PeerIdentified {
+        node_id: NodeId,
+        boot_id: Option<BootId>,
+    },
+    LinkEnded {
+        link_id: LinkId,
+        reason: String,
+    },
 }
 
 /// A peer node and a kind. Each has at most one link.
@@ -42,6 +54,7 @@ type Route = (NodeId, ConnectionKind);
 
 struct Link {
     route: Route,
+    boot_id: BootId,
     adoption_time: Instant,
     sender: FrameSender,
     _task: AbortOnDropHandle<()>,
@@ -56,11 +69,16 @@ pub(crate) struct PeerTransport {
     link_ids: BTreeMap<Route, LinkId>,
     dial_tasks: BTreeMap<Route, AbortOnDropHandle<()>>,
     next_link_id: u64,
-    _accept_task: AbortOnDropHandle<()>,
+    /// The nodes for which a second process has dialed, and whose listed address is being asked for its boot ID.
+    identification_tasks: BTreeMap<NodeId, AbortOnDropHandle<()>>,
+    is_own_address_checked: bool,
+    /// Set until the transport opens its links.
+    idle_listener: Option<Listener>,
+    _accept_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl PeerTransport {
-    /// Starts to accept connections on `listener`.
+    /// Creates a transport that neither accepts nor dials before [`Self::open_links`].
     pub fn new(
         network: Network,
         identity: PeerIdentity,
@@ -70,7 +88,10 @@ impl PeerTransport {
     ) -> Self {
         let connector = Connector { network, identity, get_format_version, events };
         Self {
-            _accept_task: AbortOnDropHandle::new(tokio::spawn(connector.clone().accept_peers(listener))),
+            identification_tasks: BTreeMap::new(),
+            is_own_address_checked: false,
+            idle_listener: Some(listener),
+            _accept_task: None,
             connector,
             peer_addresses: BTreeMap::new(),
             links: HashMap::default(),
@@ -85,6 +106,19 @@ impl PeerTransport {
     pub fn set_peers(&mut self, peer_addresses: BTreeMap<NodeId, String>) {
         self.dial_tasks.retain(|(node_id, _), _| peer_addresses.get(node_id) == self.peer_addresses.get(node_id));
         self.peer_addresses = peer_addresses;
+        self.dial_all_peers();
+    }
+
+    /// Starts to accept and to dial, unless [`PeerEvent::OwnAddressChecked`] is still due. Idempotent.
+    pub fn open_links(&mut self) {
+        if let Some(listener) = self.idle_listener.take_if(|_| self.is_own_address_checked) {
+            let task = tokio::spawn(self.connector.clone().accept_peers(listener));
+            self._accept_task = Some(AbortOnDropHandle::new(task));
+            self.dial_all_peers();
+        }
+    }
+
+    fn dial_all_peers(&mut self) {
         for node_id in self.peer_addresses.keys().copied().collect::<Vec<_>>() {
             self.start_dialing((node_id, ConnectionKind::Replication), Duration::ZERO);
             self.start_dialing((node_id, ConnectionKind::Bulk), Duration::ZERO);
@@ -118,6 +152,16 @@ impl PeerTransport {
                 let is_current = !self.link_ids.contains_key(&(node_id, ConnectionKind::Replication));
                 is_current.then_some(Input::ConnectionRefused { node_id })
             }
+            PeerEvent::OwnAddressChecked => {
+                self.is_own_address_checked = true;
+                None
+            }
+            PeerEvent::PeerIdentified { node_id, boot_id } => {
+                self.identification_tasks.remove(&node_id);
+                let link_id = self.find_link_of_other_process(node_id, boot_id?)?;
+                self.close_link(link_id, "another process has the peer's address");
+                Some(Input::LinkClosed { link_id })
+            }
             PeerEvent::LinkEnded { link_id, reason } => {
                 self.close_link(link_id, &reason).then_some(Input::LinkClosed { link_id })
             }
@@ -126,7 +170,7 @@ impl PeerTransport {
 
     fn start_dialing(&mut self, route: Route, delay: Duration) {
         let Some(address) = self.peer_addresses.get(&route.0) else { return };
-        if !self.link_ids.contains_key(&route) {
+        if self.idle_listener.is_none() && !self.link_ids.contains_key(&route) {
             self.dial_tasks.entry(route).or_insert_with(|| {
                 AbortOnDropHandle::new(tokio::spawn(self.connector.clone().dial_peer(
                     route.0,
@@ -138,10 +182,29 @@ impl PeerTransport {
         }
     }
 
+    /// Returns the replication link to `node_id`, if its process has another boot ID than `boot_id`.
+    fn find_link_of_other_process(&self, node_id: NodeId, boot_id: BootId) -> Option<LinkId> {
+        let link_id = self.link_ids.get(&(node_id, ConnectionKind::Replication));
+        link_id.copied().filter(|link_id| self.links[link_id].boot_id != boot_id)
+    }
+
     fn adopt_connection(&mut self, candidate: PeerConnection) -> Option<Input> {
         let PeerIdentity { node_id, storage_id, boot_id, .. } = candidate.peer.identity;
         let kind = candidate.peer.kind;
         let route = (node_id, kind);
+        // The former machine of a node can dial too. The listed address decides which process keeps the link.
+        if self.find_link_of_other_process(node_id, boot_id).is_some()
+            && let Some(address) = self.peer_addresses.get(&node_id)
+        {
+            self.identification_tasks.entry(node_id).or_insert_with(|| {
+                AbortOnDropHandle::new(tokio::spawn(self.connector.clone().identify_peer(node_id, address.clone())))
+            });
+            if self.dial_tasks.get(&route).is_some_and(AbortOnDropHandle::is_finished) {
+                self.dial_tasks.remove(&route);
+                self.start_dialing(route, MAX_REDIAL_JITTER);
+            }
+            return None;
+        }
         let is_arbiter = is_arbiter(self.connector.identity.node_id, node_id);
         if let Some(current_id) = self.link_ids.get(&route) {
             // Both nodes dialed at once, and the first connection wins. A later dial means that the peer lost it.
@@ -158,7 +221,7 @@ impl PeerTransport {
         let task =
             LinkTask { link_id, kind, is_arbiter, sender: sender.clone(), events: self.connector.events.clone() };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run(candidate.connection)));
-        self.links.insert(link_id, Link { route, adoption_time: Instant::now(), sender, _task: task });
+        self.links.insert(link_id, Link { route, boot_id, adoption_time: Instant::now(), sender, _task: task });
         self.link_ids.insert(route, link_id);
         if kind == ConnectionKind::Replication {
             tracing::info!(peer = node_id.0, "the peer link is established");

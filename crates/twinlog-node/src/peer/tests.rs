@@ -40,17 +40,18 @@ struct TestPeer {
 
 impl TestPeer {
     async fn start(node_id: u32) -> Self {
+        Self::start_process(create_identity(node_id)).await
+    }
+
+    async fn start_process(identity: PeerIdentity) -> Self {
         let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
         let address = listener.get_local_address().to_string();
         let (sender, events) = EventSender::create_channel();
-        let transport = PeerTransport::new(
-            Network::default(),
-            create_identity(node_id),
-            Arc::new(|| FormatVersion::NEWEST),
-            listener,
-            sender,
-        );
-        Self { transport, events, node_id: NodeId(node_id), address }
+        let mut transport =
+            PeerTransport::new(Network::default(), identity, Arc::new(|| FormatVersion::NEWEST), listener, sender);
+        transport.handle_event(PeerEvent::OwnAddressChecked);
+        transport.open_links();
+        Self { transport, events, node_id: identity.node_id, address }
     }
 
     fn dial_peer(&mut self, peer: &Self) {
@@ -153,6 +154,38 @@ async fn simultaneous_dials_do_not_replace_each_other_for_ever() {
     for yield_count in 0..6 {
         run_pair(yield_count, true).await;
         run_pair(yield_count, false).await;
+    }
+}
+
+#[tokio::test]
+async fn second_process_of_a_node_replaces_its_link_only_at_the_listed_address() {
+    for (node_id, is_listed) in [(0, false), (2, false), (0, true), (2, true)] {
+        let mut peers = [TestPeer::start(1).await, TestPeer::start(node_id).await];
+        let [own, first] = &mut peers;
+        own.dial_peer(first);
+        exchange_frames(&mut peers).await;
+        let [own, _] = &mut peers;
+        let mut second =
+            TestPeer::start_process(PeerIdentity { boot_id: BootId(10), ..create_identity(node_id) }).await;
+        if is_listed {
+            own.dial_peer(&second);
+        }
+        second.dial_peer(own);
+        let get_linked_boot_id = |transport: &PeerTransport| {
+            let link_id = transport.link_ids.get(&(NodeId(node_id), ConnectionKind::Replication))?;
+            Some(transport.links[link_id].boot_id)
+        };
+        let mut identification_count = 0;
+        while get_linked_boot_id(&own.transport) != Some(BootId(10)) && (is_listed || identification_count < 3) {
+            tokio::select! {
+                Some(event) = own.events.recv() => if let Event::Peer(event) = event {
+                    identification_count += u32::from(matches!(event, PeerEvent::PeerIdentified { .. }));
+                    own.transport.handle_event(event);
+                },
+                _ = second.receive_input() => {}
+            }
+        }
+        assert_eq!(get_linked_boot_id(&own.transport), Some(BootId(if is_listed { 10 } else { 9 })));
     }
 }
 

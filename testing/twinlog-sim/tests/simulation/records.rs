@@ -31,6 +31,28 @@ fn survivor_on_an_old_disk_serves_nothing_and_returns_on_its_own_disk() {
 }
 
 #[test]
+fn old_disk_with_its_own_restart_marker_does_not_elect_the_fenced_peer() {
+    run_script(|simulation| {
+        let kill = simulation.start_fault(Fault::Kill { node_id: NODE_A });
+        simulation.back_up_disk(NODE_A);
+        let marker = simulation.read_restart_marker(NODE_A).unwrap();
+        let peer_kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        simulation.end_fault(kill);
+        wait_until_solo(simulation, NODE_A)?;
+        simulation.run_for(SECOND * 2)?;
+        simulation
+            .inject_fault(Fault::Delay { from: Target::Witness, to: Target::AllNodes, delay: SECOND / 2 }, SECOND * 3);
+        let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
+        simulation.write_restart_marker(NODE_A, &marker).unwrap();
+        simulation.end_fault(peer_kill);
+        simulation.run_for(SECOND * 8)?;
+        assert_refuses_service(simulation, NODE_B)?;
+        simulation.end_fault(swap);
+        wait_until_paired(simulation)
+    });
+}
+
+#[test]
 fn both_replicas_on_old_disks_serve_nothing() -> TestResult {
     let mut simulation = start_cluster(SimulationConfig::new(0, 2, 1))?;
     let node_ids = [NODE_A, NODE_B];
