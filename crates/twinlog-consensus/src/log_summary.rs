@@ -2,6 +2,9 @@
 
 use crate::{Entry, EntryPayload, Epoch, EpochStart, LogIndex, LogPosition};
 
+/// A restarted replica does not know that its last few entries are committed, and each of them can start an epoch.
+const UNAPPLIED_RUN_COUNT: usize = 8;
+
 /// The consecutive entries of one epoch. A run ends where the next one starts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct EpochRun {
@@ -23,7 +26,7 @@ impl EpochRun {
 pub struct LogSummary {
     pub(crate) compacted_index: LogIndex,
     pub(crate) last_index: LogIndex,
-    /// Ascending. The first run contains `compacted_index`, or index 1 if nothing is compacted.
+    /// Ascending. The first run starts at or before `compacted_index`, or at index 1 if nothing is compacted.
     pub(crate) runs: Vec<EpochRun>,
 }
 
@@ -126,8 +129,21 @@ impl LogSummary {
     /// Records that the entries up to and including `compacted_index`, which must be committed, are no longer stored.
     pub fn compact(&mut self, compacted_index: LogIndex) {
         self.compacted_index = compacted_index.clamp(self.compacted_index, self.last_index);
-        let started_run_count = self.runs.partition_point(|run| run.first_index <= self.compacted_index);
-        self.runs.drain(..started_run_count.saturating_sub(1));
+        self.runs.drain(..self.count_runs_before(self.compacted_index));
+    }
+
+    /// Like [`Self::compact`], but keeps the epochs in which the log of an absent peer can end. Only those tell the
+    /// peer that its last entries are committed, so that it repairs this log with them.
+    pub fn compact_retaining_peer_epochs(&mut self, compacted_index: LogIndex) {
+        self.compacted_index = compacted_index.clamp(self.compacted_index, self.last_index);
+        let Some(run) = self.runs.get(self.count_runs_before(self.compacted_index)) else { return };
+        let peer_index = run.start.two_copy_index.min(self.compacted_index);
+        self.runs.drain(..self.count_runs_before(peer_index).saturating_sub(UNAPPLIED_RUN_COUNT));
+    }
+
+    /// Returns the number of runs before the one that contains `index`.
+    fn count_runs_before(&self, index: LogIndex) -> usize {
+        self.runs.partition_point(|run| run.first_index <= index).saturating_sub(1)
     }
 
     /// Checks a summary that was decoded from a disk or a peer. The other methods assume that it passed.

@@ -138,7 +138,11 @@ impl Replica {
             (RegisterReply::Written(version), Some(register)) => {
                 self.observe_register(context, Some(VersionedRegister { register, version }));
             }
-            (RegisterReply::Missing, _) => self.observe_register(context, None),
+            (RegisterReply::Missing, written) => {
+                self.observe_register(context, None);
+                // Each attempt of a rebuild logs an entry, so the next one waits for the read after the back-off.
+                self.witness.is_observation_current = written.is_none();
+            }
             (RegisterReply::Conflict, Some(_)) if self.witness.observed.is_some() => {
                 self.witness.is_observation_current = false;
             }

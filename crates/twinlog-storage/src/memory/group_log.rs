@@ -404,7 +404,7 @@ impl GroupLog {
     }
 
     fn handle_layout_change(&mut self) {
-        self.summary.compact(self.stored.layout.compacted_index);
+        self.summary.compact_retaining_peer_epochs(self.stored.layout.compacted_index);
         self.compacted_offset = self.compute_compacted_offset();
         self.last_lost_index = self.stored.layout.losses.get_last_index();
     }

@@ -282,6 +282,22 @@ fn peer_that_has_a_part_of_the_damaged_block_provides_it_before_it_gets_a_snapsh
 }
 
 #[test]
+fn peer_provides_its_unapplied_entries_of_a_compacted_epoch() {
+    let mut pair = create_pair(100);
+    pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries).unwrap();
+    for term in 2..20 {
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_epoch_start(term));
+    }
+    pair.delete_key_and_compact(10);
+    pair.damage_record(0, 50);
+    pair.salvage_and_transfer();
+    for node in &mut pair.nodes {
+        assert_eq!(read_offset(node, 50, ALL_VALUES), Ok(Some(50)));
+        assert_eq!(read_offset(node, 10, ALL_VALUES), Ok(None));
+    }
+}
+
+#[test]
 fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
     let mut pair = create_pair(100);
     pair.transfer_snapshot();

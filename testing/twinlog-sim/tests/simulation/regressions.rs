@@ -225,3 +225,24 @@ fn backlog_of_a_rack_cut_bypasses_the_wal_of_the_followers() -> TestResult {
     assert!(transfer_bytes > 5 * entry_bytes, "transfer_bytes is {transfer_bytes}, entry_bytes is {entry_bytes}");
     simulation.finish()
 }
+
+#[test]
+fn rebuild_of_a_register_backs_off_if_the_new_store_is_lost_too() {
+    run_script(|simulation| {
+        let get_subterm = |simulation: &Simulation| simulation.get_replica(NODE_A, 0).unwrap().get_epoch().subterm.0;
+        let initial_subterm = get_subterm(simulation);
+        simulation.start_fault(Fault::EmptyStore);
+        simulation.rebuild_store();
+        // The first entry of the rebuild is not committed before the second loss.
+        let slow_disk = simulation.start_fault(Fault::SlowDisk { node_id: NODE_B, delay: SECOND / 10 });
+        simulation.run_until("the rebuild starts", SETTLE_TIMEOUT, |simulation| {
+            Ok(get_subterm(simulation) > initial_subterm)
+        })?;
+        simulation.start_fault(Fault::EmptyStore);
+        simulation.end_fault(slow_disk);
+        simulation.run_for(SECOND * 5)?;
+        let attempt_count = get_subterm(simulation) - initial_subterm;
+        assert!((2..=3).contains(&attempt_count), "attempt_count is {attempt_count}");
+        Ok(())
+    });
+}
