@@ -5,5 +5,5 @@
   the write, and truncated its peer's copy.
 - **Cause.** Writes had two copies while the register named the leader alone.
 - **Fix and cost.** See [when a write has two copies](two-copy-reports.md).
-- **Test.** The model requires that the two-copy index precedes every fence. The model and the simulator each have a `two_copies.rs`.
+- **Test.** The model requires that the two-copy index precedes every fence. See also its `two_copies.rs`, and `rejoin_without_the_witness_acknowledges_with_one_copy`.
   The simulator's check of R9 now decides by the disks that hold a write, because `copies = 1` no longer implies a solo commit.

@@ -77,8 +77,8 @@ impl MountCheck {
             let is_first_check = !self.passed.initialized();
             match &stored_record {
                 Some(stored) if self.has_other_mount(stored) => {
-                    if stored.storage_id != self.own_record.storage_id
-                        || (is_first_check && self.is_outdated_copy(summary.store_id, &writer).await)
+                    let is_other_directory = stored.storage_id != self.own_record.storage_id;
+                    if is_other_directory || (is_first_check && self.is_outdated_copy(summary.store_id, &writer).await)
                     {
                         return Err(self.create_mount_error(stored));
                     }

@@ -81,8 +81,11 @@ impl NodeRecordDriver {
         self.writer.set_config(create_config(context, self.schedule));
     }
 
-    pub fn handle_pause(&mut self, now: MonotonicTime, pause: Duration) {
-        self.writer.handle_pause(now, pause);
+    pub fn handle_pause(&mut self, context: &mut ShardContext, pause: Duration) {
+        self.writer.handle_pause(context.now.monotonic, pause);
+        if !self.writer.is_probe_sufficient() {
+            context.probes.end_grace_period();
+        }
     }
 
     pub fn begin_stop(&mut self) {

@@ -133,7 +133,7 @@ impl Shard {
         // A running process polls at least once per heartbeat interval.
         if elapsed > self.context.config.heartbeat_interval * 3 / 2 {
             self.handle_own_pause(elapsed - self.context.config.heartbeat_interval);
-            self.node_record.handle_pause(now.monotonic, elapsed);
+            self.node_record.handle_pause(&mut self.context, elapsed);
         }
     }
 

@@ -110,6 +110,11 @@ impl ProbeScheduler {
         self.requested_sequence = ProbeSequence(0);
     }
 
+    /// Ends the grace period of the last reply, so that later writes need a new probe.
+    pub fn end_grace_period(&mut self) {
+        self.last_reply = None;
+    }
+
     /// Returns the newest sequence for which contact is proven. The result never decreases.
     pub fn get_proven_sequence(&mut self, now: MonotonicTime) -> ProbeSequence {
         if self.is_write_waiting()

@@ -44,6 +44,10 @@ pub struct ShardPair {
 impl ShardPair {
     /// Returns a pair in which all of `group_count` groups commit on two copies.
     pub fn start(group_count: u32) -> Self {
+        Self::start_with_contact_grace(group_count, Duration::ZERO)
+    }
+
+    pub fn start_with_contact_grace(group_count: u32, contact_grace: Duration) -> Self {
         let opened = [0, 1].map(|node_id| {
             let boot_id = BootId(u64::from(node_id) + 1);
             let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
@@ -65,7 +69,7 @@ impl ShardPair {
             let setup = ShardSetup {
                 config: Default::default(),
                 scheduler_config: Default::default(),
-                probe_config: Default::default(),
+                probe_config: twinlog_witness::ProbeConfig { contact_grace, ..Default::default() },
                 record_schedule: Default::default(),
                 process_id,
                 random_seed: process_id.boot_id.0,

@@ -38,3 +38,15 @@ fn write_that_needs_two_copies_waits_through_a_fence() {
     pair.run_for(FAILOVER_TIME);
     assert_eq!(pair.get_append_reply(call_id).copies, 2);
 }
+
+#[test]
+fn pause_of_a_record_period_ends_the_contact_grace() {
+    let mut pair = ShardPair::start_with_contact_grace(1, Duration::from_secs(60));
+    pair.fail_over_to(LEADER);
+    pair.nodes[LEADER].reaches_witness = false;
+    let call_id = pair.start_call(LEADER, create_payment("a", 5));
+    assert_eq!(pair.get_append_reply(call_id).copies, 1);
+    pair.advance_time(Duration::from_secs(2));
+    let call_id = pair.start_call(LEADER, create_payment("b", 5));
+    assert_eq!(pair.find_reply(call_id), None);
+}

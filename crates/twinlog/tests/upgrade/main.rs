@@ -178,6 +178,8 @@ async fn release_0_3_replays_the_whole_wal_of_the_current_one() {
 
 async fn check_wal_replay(old_release: Release) {
     let (mut cluster, ledger) = start_cluster(2, old_release, old_release, &["storage.small_files=false"]).await;
+    // Without a directory record, which release 0.2.0 does not write, a node refuses an empty directory.
+    cluster.restart_node(0, Current).await;
     for (is_wiped, release) in [(true, Current), (false, Current), (false, old_release)] {
         cluster.stop_node(0, Signal::KILL).await;
         if is_wiped {

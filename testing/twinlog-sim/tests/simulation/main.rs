@@ -13,5 +13,4 @@ mod relays;
 mod scenarios;
 mod seeds;
 mod support;
-mod two_copies;
 mod upgrade;
