@@ -16,7 +16,8 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
-use twinlog_net::{Connection, ConnectionInfo, Listener};
+use tokio_util::io::InspectReader;
+use twinlog_net::{Connection, ConnectionInfo, Listener, Network};
 use twinlog_proto::v1::{WitnessRequest, WitnessStatus};
 use twinlog_witness::cas::{receive_messages, send_messages};
 
@@ -27,7 +28,7 @@ const REPLY_QUEUE_MESSAGES: usize = 4096;
 pub const MAX_CONTROL_FRAME_BYTES: usize = 256;
 /// A client sends a health check as soon as it has connected.
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection is closed after one or two such intervals without a message. Its client reconnects.
+/// A connection is closed after one or two such intervals without a byte. Its client reconnects.
 const IDLE_INTERVAL: Duration = Duration::from_secs(150);
 /// At most one connection with a malformed message is logged in this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,6 +43,11 @@ pub trait Service: Send + Sync + 'static {
     fn get_status(&self) -> WitnessStatus;
 
     fn collect_metrics(&self) -> Registry;
+
+    /// Returns when the first certificate of the process expires. `network` has its own.
+    fn get_certificate_expiry_s(&self, network: &Network) -> u64 {
+        network.get_certificate_expiry_s()
+    }
 }
 
 /// Serves the connections of `listener` until it closes. Dropping the future closes them.
@@ -73,14 +79,15 @@ async fn serve_connection<S: Service>(service: &Arc<S>, connection: Connection) 
     let info = connection.get_info().clone();
     let (reader, writer) = tokio::io::split(connection);
     let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_MESSAGES);
-    let has_new_message = AtomicBool::new(false);
+    let (has_message, has_new_bytes) = (AtomicBool::new(false), AtomicBool::new(false));
+    let reader = InspectReader::new(reader, |_| has_new_bytes.store(true, Ordering::Relaxed));
     let handle_request = |request| {
-        has_new_message.store(true, Ordering::Relaxed);
+        has_message.store(true, Ordering::Relaxed);
         service.handle_request(&info, &replies, request);
     };
     let wait_for_silence = async {
         sleep(FIRST_MESSAGE_TIMEOUT).await;
-        while has_new_message.swap(false, Ordering::Relaxed) {
+        while has_message.load(Ordering::Relaxed) && has_new_bytes.swap(false, Ordering::Relaxed) {
             sleep(IDLE_INTERVAL).await;
         }
     };

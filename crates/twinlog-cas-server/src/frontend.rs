@@ -16,7 +16,7 @@ use prometheus_client::{
 };
 use prost::Message;
 use tokio::{
-    sync::{Semaphore, SetOnce},
+    sync::{Semaphore, SetOnce, watch},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
@@ -40,6 +40,7 @@ use crate::{
     monitoring::register_probe_metrics,
     probes::ProbeConfirmer,
     raft::{PeerMessage, Peers},
+    watchdog::SuspensionReason,
 };
 
 /// The memory of the requests in progress. A request beyond it is answered as unavailable.
@@ -57,6 +58,7 @@ pub struct Frontend {
     probe_confirmer: ProbeConfirmer,
     /// Set once the Raft member runs. Until then the process must already report its log position.
     pub executor: SetOnce<Executor>,
+    pub suspension_reason: watch::Sender<Option<SuspensionReason>>,
     /// Ends the requests in progress.
     pub stopped: CancellationToken,
     reply_sender: ReplySender,
@@ -73,6 +75,7 @@ impl Frontend {
             monitor,
             probe_confirmer: ProbeConfirmer::new(ProbeConfig::default(), 1, probe_capacity),
             executor: SetOnce::new(),
+            suspension_reason: watch::Sender::default(),
             stopped: CancellationToken::new(),
             reply_sender,
             request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
@@ -142,7 +145,14 @@ impl Frontend {
             let pings = peers.list_other_peers(self.index).map(|peer| Box::pin(peer.send_ping()));
             select_ok(pings).map_ok(|_| None)
         };
-        self.probe_confirmer.answer_probes(&self.reply_sender, ping_peers).await
+        self.probe_confirmer.answer_probes(&self.reply_sender, Some(self.index), ping_peers).await
+    }
+
+    /// Returns why this process cannot serve, even if it is in contact with a majority.
+    fn find_partial_failure(&self) -> Option<String> {
+        let suspension_reason = self.suspension_reason.borrow().map(|reason| reason.to_string());
+        let problem = suspension_reason.or_else(|| self.executor.get()?.find_forwarding_problem())?;
+        Some(format!("process {} {problem}", self.index))
     }
 
     /// Says why this process is not ready, and what an operator can do about it.
@@ -153,10 +163,16 @@ impl Frontend {
         let index = self.index;
         let mut causes = vec![match self.executor.get().map(|executor| executor.member.find_missing_log_id()) {
             None => format!("process {index} is starting"),
-            Some(None) => format!("process {index} has no contact with a majority"),
+            Some(None) => {
+                self.find_partial_failure().unwrap_or_else(|| format!("process {index} has no contact with a majority"))
+            }
             Some(Some(log_id)) => format!(
-                "process {index} waits for a leader that has the log up to entry {}. If no process has it, the store is lost",
-                log_id.index
+                "process {index} waits for a leader that has the log up to entry {}. If no process has it, the store is lost{}",
+                log_id.index,
+                self.monitor.find_waiting_state_id().map_or_else(String::new, |state_id| format!(
+                    ", unless two directories were neither emptied nor restored. If that of process {index} is one of \
+                     them, restart it with --trust-directory {state_id} once all three processes answer"
+                ))
             ),
         }];
         causes.extend(self.monitor.list_absent_peers());
@@ -183,15 +199,11 @@ impl Service for Frontend {
             |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
         let (class, permit, request) = match check_request(info, request) {
             Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
-            Ok(Request::Probe(_)) => {
+            Ok(Request::Probe(_) | Request::ProbeProcess(_)) => {
                 if let Err(reason) = self.admit_probe().and_then(|()| self.probe_confirmer.add_probe(id, replies)) {
                     send_reply(ReplyClass::Client, Reply::Unavailable(reason));
                 }
                 return;
-            }
-            Ok(Request::ProbeProcess(_)) => {
-                let acknowledge = |()| self.probe_confirmer.acknowledge_process_probe(self.index);
-                return send_reply(ReplyClass::Client, self.admit_probe().map_or_else(Reply::Unavailable, acknowledge));
             }
             Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
             Ok(Request::Ping(_)) => {
@@ -236,7 +248,8 @@ impl Service for Frontend {
     fn get_status(&self) -> WitnessStatus {
         let leader = self.get_leader(READINESS_TIMEOUT);
         let has_log = self.executor.get().is_some_and(|executor| executor.member.find_missing_log_id().is_none());
-        let is_ready = leader.is_some() && has_log && self.monitor.has_service_id();
+        let is_ready =
+            leader.is_some() && has_log && self.monitor.has_service_id() && self.find_partial_failure().is_none();
         WitnessStatus {
             is_ready,
             problem: if is_ready { String::new() } else { self.describe_unavailability() },

@@ -18,6 +18,7 @@ mod probes;
 mod raft;
 mod relay;
 mod server;
+mod watchdog;
 
 pub use local::LocalService;
 pub use relay::{DEFAULT_RELAY_CAPACITY, Relay};

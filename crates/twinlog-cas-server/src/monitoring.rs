@@ -15,7 +15,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tokio::time::sleep;
-use twinlog_net::{Listener, create_grpc_server};
+use twinlog_net::{Listener, Network, create_grpc_server};
 
 use crate::{ServerError, connection::Service, probes::ProbeConfirmer};
 
@@ -30,7 +30,7 @@ pub async fn serve_monitoring<S: Service>(listener: Option<Listener>, service: A
     let router = Router::new()
         .route("/healthz", get(async || "healthy\n"))
         .route("/readyz", get(serve_readiness::<S>))
-        .route("/metrics", get(move |state| serve_metrics::<S>(state, network.get_certificate_expiry_s())))
+        .route("/metrics", get(move |state| serve_metrics::<S>(state, network.clone())))
         .with_state(service);
     let result =
         create_grpc_server().accept_http1(true).serve_with_incoming(router, listener.close_silent_connections()).await;
@@ -47,10 +47,10 @@ async fn serve_readiness<S: Service>(State(service): State<Arc<S>>) -> (StatusCo
 
 async fn serve_metrics<S: Service>(
     State(service): State<Arc<S>>,
-    certificate_expiry_s: u64,
+    network: Network,
 ) -> Result<impl IntoResponse, StatusCode> {
     let mut process_metrics = Registry::with_prefix("twinlog");
-    let expiry_time = ConstGauge::new(certificate_expiry_s as f64);
+    let expiry_time = ConstGauge::new(service.get_certificate_expiry_s(&network) as f64);
     process_metrics.register("certificate_expiry_timestamp_seconds", "A Unix time, or 0 without TLS", expiry_time);
     let mut text = String::new();
     encode_registry(&mut text, &process_metrics).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;

@@ -70,12 +70,6 @@ impl ProbeConfirmer {
         self.upstream_probe_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the answer of the process `index` to a relay, which collects the second answer itself.
-    pub fn acknowledge_process_probe(&self, index: u64) -> Reply {
-        self.lock_queue().count_arrival(self.read_time());
-        create_acknowledgement(self.get_requested_spacing(), Some(index))
-    }
-
     /// Answers the probe `id` once an upstream probe that is sent after this call has succeeded.
     pub fn add_probe(&self, id: u64, replies: &ReplyQueue) -> Result<(), String> {
         let mut queue = self.lock_queue();
@@ -93,7 +87,13 @@ impl ProbeConfirmer {
     }
 
     /// Answers the probes, for ever. Calls of `probe_upstream` overlap, and return the spacing that they are asked for.
-    pub async fn answer_probes<F, E>(&self, sender: &ReplySender, probe_upstream: impl Fn() -> F) -> Infallible
+    /// `process_index` is `None` in a relay.
+    pub async fn answer_probes<F, E>(
+        &self,
+        sender: &ReplySender,
+        process_index: Option<u64>,
+        probe_upstream: impl Fn() -> F,
+    ) -> Infallible
     where
         F: Future<Output = Result<Option<Duration>, E>>,
     {
@@ -125,7 +125,7 @@ impl ProbeConfirmer {
                 Some((id, reply)) = upstream_probes.next() => match reply {
                     Some(spacing) => {
                         let probes = self.lock_queue().handle_reply(self.read_time(), id, spacing);
-                        send_replies(probes, create_acknowledgement(self.get_requested_spacing(), None));
+                        send_replies(probes, create_acknowledgement(self.get_requested_spacing(), process_index));
                     }
                     None => self.lock_queue().handle_failure(self.read_time(), id),
                 },

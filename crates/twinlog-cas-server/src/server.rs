@@ -1,7 +1,8 @@
 //! The start and the stop of one process of the service.
 
-use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, future::pending, io, path::PathBuf, sync::Arc, time::Duration};
 
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{Listener, NetError, Network, parse_address};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,12 +15,14 @@ use crate::{
     frontend::Frontend,
     monitoring::{log_problems, serve_monitoring},
     raft::{LogStore, Member, Peers, StateMachine},
+    watchdog::run_watchdog,
 };
 
 /// The number of processes of the service. It works while any two are in contact.
 pub const PROCESS_COUNT: usize = 3;
 /// The probes per second above which a process asks for a spacing.
 const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
+const REQUIREMENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
 
 /// The identity and the storage of one process.
@@ -110,11 +113,16 @@ impl CasServer {
         })
     }
 
-    /// Lets the operator's attestation replace the restart marker, if the data directory has `state_id`.
+    /// Lets the operator's attestation replace the restart marker, or end the wait for a log, if the data directory has `state_id`.
     pub fn trust_directory(&mut self, state_id: &str) {
         let actual_state_id = compute_state_id(self.log_store.get_service_id(), self.log_store.get_position());
         if self.directory == DirectoryState::Unverified && state_id == actual_state_id {
             self.directory = DirectoryState::Current;
+        } else if self.directory != DirectoryState::RolledBack
+            && self.log_store.find_waiting_state_id().as_deref() == Some(state_id)
+        {
+            self.directory = DirectoryState::Current;
+            self.log_store.clear_required_log_id();
         } else {
             tracing::warn!(state_id, directory = ?self.directory, "--trust-directory does not apply to this start");
         }
@@ -164,12 +172,20 @@ impl CasServer {
         let member =
             Member::start(self.index, log_store, state_machine, self.peers.clone(), admission.required_log_id).await?;
         let rate_limiter = RateLimiter::new(self.network.get_faults());
-        let _set_only_here =
-            frontend.executor.set(Executor { index: self.index, member, peers: self.peers.clone(), rate_limiter });
+        let _set_only_here = frontend.executor.set(Executor {
+            index: self.index,
+            member,
+            peers: self.peers.clone(),
+            rate_limiter,
+            forwarding_failure: Default::default(),
+        });
         tracing::info!(index = self.index, directory = ?self.directory, "the witness process has started");
         let executor = frontend.executor.wait().await;
         tokio::select! {
             cause = executor.member.run() => Err(ServerError::Stopped(cause)),
+            never = drop_lost_requirement(&frontend.monitor, &executor.member) => match never {},
+            never = executor.ping_leader() => match never {},
+            never = run_watchdog(&frontend.monitor, executor, &frontend.suspension_reason) => match never {},
             Err(error) = self.store_service_id(executor) => Err(error.into()),
         }
     }
@@ -180,4 +196,15 @@ impl CasServer {
         }
         self.log_store.save_service_id(executor.establish_service_id().await).await
     }
+}
+
+/// Keeps `member` from waiting for an uncommitted entry that no process has any more.
+async fn drop_lost_requirement(monitor: &PeerMonitor, member: &Member) -> Infallible {
+    while member.find_missing_log_id().is_some() {
+        if let Some(highest_log_id) = monitor.find_highest_log_id() {
+            member.lower_required_log_id(highest_log_id);
+        }
+        sleep(REQUIREMENT_CHECK_INTERVAL).await;
+    }
+    pending().await
 }

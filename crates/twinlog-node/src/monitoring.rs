@@ -10,7 +10,7 @@ use axum::{
 };
 use http::{StatusCode, header::CONTENT_TYPE};
 use tokio::time::timeout;
-use twinlog_net::{Listener, create_grpc_server};
+use twinlog_net::{Listener, Network, create_grpc_server};
 use twinlog_proto::v1::{GetNodeStatusRequest, NodeStatus};
 
 use crate::context::NodeContext;
@@ -25,7 +25,7 @@ type Failure = (StatusCode, String);
 pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listener) {
     let network = listener.get_network().clone();
     let router = Router::new()
-        .route("/metrics", get(move |state| serve_metrics(state, network.get_certificate_expiry_s())))
+        .route("/metrics", get(move |state| serve_metrics(state, network.clone())))
         .route("/healthz", get(serve_health))
         .route("/readyz", get(serve_readiness))
         .with_state(context);
@@ -35,11 +35,9 @@ pub(crate) async fn serve_monitoring(context: Arc<NodeContext>, listener: Listen
     }
 }
 
-async fn serve_metrics(
-    State(context): State<Arc<NodeContext>>,
-    certificate_expiry_s: u64,
-) -> Result<Response, Failure> {
+async fn serve_metrics(State(context): State<Arc<NodeContext>>, network: Network) -> Result<Response, Failure> {
     let mut status = get_status(&context, GetNodeStatusRequest::default()).await?;
+    let certificate_expiry_s = context.witness.get_first_certificate_expiry_s(&network);
     status.gauges.insert("certificate_expiry_timestamp_seconds".into(), certificate_expiry_s);
     let text = context.metrics.encode_with_status(&status).map_err(create_failure)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text).into_response())

@@ -45,11 +45,6 @@ impl<T> ProbeQueue<T> {
         let sequence = self.upstream.take_sequence();
         self.upstream.request_contact(sequence);
         self.waiting_probes.push_back((sequence, now, sender));
-        self.count_arrival(now);
-    }
-
-    /// Counts a probe toward the capacity. [`Self::add_probe`] does so by itself.
-    pub fn count_arrival(&mut self, now: MonotonicTime) {
         self.period_arrival_count += 1;
         self.update_spacing(now);
     }

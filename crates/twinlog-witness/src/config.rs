@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use twinlog_net::{Network, TlsOptions, parse_address};
+use twinlog_net::{NetError, Network, TlsOptions, parse_address};
 
 use crate::{
     ProbeConfig, RecordSchedule, SchedulerConfig, Store, Witness, WitnessError,
@@ -121,19 +121,30 @@ impl WitnessConfig {
     /// while the store is down. Needs a Tokio runtime.
     pub fn connect(&self, network: &Network) -> Result<Witness, WitnessError> {
         self.validate()?;
-        let store = self.create_store(network).map_err(WitnessError::InvalidConfig)?;
-        Ok(Witness::new(store).with_relays(RelayClient::new(network, &self.relays).map(Arc::new)))
+        let store_network = self
+            .create_store_network()
+            .map_err(|error| WitnessError::InvalidConfig(format!("witness.tls: {error}")))?;
+        let store = self.create_store(network, &store_network).map_err(WitnessError::InvalidConfig)?;
+        let relays = RelayClient::new(network, &self.relays).map(Arc::new);
+        Ok(Witness::new(store).with_relays(relays).with_store_network(store_network))
     }
 
-    fn create_store(&self, network: &Network) -> Result<Arc<dyn Store>, String> {
+    /// Loads the certificates of `tls`, and warns before they expire.
+    fn create_store_network(&self) -> Result<Network, NetError> {
+        if self.backend != Backend::S3 {
+            return Network::new(&self.tls);
+        }
+        // The HTTP client reads the file itself and reports its errors, and a pipe delivers its contents only once.
+        let is_file = self.tls.ca.as_ref().is_some_and(|path| path.is_file());
+        Ok(if is_file { Network::new(&self.tls).unwrap_or_default() } else { Network::default() })
+    }
+
+    fn create_store(&self, network: &Network, store_network: &Network) -> Result<Arc<dyn Store>, String> {
         let credentials = self.load_credentials()?;
         let faults = network.get_faults().clone();
         Ok(match self.backend {
             Backend::Cas => Arc::new(CasStore::new(network, self)),
-            Backend::Etcd => {
-                let network = Network::new(&self.tls).map_err(|error| format!("witness.tls: {error}"))?;
-                Arc::new(EtcdStore::new(network.with_faults(faults), self, credentials))
-            }
+            Backend::Etcd => Arc::new(EtcdStore::new(store_network.clone().with_faults(faults), self, credentials)),
             Backend::S3 => Arc::new(S3Store::new(self, credentials, faults)?),
         })
     }

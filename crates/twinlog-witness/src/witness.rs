@@ -13,6 +13,7 @@ use twinlog_consensus::{
     GroupId, RecordKey, RecordReading, RecordRequest, Register, RegisterReply, RegisterRequest, RegisterVersion,
     StoreId, VersionedRegister,
 };
+use twinlog_net::Network;
 
 use crate::{
     BatchResult, Key, Operation, Outcome, ProbeRoute, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
@@ -57,17 +58,29 @@ pub struct Witness {
     /// The same object as `store`.
     observed_store: Arc<ObservedStore>,
     relays: Option<Arc<RelayClient>>,
+    /// Has the certificates of `witness.tls`.
+    store_network: Network,
 }
 
 impl Witness {
     /// Wraps `store`. [`crate::WitnessConfig::connect`] does this for a configured backend.
     pub fn new(store: Arc<dyn Store>) -> Self {
         let observed_store = Arc::new(ObservedStore::new(store));
-        Self { store: observed_store.clone(), observed_store, relays: None }
+        Self { store: observed_store.clone(), observed_store, relays: None, store_network: Network::default() }
     }
 
     pub(crate) fn with_relays(self, relays: Option<Arc<RelayClient>>) -> Self {
         Self { relays, ..self }
+    }
+
+    pub(crate) fn with_store_network(self, store_network: Network) -> Self {
+        Self { store_network, ..self }
+    }
+
+    /// Returns the Unix time at which the first certificate or CA of `network` or `witness.tls` expires, or 0 without any.
+    pub fn get_first_certificate_expiry_s(&self, network: &Network) -> u64 {
+        let expiry_times = [network, &self.store_network].map(Network::get_certificate_expiry_s);
+        expiry_times.into_iter().filter(|time| *time > 0).min().unwrap_or(0)
     }
 
     pub(crate) fn get_relays(&self) -> Option<Arc<RelayClient>> {

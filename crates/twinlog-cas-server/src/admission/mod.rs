@@ -12,7 +12,7 @@ mod monitor;
 mod rule;
 
 pub use marker::{DirectoryVersion, MarkerContents, RestartMarker};
-pub use monitor::PeerMonitor;
+pub use monitor::{PeerMonitor, ReportCounts};
 pub use rule::{Admission, BlockedReason};
 
 use crate::{

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     PROCESS_COUNT,
-    raft::{LogPosition, LogStore, Peers},
+    raft::{LogId, LogPosition, LogStore, Peers},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,6 +46,16 @@ struct State {
     last_reports: [Option<ProcessReport>; PROCESS_COUNT],
     /// How long the latest report of each other process took.
     latencies: [Duration; PROCESS_COUNT],
+    counts: ReportCounts,
+}
+
+/// A report needs a connection to the reporter's port and waits for its disk, so it shows that both work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReportCounts {
+    /// The reports that this process has given.
+    pub answered_count: u64,
+    /// By index, the reports that it has received.
+    pub received_counts: [u64; PROCESS_COUNT],
 }
 
 impl PeerMonitor {
@@ -56,6 +66,7 @@ impl PeerMonitor {
             reports,
             last_reports: [None; PROCESS_COUNT],
             latencies: Default::default(),
+            counts: ReportCounts::default(),
         });
         Self { index, log_store, peers, state, poll_requests: Default::default() }
     }
@@ -87,6 +98,7 @@ impl PeerMonitor {
                 if let Ok(report) = result {
                     state.last_reports[index] = Some(report);
                     state.latencies[index] = start.elapsed();
+                    state.counts.received_counts[index] += 1;
                 }
                 state.reports[index] = result;
             });
@@ -106,7 +118,39 @@ impl PeerMonitor {
         if sender_boot_id.is_some() && !details.known_boot_ids.contains(&sender_boot_id) {
             self.poll_requests.iter().for_each(Notify::notify_one);
         }
-        Ok((self.log_store.get_durable_position().await?, details))
+        let position = self.log_store.get_durable_position().await?;
+        self.state.send_modify(|state| state.counts.answered_count += 1);
+        Ok((position, details))
+    }
+
+    /// Returns the highest log of the three processes, or `None` if one does not answer or none has a log.
+    pub fn find_highest_log_id(&self) -> Option<LogId> {
+        let (_, reports) = self.collect_reports();
+        reports
+            .iter()
+            .try_fold(None, |highest, report| Some(report.as_ref().ok()?.position.last_log_id.max(highest)))?
+    }
+
+    /// See [`LogStore::find_waiting_state_id`].
+    pub fn find_waiting_state_id(&self) -> Option<String> {
+        self.log_store.find_waiting_state_id()
+    }
+
+    pub fn get_report_counts(&self) -> ReportCounts {
+        self.state.borrow().counts
+    }
+
+    /// Returns whether the other two processes answer, are admitted and reach each other.
+    pub fn can_others_form_majority(&self) -> bool {
+        let state = self.state.borrow();
+        let get_details = |index: usize| state.reports[index].as_ref().ok()?.details;
+        let [first_index, second_index] = [1, 2].map(|offset| (self.index + offset) % PROCESS_COUNT);
+        [(first_index, second_index), (second_index, first_index)].into_iter().all(|(index, other_index)| {
+            get_details(index).zip(get_details(other_index)).is_some_and(|(details, other)| {
+                details.directory == DirectoryState::Admitted
+                    && details.known_boot_ids[other_index] == Some(other.boot_id)
+            })
+        })
     }
 
     fn get_own_details(&self) -> ProcessDetails {

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     PROCESS_COUNT, ServerConfig,
-    admission::{Admission, DirectoryState, RestartMarker},
+    admission::{Admission, DirectoryState, RestartMarker, compute_state_id},
     format::encode,
     key_value::MAX_REQUEST_BYTES,
 };
@@ -97,6 +97,19 @@ impl LogStore {
 
     pub fn get_required_log_id(&self) -> Option<LogId> {
         lock(&self.state).required_log_id
+    }
+
+    /// Returns the ID with which an operator attests that the log has lost nothing, if it is below the required one. It
+    /// differs from the ID that only replaces the restart marker.
+    pub fn find_waiting_state_id(&self) -> Option<String> {
+        let (position, required_log_id) = (self.get_position(), self.get_required_log_id()?);
+        let state_id = compute_state_id(self.get_service_id(), position);
+        (position.last_log_id? < required_log_id).then(|| format!("{state_id}-{}", required_log_id.index))
+    }
+
+    /// Lasts until the process ends. The first entry of the next leader exceeds the stored value.
+    pub fn clear_required_log_id(&self) {
+        lock(&self.state).required_log_id = None;
     }
 
     pub fn get_service_id(&self) -> Option<u64> {

@@ -1,6 +1,13 @@
 //! The messages among the processes of the service.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use openraft::{
@@ -12,7 +19,7 @@ use openraft::{
 use tokio::time::timeout;
 use twinlog_net::Network;
 use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
-use twinlog_witness::cas::{HealthCheck, Session};
+use twinlog_witness::cas::{HealthCheck, Session, get_transfer_timeout};
 
 use super::{Snapshot, TypeConfig, Vote};
 use crate::{
@@ -56,6 +63,7 @@ impl MessageBody {
 pub struct Peer {
     index: u64,
     own_boot_id: u64,
+    is_suspended: Arc<AtomicBool>,
     replication_session: Arc<Session>,
     /// Forwarded requests have their own connection, so that they do not delay heartbeats.
     pub forwarding_session: Arc<Session>,
@@ -77,7 +85,8 @@ impl Peer {
 
     async fn send_message(&self, session: &Session, body: MessageBody) -> io::Result<Bytes> {
         let message = encode_extended(&PeerMessage { target_index: self.index, body }, &self.own_boot_id)?;
-        let reply = timeout(CALL_TIMEOUT, session.send_request(witness_request::Kind::Replicate(message))).await?;
+        let call_timeout = CALL_TIMEOUT + get_transfer_timeout(message.len());
+        let reply = timeout(call_timeout, session.send_request(witness_request::Kind::Replicate(message))).await?;
         match reply.map_err(|error| io::Error::other(error.get_reason()))? {
             witness_reply::Kind::Replication(reply) => Ok(reply),
             _ => Err(io::Error::other("the reply is not a Raft message")),
@@ -85,6 +94,9 @@ impl Peer {
     }
 
     async fn send_raft_message<R: Versioned>(&self, body: MessageBody) -> Result<R, Unreachable<TypeConfig>> {
+        if self.is_suspended.load(Ordering::Relaxed) {
+            return Err(Unreachable::new(&io::Error::other("this process has suspended its Raft requests")));
+        }
         let reply = self.send_message(&self.replication_session, body).await;
         reply.and_then(|reply| decode(&reply)).map_err(|error| Unreachable::new(&error))
     }
@@ -106,6 +118,7 @@ impl Peers {
             Peer {
                 index,
                 own_boot_id: boot_id,
+                is_suspended: Arc::default(),
                 replication_session: create_session(),
                 forwarding_session: create_session(),
                 control_session: create_session(),
@@ -117,6 +130,12 @@ impl Peers {
     /// Returns the random number that identifies this process in its messages, until it ends.
     pub fn get_boot_id(&self) -> u64 {
         self.boot_id
+    }
+
+    /// While `is_suspended`, every Raft request of this process is dropped, so it can neither lead nor campaign. It still
+    /// votes and stores entries.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.peers.iter().for_each(|peer| peer.is_suspended.store(is_suspended, Ordering::Relaxed));
     }
 
     pub fn list_other_peers(&self, own_index: u64) -> impl Iterator<Item = &Peer> {

@@ -88,7 +88,7 @@ impl Relay {
     }
 
     async fn answer_probes(self: Arc<Self>) -> Infallible {
-        self.confirmer.answer_probes(&self.reply_sender, || self.upstream.send_probe()).await
+        self.confirmer.answer_probes(&self.reply_sender, None, || self.upstream.send_probe()).await
     }
 
     async fn check_store(&self) -> Infallible {
@@ -125,6 +125,10 @@ impl Service for Relay {
     fn get_status(&self) -> WitnessStatus {
         let (problem, probe_count) = (self.problem.borrow().clone(), self.probe_count.load(Ordering::Relaxed));
         WitnessStatus { is_ready: problem.is_empty(), problem, probe_count, ..WitnessStatus::default() }
+    }
+
+    fn get_certificate_expiry_s(&self, network: &Network) -> u64 {
+        self.upstream.witness.get_first_certificate_expiry_s(network)
     }
 
     fn collect_metrics(&self) -> Registry {

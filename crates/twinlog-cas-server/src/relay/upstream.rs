@@ -12,7 +12,7 @@ use twinlog_witness::{
 
 /// Proves contact with the store.
 pub struct Upstream {
-    witness: Witness,
+    pub witness: Witness,
     /// One for each process of the CAS service, and none for another backend.
     process_sessions: Vec<Session>,
     /// Set if `probe_budget` replaces the spacing that the store asks for.
@@ -41,8 +41,8 @@ impl Upstream {
         self.witness.send_probe(ProbeRoute::Store).await
     }
 
-    /// Asks all processes at once, which saves the round trip of the ping that one of them would send, and hides a
-    /// slow one. Returns the spacing of the second answer. A process of release 0.2.0 refuses this request.
+    /// Asks all processes at once, which hides a slow one. Returns the spacing of the second answer.
+    /// A process of release 0.2.0 refuses this request.
     async fn probe_two_processes(&self) -> Option<Duration> {
         let sessions = self.process_sessions.iter();
         let mut replies: FuturesUnordered<_> =

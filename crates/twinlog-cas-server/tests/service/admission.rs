@@ -72,7 +72,7 @@ async fn assert_refusal(store: &Arc<dyn Store>, expected_text: &str) {
     .await;
 }
 
-async fn listen_on_free_port() -> (Listener, String) {
+pub async fn listen_on_free_port() -> (Listener, String) {
     let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
     let address = listener.get_local_address().to_string();
     (listener, address)
@@ -253,6 +253,78 @@ async fn two_rebooted_processes_serve_without_the_third_once_their_directories_a
         stop_token.cancel();
         assert!(tasks.join_all().await.iter().all(Result::is_ok));
     }
+}
+
+/// Lets two processes adopt a log that only the third has, and then empties that one. Returns the indexes of the two.
+async fn lose_uncommitted_entry(test: &mut TestService, has_rebooted: bool) -> [usize; 2] {
+    let leader = test.find_leader().await;
+    let followers = [1, 2].map(|offset| (leader + offset) % PROCESS_COUNT);
+    test.stop_processes(&followers).await;
+    let read_files = |index| {
+        [test.get_database_path(index), test.service.get_config(index).get_marker_path()]
+            .map(|path| (fs::read(&path).unwrap(), path))
+    };
+    let files = followers.map(read_files);
+    test.start_processes(&followers).await;
+    // With their files reset, the followers have never received this entry.
+    let store = test.connect_to_process(leader);
+    let (key, value) = (Key::Named("uncommitted".into()), "the value of an uncommitted entry");
+    let write = vec![(key, Operation::Create { value: value.into() })];
+    wait_until("a write succeeds", async || store.execute(write.clone()).await.is_ok()).await;
+    let has_entry =
+        async || String::from_utf8_lossy(&fs::read(test.get_database_path(leader)).unwrap()).contains(value);
+    wait_until("the process has the entry", has_entry).await;
+    test.stop_processes(&[0, 1, 2]).await;
+    files.iter().flatten().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+    followers.iter().filter(|_| has_rebooted).for_each(|index| test.delete_marker(*index));
+    // Reports pass at this round trip, and votes time out.
+    test.set_round_trip(400);
+    test.start_processes(&[leader]).await;
+    for (index, other_index) in [(followers[0], followers[1]), (followers[1], followers[0])] {
+        if !has_rebooted {
+            let mut faults = test.create_delay(400);
+            faults.links[0].remotes.remove(other_index);
+            faults.links.extend(create_cut(vec![test.service.get_addresses()[other_index].clone()]).links);
+            test.injectors[index].set_faults(faults);
+        }
+    }
+    test.start_processes(&followers).await;
+    for index in followers {
+        wait_until("the process waits", async || test.get_status(index).await.problem.contains("waits for a leader"))
+            .await;
+    }
+    test.wipe_process(leader).await;
+    test.set_round_trip(0);
+    test.start_processes(&[leader]).await;
+    followers
+}
+
+#[tokio::test]
+async fn restarted_processes_stop_waiting_for_an_entry_that_no_process_has() {
+    let mut test = TestService::start().await;
+    let expected_count = increment_counter(&test.connect()).await;
+    lose_uncommitted_entry(&mut test, false).await;
+    test.wait_until_ready(&[0, 1, 2]).await;
+    assert_eq!(read_counter(&test.connect()).await.0, expected_count);
+}
+
+#[tokio::test]
+async fn rebooted_processes_wait_for_such_an_entry_until_their_directories_are_attested() {
+    let mut test = TestService::start().await;
+    let expected_count = increment_counter(&test.connect()).await;
+    let mut servers = Vec::new();
+    for index in lose_uncommitted_entry(&mut test, true).await {
+        assert_refusal(&test.connect_to_process(index), "--trust-directory").await;
+        let problem = test.get_status(index).await.problem;
+        test.stop_processes(&[index]).await;
+        let config = test.service.get_config(index);
+        let listener = Network::default().listen(&config.addresses[index], ConnectionLimits::default()).await.unwrap();
+        let mut server = CasServer::open(&config, Network::default()).unwrap();
+        server.trust_directory(problem.split_once("--trust-directory ").unwrap().1.split(' ').next().unwrap());
+        servers.push(AbortOnDropHandle::new(tokio::spawn(server.serve(listener, std::future::pending()))));
+    }
+    test.wait_until_ready(&[0, 1, 2]).await;
+    assert_eq!(read_counter(&test.connect()).await.0, expected_count);
 }
 
 #[tokio::test]

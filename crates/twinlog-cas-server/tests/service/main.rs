@@ -1,6 +1,7 @@
 //! The CAS service under faults, through its client.
 
 mod admission;
+mod partial_failures;
 
 use std::{sync::Arc, time::Duration};
 
@@ -76,12 +77,16 @@ impl TestService {
         }
     }
 
-    /// Adds `round_trip_ms` to each link between two processes.
-    fn set_round_trip(&self, round_trip_ms: u32) {
+    fn create_delay(&self, round_trip_ms: u32) -> FaultFile {
         let delay = DirectionFaults { delay_ms: round_trip_ms / 2, ..DirectionFaults::default() };
         let rule = LinkRule { remotes: self.service.get_addresses(), outbound: delay, inbound: delay };
+        FaultFile { links: vec![rule], ..FaultFile::default() }
+    }
+
+    /// Adds `round_trip_ms` to each link between two processes.
+    fn set_round_trip(&self, round_trip_ms: u32) {
         for injector in &self.injectors {
-            injector.set_faults(FaultFile { links: vec![rule.clone()], ..FaultFile::default() });
+            injector.set_faults(self.create_delay(round_trip_ms));
         }
     }
 

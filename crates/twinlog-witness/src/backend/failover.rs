@@ -1,14 +1,14 @@
 //! Keeps one working connection to any of a store's processes.
 //!
 //! A late reply does not show that a process has failed, because the store may be saturated. So
-//! silence causes a health check, and a connection is replaced only when a new one passes its health
+//! silence or a failed call causes a health check, and a connection is replaced only when a new one passes its health
 //! check first. Nothing is sent while no call is pending.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -52,6 +52,11 @@ pub(super) trait Connector: Send + Sync + 'static {
 
     /// Succeeds if the process can serve calls, without queueing behind other calls.
     fn check_health(&self, connection: &Self::Connection) -> impl Future<Output = Result<(), StoreError>> + Send;
+
+    /// Returns once the messages that a replaced `connection` is transferring have had the time for that.
+    fn wait_for_transfers(_connection: &Self::Connection) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }
 
 /// Runs calls on the current connection, and replaces it in the background.
@@ -78,10 +83,13 @@ struct Link<T> {
     endpoint_index: usize,
     round_trip: Duration,
     closed: CancellationToken,
+    /// Also notified when a call fails.
     call_started: Notify,
     pending_call_count: AtomicUsize,
     /// Counts only successes, because one process can refuse what the others accept.
     answer_count: AtomicU64,
+    /// Set if a call has failed since the last health check began.
+    has_failed_call: AtomicBool,
 }
 
 /// Counts a call as pending until its future completes or is dropped.
@@ -141,6 +149,10 @@ impl<C: Connector> Failover<C> {
             Err(StoreError::Unavailable(format!("the connection to {address} has ended or failed a health check")))
         });
         link.answer_count.fetch_add(u64::from(result.is_ok()), Ordering::Relaxed);
+        if result.is_err() {
+            link.has_failed_call.store(true, Ordering::Relaxed);
+            link.call_started.notify_one();
+        }
         result
     }
 
@@ -181,16 +193,17 @@ impl<C: Connector> Supervisor<C> {
                     let (from, to) =
                         (&self.endpoints[link.endpoint_index], &self.endpoints[replacement.endpoint_index]);
                     tracing::info!(from, to, "replaced a connection to the witness store");
-                    tokio::spawn(Self::close_after_draining(link.closed.clone()));
+                    tokio::spawn(Self::close_after_draining(link.clone()));
                 }
             }
         }
     }
 
     /// Lets the pending calls of a replaced link finish, in case its process was only slow.
-    async fn close_after_draining(closed: CancellationToken) {
+    async fn close_after_draining(link: SharedLink<C>) {
         sleep(C::SILENCE_INTERVAL * 8).await;
-        closed.cancel();
+        C::wait_for_transfers(&link.connection).await;
+        link.closed.cancel();
     }
 
     /// Returns once `link` has stopped working and another one works.
@@ -204,9 +217,10 @@ impl<C: Connector> Supervisor<C> {
             }
             let answer_count = link.answer_count.load(Ordering::Relaxed);
             sleep(check_interval).await;
-            // Calls that fail at once are never pending for long, but `call_started` shows them.
+            // Calls that their callers abandon are never pending for long, but `call_started` shows them.
             let is_in_use = link.has_pending_calls() || link.call_started.notified().now_or_never().is_some();
-            if link.answer_count.load(Ordering::Relaxed) != answer_count || !is_in_use {
+            let is_silent = is_in_use && link.answer_count.load(Ordering::Relaxed) == answer_count;
+            if !link.has_failed_call.swap(false, Ordering::Relaxed) && !is_silent {
                 check_interval = silence_interval;
                 continue;
             }
@@ -333,6 +347,7 @@ impl<C: Connector> Supervisor<C> {
                 call_started: Notify::new(),
                 pending_call_count: AtomicUsize::new(0),
                 answer_count: AtomicU64::new(0),
+                has_failed_call: AtomicBool::new(false),
             }))
         };
         timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or_else(|_| Err(create_silence_error(address)))

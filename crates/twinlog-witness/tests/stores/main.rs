@@ -100,6 +100,36 @@ async fn closed_port_and_wrong_ca_are_named() {
 }
 
 #[tokio::test]
+async fn expiry_time_includes_the_certificates_of_the_store() {
+    let directory = TempDir::new().unwrap();
+    let [short_tls, long_tls] = [5, 300].map(|day_count| {
+        let authority = CertificateAuthority::create(&directory.path().join(day_count.to_string()), day_count).unwrap();
+        authority.issue_certificate("node", Role::Node, &[], day_count).unwrap()
+    });
+    let expected_expiry_s = Network::new(&short_tls).unwrap().get_certificate_expiry_s();
+    let no_tls = TlsOptions::default();
+    for (own_tls, tls) in
+        [(&short_tls, &long_tls), (&long_tls, &short_tls), (&no_tls, &short_tls), (&short_tls, &no_tls)]
+    {
+        let etcd_config = WitnessConfig {
+            backend: Backend::Etcd,
+            endpoints: vec!["localhost:1".into()],
+            tls: tls.clone(),
+            ..WitnessConfig::default()
+        };
+        let s3_config = WitnessConfig {
+            endpoints: vec!["http://localhost:1".into()],
+            tls: TlsOptions { ca: tls.ca.clone(), ..TlsOptions::default() },
+            ..s3::create_config(&directory)
+        };
+        for config in [etcd_config, s3_config] {
+            let expiry_s = connect(&config).get_first_certificate_expiry_s(&Network::new(own_tls).unwrap());
+            assert_eq!(expiry_s, expected_expiry_s, "{config:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn invalid_settings_name_their_cause() {
     let cases = [
         ("", "endpoints (--witness-endpoints) is empty"),

@@ -78,7 +78,7 @@ impl Proxy {
     }
 }
 
-fn create_config(directory: &TempDir) -> WitnessConfig {
+pub fn create_config(directory: &TempDir) -> WitnessConfig {
     let config = WitnessConfig { backend: Backend::S3, bucket: Some("witness".into()), ..WitnessConfig::default() };
     add_credentials(config, directory, "user", "secret")
 }

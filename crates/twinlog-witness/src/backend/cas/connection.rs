@@ -5,19 +5,26 @@ use std::{
     io::ErrorKind,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
-use tokio::sync::{mpsc, oneshot};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use prost::Message;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
+use tokio_util::{io::InspectReader, sync::CancellationToken, task::AbortOnDropHandle};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{WitnessReply, WitnessRequest, witness_reply::Kind as Reply, witness_request};
 
-use super::framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, receive_messages, send_messages};
+use super::framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, get_transfer_timeout, receive_messages, send_messages};
 use crate::StoreError;
 
 const SEND_QUEUE_MESSAGES: usize = 1024;
+/// A reply of which no byte arrives for this long has stalled. It allows for one retransmission by TCP.
+const RECEIVE_TIMEOUT: Duration = Duration::from_millis(320);
 
 /// Dropping it closes the socket.
 pub(super) struct CallConnection {
@@ -32,6 +39,9 @@ pub(super) struct CallConnection {
 #[derive(Default)]
 struct SharedState {
     pending_calls: Mutex<HashMap<u64, oneshot::Sender<Reply>>>,
+    pending_request_bytes: AtomicUsize,
+    /// Set by each received byte, and cleared by each complete reply.
+    is_receiving: AtomicBool,
     close_reason: OnceLock<String>,
 }
 
@@ -41,6 +51,7 @@ impl SharedState {
     }
 
     fn deliver_reply(&self, reply: WitnessReply) {
+        self.is_receiving.store(false, Ordering::Relaxed);
         if let (Some(caller), Some(kind)) = (self.lock_pending_calls().remove(&reply.id), reply.kind) {
             let _caller_is_gone = caller.send(kind);
         }
@@ -51,11 +62,13 @@ impl SharedState {
 struct PendingCall<'a> {
     shared: &'a SharedState,
     id: u64,
+    request_bytes: usize,
 }
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         self.shared.lock_pending_calls().remove(&self.id);
+        self.shared.pending_request_bytes.fetch_sub(self.request_bytes, Ordering::Relaxed);
     }
 }
 
@@ -82,6 +95,7 @@ impl CallConnection {
         let shared = Arc::<SharedState>::default();
         let (task_state, close_guard) = (shared.clone(), closed.clone().drop_guard());
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let reader = InspectReader::new(reader, |_| task_state.is_receiving.store(true, Ordering::Relaxed));
             let result = tokio::select! {
                 biased;
                 result = send_messages(writer, queued_requests) => result,
@@ -99,14 +113,33 @@ impl CallConnection {
         &self.address
     }
 
+    /// Waits while a pending request may still be on its way, or a reply is arriving. The buffers of TCP hide the
+    /// progress of a request, so only its size bounds the wait.
+    pub async fn wait_for_transfers(&self) {
+        let get_pending_bytes = || self.shared.pending_request_bytes.load(Ordering::Relaxed);
+        let deadline = Instant::now() + get_transfer_timeout(get_pending_bytes());
+        while get_pending_bytes() > 0 {
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            if self.shared.is_receiving.swap(false, Ordering::Relaxed) {
+                sleep(RECEIVE_TIMEOUT).await;
+            } else if remaining_time.is_zero() {
+                return;
+            } else {
+                sleep(remaining_time.min(RECEIVE_TIMEOUT)).await;
+            }
+        }
+    }
+
     /// Sends a request once, and waits until its reply arrives or the connection ends.
     pub async fn send_request(&self, kind: witness_request::Kind) -> Result<Reply, StoreError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let (sender, reply) = oneshot::channel();
         self.shared.lock_pending_calls().insert(id, sender);
-        let _pending_call = PendingCall { shared: &self.shared, id };
+        let request = WitnessRequest { protocol_version: PROTOCOL_VERSION, id, kind: Some(kind) };
+        let request_bytes = request.encoded_len();
+        self.shared.pending_request_bytes.fetch_add(request_bytes, Ordering::Relaxed);
+        let _pending_call = PendingCall { shared: &self.shared, id, request_bytes };
         let exchange = async {
-            let request = WitnessRequest { protocol_version: PROTOCOL_VERSION, id, kind: Some(kind) };
             self.requests.send(request).await.ok()?;
             reply.await.ok()
         };

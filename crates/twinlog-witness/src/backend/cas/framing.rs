@@ -1,6 +1,6 @@
 //! Length-prefixed protobuf messages on a byte stream, as `witness.proto` describes.
 
-use std::io;
+use std::{io, time::Duration};
 
 use futures::{SinkExt, StreamExt};
 use prost::Message;
@@ -14,6 +14,14 @@ use tokio_util::codec::LengthDelimitedCodec;
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The largest message. A snapshot of the whole store fits into one.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// The lowest bandwidth at which a large request arrives before its timeout: 1 Mbit/s.
+const MIN_BYTES_PER_SECOND: f64 = 125_000.0;
+
+/// Returns the time that sending `byte_count` bytes may take.
+pub fn get_transfer_timeout(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
 
 /// Writes the messages of `queue` until it is closed. Messages that are queued together share a write.
 pub async fn send_messages<M: Message>(

@@ -69,6 +69,10 @@ impl Connector for CasConnector {
         CallConnection::open(&self.network, address, identity, closed).await.map(Arc::new)
     }
 
+    async fn wait_for_transfers(connection: &Self::Connection) {
+        connection.wait_for_transfers().await;
+    }
+
     async fn check_health(&self, connection: &Self::Connection) -> Result<(), StoreError> {
         let request = match self.health_check {
             HealthCheck::Majority => witness_request::Kind::GetStatus(WitnessEmpty {}),

@@ -43,7 +43,8 @@ async fn endpoint_that_starts_to_refuse_is_replaced() {
     assert_eq!(run_call().await, Err(StoreError::Refused("learner".into())));
     let deadline = Instant::now() + Duration::from_secs(20);
     while run_call().await.is_err() && Instant::now() < deadline {
-        sleep(Duration::from_millis(10)).await;
+        // No call is pending, or follows another, within a silence interval.
+        sleep(MockConnector::SILENCE_INTERVAL * 5).await;
     }
     assert_ne!(run_call().await.unwrap(), first_address);
 }
