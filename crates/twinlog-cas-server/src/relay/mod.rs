@@ -24,7 +24,7 @@ use twinlog_net::{ConnectionInfo, FaultInjector, Listener, Network};
 use twinlog_proto::v1::{
     WitnessReply, WitnessRequest, WitnessStatus, witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
-use twinlog_witness::WitnessConfig;
+use twinlog_witness::{WitnessConfig, cas::RELAY_REFUSAL};
 
 use self::upstream::Upstream;
 use crate::{
@@ -112,7 +112,7 @@ impl Service for Relay {
                 let Err(reason) = self.confirmer.add_probe(id, replies) else { return };
                 Reply::Unavailable(reason)
             }
-            Ok(_) => Reply::Refused("this is a relay: list it in witness.relays, not in witness.endpoints".into()),
+            Ok(_) => Reply::Refused(RELAY_REFUSAL.into()),
             Err(reason) => Reply::Refused(reason),
         };
         self.reply_sender.send_reply(ReplyClass::Client, replies, WitnessReply { id, kind: Some(reply) });

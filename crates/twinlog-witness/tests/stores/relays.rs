@@ -4,6 +4,7 @@ use std::future::pending;
 
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_cas_server::{DEFAULT_RELAY_CAPACITY, Relay};
+use twinlog_net::ServerIdentity;
 use twinlog_proto::v1::witness_request::Kind as Request;
 use twinlog_witness::{
     ProbeRoute,
@@ -35,6 +36,8 @@ async fn certificate_of_a_relay_allows_only_probes() {
             continue;
         }
         let error = get_cas_process_status(&node_network, &config.relays[0]).await.unwrap_err();
+        assert!(error.to_string().contains("list it in witness.relays"), "{error}");
+        let error = node_network.connect(&config.relays[0], ServerIdentity::Witness).await.map(drop).unwrap_err();
         assert!(error.to_string().contains("not valid for name \"witness.twinlog.internal\""), "{error}");
         let session = Session::new(network, config.endpoints, HealthCheck::Majority);
         for request in [

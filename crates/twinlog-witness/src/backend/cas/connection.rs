@@ -16,12 +16,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 use tokio_util::{io::InspectReader, sync::CancellationToken, task::AbortOnDropHandle};
-use twinlog_net::{Network, ServerIdentity};
+use twinlog_net::{Connection, Network, ServerIdentity};
 use twinlog_proto::v1::{WitnessReply, WitnessRequest, witness_reply::Kind as Reply, witness_request};
 
 use super::framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, get_transfer_timeout, receive_messages, send_messages};
 use crate::StoreError;
 
+/// The reason for which a relay refuses any request but a probe.
+pub const RELAY_REFUSAL: &str = "this is a relay: list it in witness.relays, not in witness.endpoints";
 const SEND_QUEUE_MESSAGES: usize = 1024;
 /// A reply of which no byte arrives for this long has stalled. It allows for one retransmission by TCP.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(320);
@@ -72,6 +74,27 @@ impl Drop for PendingCall<'_> {
     }
 }
 
+/// Connects to a process of the service or to a relay. After a rejected certificate it tries the other of the two roles.
+async fn connect_to_role(network: &Network, address: &str, identity: ServerIdentity) -> Result<Connection, StoreError> {
+    let error = match network.connect(address, identity).await {
+        Ok(connection) => return Ok(connection),
+        Err(error) => error,
+    };
+    let is_relay_expected = identity == ServerIdentity::Relay;
+    let other_identity = if is_relay_expected { ServerIdentity::Witness } else { ServerIdentity::Relay };
+    if error.kind() == ErrorKind::InvalidData
+        && let Ok(connection) = network.connect(address, other_identity).await
+    {
+        // A relay of release 0.3.0 has the role `witness`, which may answer probes anyway.
+        return if is_relay_expected {
+            Ok(connection)
+        } else {
+            Err(StoreError::Refused(format!("{address}: {RELAY_REFUSAL}")))
+        };
+    }
+    Err(StoreError::Unavailable(format!("cannot connect to {address}: {error}")))
+}
+
 impl CallConnection {
     /// Connects to `address`, and cancels `closed` when the connection ends. The caller sets the timeout.
     pub async fn open(
@@ -80,17 +103,7 @@ impl CallConnection {
         identity: ServerIdentity,
         closed: CancellationToken,
     ) -> Result<Self, StoreError> {
-        let mut stream = network.connect(address, identity).await;
-        // A relay of release 0.3.0 has the role `witness`, which may answer probes anyway.
-        if identity == ServerIdentity::Relay
-            && stream.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData)
-            && let Ok(witness_stream) = network.connect(address, ServerIdentity::Witness).await
-        {
-            stream = Ok(witness_stream);
-        }
-        let stream =
-            stream.map_err(|error| StoreError::Unavailable(format!("cannot connect to {address}: {error}")))?;
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = tokio::io::split(connect_to_role(network, address, identity).await?);
         let (requests, queued_requests) = mpsc::channel(SEND_QUEUE_MESSAGES);
         let shared = Arc::<SharedState>::default();
         let (task_state, close_guard) = (shared.clone(), closed.clone().drop_guard());

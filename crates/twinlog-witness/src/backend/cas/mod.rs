@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use connection::RELAY_REFUSAL;
 pub use framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, get_transfer_timeout, receive_messages, send_messages};
 pub use session::{HealthCheck, Session};
 use tokio::sync::watch;
