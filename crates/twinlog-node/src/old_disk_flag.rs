@@ -13,7 +13,7 @@ use twinlog_storage::{DiskStatus, Recovery, Storage};
 
 use crate::{NodeConfig, NodeError};
 
-const FILE_NAME: &str = "old-disk-applied";
+const FILE_NAME: &str = twinlog_storage::OLD_DISK_FILE_NAME;
 
 /// Marks the disk as old if the flag asks for that. `boot_id` is this process's.
 pub(crate) fn apply_old_disk_flag(

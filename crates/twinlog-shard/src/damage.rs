@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Role};
 
 use crate::Shard;
 use crate::context::ShardContext;
@@ -19,7 +19,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// A healthy peer with a lost range asks for it again, and then reports its damage, well within this time.
 const PRESUMED_DAMAGE_LIFETIME: Duration = Duration::from_secs(6);
-/// Each group must have a leader for this long before orphaned files are deleted. A stale leader steps down sooner.
+/// Orphaned files must be obsolete for this long before they are deleted. A stale leader steps down sooner.
 const ORPHAN_DELETION_DELAY: Duration = Duration::from_secs(10);
 
 struct OwnDamage {
@@ -54,8 +54,8 @@ impl DamageEvidence {
 pub(crate) struct DamageTracker {
     own: BTreeMap<GroupId, OwnDamage>,
     peers: BTreeMap<(GroupId, NodeId, DamageEvidence), PeerDamage>,
-    /// Since when every group of this node has had a leader, while the directory has orphaned files.
-    all_led_since: Option<MonotonicTime>,
+    orphans_obsolete_since: Option<MonotonicTime>,
+    next_orphan_check_at: MonotonicTime,
 }
 
 impl Shard {
@@ -138,25 +138,41 @@ impl Shard {
         }
     }
 
-    /// A leader has every committed record of its group, so the files cannot hold the only copy of one.
+    /// Deletes the orphaned files once they cannot hold the only intact copy of a record of this node's groups.
     fn delete_obsolete_orphans(&mut self) {
         let context = &mut self.context;
-        let has_leader = |group_id| self.groups.get(group_id).is_some_and(|group| group.replica.get_leader().is_some());
-        let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
-        if !context.storage.has_orphaned_files() || !group_ids.all(|id| !context.is_placed_here(id) || has_leader(id)) {
-            context.damage.all_led_since = None;
+        let now = context.now.monotonic;
+        if !context.storage.has_orphaned_files() || now < context.damage.next_orphan_check_at {
             return;
         }
-        let since = *context.damage.all_led_since.get_or_insert(context.now.monotonic);
-        if context.now.monotonic >= since + ORPHAN_DELETION_DELAY {
-            tracing::info!("deleting the orphaned files of the data directory, because every group has a leader");
-            context.damage.all_led_since = None;
+        context.damage.next_orphan_check_at = now + REPORT_INTERVAL;
+        let is_superseded = |group_id| self.groups.get(group_id).is_some_and(|group| group.supersedes_orphans(context));
+        let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
+        if !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id)) {
+            context.damage.orphans_obsolete_since = None;
+        } else if now >= *context.damage.orphans_obsolete_since.get_or_insert(now) + ORPHAN_DELETION_DELAY {
+            tracing::info!(
+                "deleting the orphaned files of the data directory, because no group is known to lack records"
+            );
+            context.damage.orphans_obsolete_since = None;
             context.storage.delete_orphaned_files();
         }
     }
 }
 
 impl Group {
+    /// Returns whether this replica is complete. If the orphaned files leave no space for that, a leader without known
+    /// damage suffices.
+    fn supersedes_orphans(&self, context: &ShardContext) -> bool {
+        let storage = &context.storage;
+        let is_refilled = matches!(self.replica.get_status().role, Role::Leader | Role::Follower);
+        let lacks_space = storage.get_pressure().is_disk_full || storage.lacks_space_for_snapshot(self.id);
+        (is_refilled || lacks_space)
+            && self.replica.get_leader().is_some()
+            && self.find_first_damaged_offset(context).is_none()
+            && storage.list_lost_offsets(self.id).is_empty()
+    }
+
     /// Returns the lowest offset that this replica or its peer is known to be unable to read.
     pub fn find_first_damaged_offset(&self, context: &ShardContext) -> Option<u64> {
         let own_offset = context.storage.get_first_damaged_offset(self.id);

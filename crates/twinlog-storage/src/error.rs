@@ -71,6 +71,8 @@ pub enum StorageError {
     SlowLookups(std::time::Duration),
     #[error("group {group_id}: stored data is damaged and not repaired yet: {detail}")]
     Damaged { group_id: GroupId, detail: String },
+    #[error("group {group_id}: the node lacks a resource for reading its disk: {detail}")]
+    ResourceExhausted { group_id: GroupId, detail: String },
     /// Only another replica that still has these records can end this, or for a key, its next record.
     #[error("group {group_id}: the answer depends on the entries at offsets {offsets:?}, which damage has destroyed")]
     Lost { group_id: GroupId, offsets: Range<u64> },

@@ -20,7 +20,9 @@ impl OfflineReader {
     /// Reads the manifest and the WAL.
     pub fn open(file_system: SharedFileSystem) -> Result<Self, OpenError> {
         let node_file = NodeFile::read(file_system.clone())?.ok_or(OpenError::NotFormatted)?;
-        Ok(Self { directory: recover_directory(file_system, StorageConfig::default(), node_file, None)? })
+        // The node may have had smaller files than the default.
+        let config = StorageConfig { min_wal_file_bytes: 0, ..StorageConfig::default() };
+        Ok(Self { directory: recover_directory(file_system, config, node_file, None)? })
     }
 
     /// Returns the groups that have a replica, in ascending order.

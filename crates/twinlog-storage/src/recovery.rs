@@ -81,7 +81,17 @@ pub(crate) fn recover_directory(
     });
     // The first file is created before the node joins a cluster. A marker shows by itself whether writes are missing.
     let has_marker = marker.is_some_and(|marker| marker.storage_id == identity.storage_id);
-    if !has_marker && node_file.get_cluster_id().is_some() && lacks_wal_file(&wal_files, first_number) {
+    let is_truncated = |file: &WalFileInfo| {
+        // A file has its size before its first frame, and then grows only by whole pages.
+        let min_size = if reader.get_last_file_number() == Some(file.number) { config.min_wal_file_bytes } else { 0 };
+        let is_valid_size = file.size.is_multiple_of(PAGE_BYTES as u64) && file.size >= min_size;
+        let is_cut_off = |position| (position + FRAME_HEADER_BYTES) as u64 > file.size;
+        file.number >= first_number
+            && !is_valid_size
+            && reader.find_next_frame_position(file.number).is_none_or(is_cut_off)
+    };
+    let may_lack_frames = lacks_wal_file(&wal_files, first_number) || wal_files.iter().any(is_truncated);
+    if !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames {
         reader.record_missing_file();
     }
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);

@@ -261,6 +261,7 @@ impl<'a> LayoutWriter<'a> {
         let mut builder = SegmentBuilder::new(&mut self.segments, expected_bytes);
         for entry in entries {
             let summary = self.rows.add_entry(&disk.key_hasher, entry.borrow());
+            builder.limit_time_span(summary.timestamp_ms)?;
             builder.push_summarized_entry(entry.borrow(), summary)?;
             disk.yield_if_due().await;
         }

@@ -14,7 +14,10 @@ use super::{data_file, manifest, parse_file_number, reserve_file};
 use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
 const SUFFIX: &str = ".orphan";
-const FIXED_NAMES: [&str; 5] = [
+/// The file in which a node notes that it was started with `--old-disk`.
+pub const OLD_DISK_FILE_NAME: &str = "old-disk-applied";
+const FIXED_NAMES: [&str; 6] = [
+    OLD_DISK_FILE_NAME,
     manifest::FILE_NAME,
     manifest::base::FILE_NAMES[0],
     manifest::base::FILE_NAMES[1],
@@ -44,7 +47,7 @@ pub(crate) fn rename_unrecoverable_files(
         file_name = lost_name,
         suffix,
         "a file of the data directory is missing or unreadable, so the node starts empty and its peers rebuild it; \
-         the other files are kept under a suffix until each of its groups has a leader"
+         the other files are kept under a suffix until each of its replicas is complete again"
     );
     // The node file goes last, so that a crash cannot leave what looks like a new directory with old files.
     let (last_names, first_names): (Vec<_>, Vec<_>) = names.iter().partition(|name| *name == node_file::FILE_NAME);

@@ -30,6 +30,8 @@ pub(crate) enum Task {
     },
     /// Adds the segments to the key index.
     IndexSegments(Range<usize>),
+    /// Frees the space of the former key index once every segment is verified, so that no salvage needs it.
+    DropRetiredRuns,
     /// Rewrites the damaged segments at `positions` without their unreadable blocks, which become lost ranges.
     Salvage {
         positions: Vec<usize>,
@@ -58,6 +60,7 @@ pub(crate) enum TaskOutput {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
+    VerifiedSegments,
     /// All segments of the layout after the replacement.
     Repaired(Arc<Replacement>, Vec<Segment>),
     Salvaged(Salvaged),
@@ -80,11 +83,18 @@ impl Task {
             Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
             }
-            Self::FillLostRange(_) | Self::Repair(_) | Self::UpdateLostRows => 0,
+            Self::FillLostRange(_) | Self::Repair(_) | Self::UpdateLostRows | Self::DropRetiredRuns => 0,
             Self::Salvage { positions, .. } => {
                 positions.iter().map(|position| layout.segments[*position].extent.length).sum()
             }
         }
+    }
+
+    /// Returns whether the task merges extents of less than half a page on average. The padding of their files and
+    /// their entries in the manifest can take more space than their data.
+    pub fn merges_small_extents(&self, layout: &Layout) -> bool {
+        let (Self::MergeRuns(positions) | Self::MergeSegments(positions)) = self else { return false };
+        positions.len() > 1 && self.get_input_bytes(layout) < (positions.len() * crate::PAGE_BYTES / 2) as u64
     }
 
     /// Returns whether the group's second copy, or calls to the group, wait for the task.
@@ -157,6 +167,9 @@ impl Task {
                     .await
                     .map(TaskOutput::Salvaged)
             }
+            Self::DropRetiredRuns => {
+                scan_paced(disk, &layout.segments, |_| Ok(())).await.map(|()| TaskOutput::VerifiedSegments)
+            }
             Self::Repair(replacement) => {
                 let segments = replacement.write_segments(layout, trim_point, writer).await?;
                 Ok(TaskOutput::Repaired(replacement, segments))
@@ -201,6 +214,7 @@ impl TaskOutput {
                     current.drop_retired_runs();
                 }
             }
+            Self::VerifiedSegments if !current.has_damaged_segments() => current.drop_retired_runs(),
             Self::LostRows(losses) if current.losses == planned.losses => current.losses = losses,
             _ => return false,
         }

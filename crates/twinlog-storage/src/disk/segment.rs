@@ -16,6 +16,8 @@ use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_p
 const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.
 const SCAN_BYTES: u64 = 1 << 20;
+/// Retention drops whole segments, so one must not mix untrimmed records of very different ages.
+pub(crate) const MAX_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The location and the bounds of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +159,16 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             }
         }
         Ok(())
+    }
+
+    /// Ends the current segment if it would span more than [`MAX_TIME_SPAN_MS`] with an entry of `timestamp_ms`.
+    pub fn limit_time_span(&mut self, timestamp_ms: Option<u64>) -> io::Result<()> {
+        match self.current.as_ref().and_then(|segment| segment.timestamps_ms).zip(timestamp_ms) {
+            Some(((first_ms, _), next_ms)) if next_ms.saturating_sub(first_ms) > MAX_TIME_SPAN_MS => {
+                self.finish_segment()
+            }
+            _ => Ok(()),
+        }
     }
 
     pub async fn push_entries(&mut self, entries: &[Entry]) -> io::Result<()> {

@@ -13,6 +13,7 @@ use super::memtable::{LogEnd, Memtable, Slot};
 use crate::collector::RecordCollector;
 use crate::disk::key_run::KeyHasher;
 use crate::disk::layout::Layout;
+use crate::disk::losses::LostRange;
 use crate::disk::manifest::{Checkpoint, StoredReplica};
 use crate::{DecodeError, DiskStatus, RetentionLimits, StorageError, WriteSequence};
 
@@ -45,6 +46,8 @@ pub struct GroupLog {
     /// Derived from the layout, which the commit path thus need not load.
     compacted_offset: u64,
     last_lost_index: LogIndex,
+    /// The highest timestamp of the log when `last_lost_index` last changed, or 0. No lost entry has a higher one.
+    max_lost_timestamp_ms: u64,
     pub(crate) cache_id: CacheId,
     pub(crate) hard_state: Bytes,
     pub(crate) disk_status: DiskStatus,
@@ -70,6 +73,7 @@ impl GroupLog {
             keys: KeyTable::default(),
             compacted_offset: 0,
             last_lost_index: LogIndex(0),
+            max_lost_timestamp_ms: 0,
             cache_id,
             hard_state: checkpoint.hard_state.clone(),
             disk_status: checkpoint.disk_status,
@@ -240,7 +244,7 @@ impl GroupLog {
     }
 
     /// Returns the index below which every idempotency key is trimmed and has a timestamp below `min_timestamp_ms`, if
-    /// that includes whole segments with keys that are not forgotten at `trim_point`.
+    /// that includes lost ranges or whole segments with keys that are not forgotten at `trim_point`.
     pub fn find_idempotency_expiry_index(&self, trim_point: TrimPoint, min_timestamp_ms: u64) -> Option<LogIndex> {
         // A refusal has no offset. It counts as trimmed once a trim has dropped all records before it.
         if trim_point.start_offset == 0 {
@@ -262,7 +266,13 @@ impl GroupLog {
             ranges.any(|range| range.first_index <= last_index && range.last_index > previous_index)
         };
         let last_indexes = expired.map(|segment| segment.last_index);
-        last_indexes.filter(|last_index| !has_lost_entries(*last_index)).last().map(LogIndex::get_next)
+        let segment_index = last_indexes.filter(|last_index| !has_lost_entries(*last_index)).last();
+        // While the keys of a lost range are unknown, no later segment gets a key.
+        let are_ranges_old = (1..min_timestamp_ms).contains(&self.max_lost_timestamp_ms);
+        let is_expired = |range: &&LostRange| are_ranges_old && range.offsets.end <= trim_point.start_offset;
+        let range_index = layout.losses.get_ranges().iter().take_while(is_expired).last().map(|range| range.last_index);
+        let range_index = range_index.filter(|last_index| *last_index >= trim_point.idempotency_start_index);
+        segment_index.max(range_index).map(LogIndex::get_next)
     }
 
     /// Returns the trim point at the end of the segments.
@@ -406,6 +416,9 @@ impl GroupLog {
     fn handle_layout_change(&mut self) {
         self.summary.compact_retaining_peer_epochs(self.stored.layout.compacted_index);
         self.compacted_offset = self.compute_compacted_offset();
+        if self.last_lost_index != self.stored.layout.losses.get_last_index() || self.max_lost_timestamp_ms == 0 {
+            self.max_lost_timestamp_ms = self.state.get_last_timestamp_ms();
+        }
         self.last_lost_index = self.stored.layout.losses.get_last_index();
     }
 }

@@ -31,6 +31,7 @@ impl LogEnd {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Slot {
     pub entry: Entry,
     end_offset: u64,
@@ -145,6 +146,11 @@ impl Memtable {
         self.expected_slot_count = u32::try_from(frozen_count + frozen_count / 4).unwrap_or(u32::MAX);
         self.checkpoint_number = arena.checkpoint_number;
         self.frozen.insert(Arc::new(frozen)).clone()
+    }
+
+    /// Undoes [`Self::freeze`].
+    pub fn unfreeze(&mut self) {
+        self.active.splice(..0, self.frozen.take().map(Arc::unwrap_or_clone).unwrap_or_default());
     }
 
     /// Removes and returns the frozen entries.

@@ -219,6 +219,19 @@ impl ReplicaTable {
         })
     }
 
+    /// Takes an unwritten `capture` again if it has unapplied entries, and its replica has changed since.
+    pub fn refresh_capture(&mut self, capture: Capture, sequence: WriteSequence) -> Option<Capture> {
+        let group_id = capture.group_id;
+        let log = self.get_incarnation(group_id, capture.incarnation)?;
+        if !log.is_dirty || capture.checkpoint.unapplied_entries.is_empty() {
+            return Some(capture);
+        }
+        drop(capture);
+        log.memtable.unfreeze();
+        log.keys = Default::default();
+        self.capture_replica(group_id, sequence)
+    }
+
     /// Replaces the frozen entries of a replica by the segments that hold them.
     pub fn release_capture(&mut self, capture: Capture, extension: LayoutExtension) {
         let Some(log) = self.logs.get_mut(&capture.group_id).filter(|log| log.incarnation == capture.incarnation)

@@ -207,21 +207,21 @@ impl Storage {
         let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
         let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
         let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
+        let growth_bytes = self.estimate_manifest_growth(&captures);
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
-        let growth_bytes = 2 * self.estimate_manifest_growth(&captures);
-        let peak_bytes = data_bytes + growth_bytes + 2 * PAGE_BYTES as u64;
+        let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
         // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
         self.checkpoint.follows_trim |= omitted_bytes > 0;
         let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
-        let freed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
+        let trimmed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
+        let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
         if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
-            self.checkpoint.retry_timer.ensure_started(RETRY_DELAY);
-            return Phase::Capturing { group_ids, captures };
+            return self.delay_checkpoint(captures, RETRY_DELAY);
         }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());
 
         let written_bytes = self.checkpoint.written_bytes.clone();
-        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
+        let metadata_bytes = self.space.get_metadata_bytes_after(&self.disk.config, growth_bytes);
         let write = move |disk: PacedDisk| async move {
             let result = match check_manifest_space(&disk, growth_bytes, data_bytes + metadata_bytes) {
                 Ok(()) => write_captures(&disk, metadata_bytes, &mut captures, &written_bytes).await,
@@ -238,13 +238,23 @@ impl Storage {
                     }
                     storage.report_write_error("a checkpoint", &error);
                     storage.checkpoint.written_bytes = Arc::default();
-                    storage.checkpoint.retry_timer.ensure_started(4 * RETRY_DELAY);
                     storage.checkpoint.first_file_id = None;
-                    Phase::Capturing { group_ids: Vec::new(), captures }
+                    storage.delay_checkpoint(captures, 4 * RETRY_DELAY)
                 }
             };
         });
         Phase::Writing
+    }
+
+    /// Schedules another attempt. Entries that were applied meanwhile then need no space in the manifest.
+    fn delay_checkpoint(&mut self, mut captures: Vec<Capture>, delay: Duration) -> Phase {
+        self.checkpoint.retry_timer.ensure_started(delay);
+        if self.estimate_manifest_growth(&captures) > 0 {
+            let sequence = self.get_last_sequence();
+            let refresh_capture = |capture| self.replicas.refresh_capture(capture, sequence);
+            captures = captures.into_iter().filter_map(refresh_capture).collect();
+        }
+        Phase::Capturing { group_ids: Vec::new(), captures }
     }
 
     /// Returns the point up to which `capture` can omit records, if that is further than before.
@@ -276,12 +286,14 @@ impl Storage {
         Phase::Writing
     }
 
-    /// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest.
-    fn estimate_manifest_growth(&self, captures: &[Capture]) -> u64 {
+    /// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest file, which has
+    /// two copies of them. The result is negative if they replace more.
+    fn estimate_manifest_growth(&self, captures: &[Capture]) -> i64 {
         let logs = captures.iter().filter_map(|capture| self.get_log(capture.group_id));
         let old_bytes = count_entry_bytes(logs.flat_map(|log| &log.stored.checkpoint.unapplied_entries));
         let new_bytes = count_entry_bytes(captures.iter().flat_map(|capture| &capture.checkpoint.unapplied_entries));
-        new_bytes.saturating_sub(old_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64
+        let page_count = (new_bytes as i64 - old_bytes as i64) / PAGE_BYTES as i64;
+        2 * page_count * PAGE_BYTES as i64
     }
 
     fn release_groups(&mut self, mut results: Vec<(Capture, WrittenCapture)>) -> Phase {
@@ -320,10 +332,10 @@ fn count_entry_bytes<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| get_payload_bytes(entry) as u64).sum()
 }
 
-/// Fails if the manifests grow by `growth_bytes` that do not fit beside `other_bytes`. A released capture cannot be
+/// Fails if the manifest grows by `growth_bytes`, and `needed_bytes` are not available. A released capture cannot be
 /// undone, and no file is freed without a manifest. The last measurement may predate another program's writes.
-fn check_manifest_space(disk: &Disk, growth_bytes: u64, other_bytes: u64) -> io::Result<()> {
-    if growth_bytes > 0 && disk.file_system.get_available_bytes()? < growth_bytes + other_bytes {
+fn check_manifest_space(disk: &Disk, growth_bytes: i64, needed_bytes: u64) -> io::Result<()> {
+    if growth_bytes > 0 && disk.file_system.get_available_bytes()? < needed_bytes {
         return Err(io::ErrorKind::StorageFull.into());
     }
     Ok(())

@@ -11,9 +11,9 @@ use twinlog_consensus::GroupId;
 use twinlog_state_machine::TrimPoint;
 
 use super::rewrite_plans::{
-    CompactionPass, is_worth_compacting, plan_compaction_step, plan_dead_row_drop, plan_forgotten_key_drop, plan_move,
-    plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite, plan_segment_merge, plan_speculative_pass,
-    select_step,
+    CompactionPass, MAX_MERGED_RUN_COUNT, is_worth_compacting, plan_compaction_step, plan_dead_row_drop,
+    plan_forgotten_key_drop, plan_move, plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite,
+    plan_segment_merge, plan_speculative_pass, select_step,
 };
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
@@ -164,7 +164,7 @@ impl Storage {
         let (group_id, trim_offset) = (log.get_group_id(), self.get_known_trim_offset(log));
         let has_pass = self.compaction.passes.contains_key(&group_id)
             || plan_pass(&log.stored.layout, trim_offset, log.incarnation).is_some();
-        has_pass && !log.stored.layout.has_damaged_segments()
+        has_pass && log.stored.layout.is_indexed() && !log.stored.layout.has_damaged_segments()
     }
 
     /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
@@ -202,20 +202,24 @@ impl Storage {
         let (trim_offset, max_trim_offset) = (self.get_compaction_offset(log), self.get_known_trim_offset(log));
         let (config, state) = (&self.disk.config, &mut self.compaction);
         let (layout, incarnation) = (&log.stored.layout, log.incarnation);
-        // A merge frees little space, so it must not use up what a compaction needs.
+        // A merge of large extents frees little space, so it must not use up what a compaction needs.
         let batch_bytes = state.batch_bytes;
         let (is_disk_full, is_critical) = (self.space.is_full(), self.space.is_critical());
         let available_bytes =
             self.space.get_available_bytes().saturating_sub(batch_bytes + self.space.get_metadata_bytes(config));
-        let mut fits_on_disk =
-            |task: &Task| self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0);
+        let mut fits_on_disk = |task: &Task| {
+            task.merges_small_extents(layout)
+                || self.space.reserve_space(SpaceClass::Merge, batch_bytes + task.get_input_bytes(layout), 0)
+        };
         let trim_point = log.get_checkpoint_trim_point();
         let mut task = plan_run_merge(&layout.runs, config).filter(&mut fits_on_disk);
         if was_fragmented && task.is_some() {
             state.fragmented_group_ids.insert(group_id);
         }
         if task.is_none() && !log.stored.layout.has_damaged_segments() {
-            if !layout.is_indexed() {
+            if !layout.is_indexed() && is_disk_full && !layout.retired_runs.is_empty() {
+                task = Some(Task::DropRetiredRuns);
+            } else if !layout.is_indexed() {
                 task = Some(Task::IndexSegments(select_step(
                     layout,
                     layout.find_segment_after(layout.indexed_index),
@@ -260,7 +264,11 @@ impl Storage {
         let batch_bytes = std::mem::take(&mut self.compaction.batch_bytes);
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
 
-        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
+        let mut metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
+        if batch.iter().any(|planned| matches!(planned.task, Task::Compact { .. })) {
+            // Other jobs leave the space of two manifests, so they cannot take all that a trim needs.
+            metadata_bytes -= self.space.get_manifest_bytes();
+        }
         let is_disk_full = self.space.is_full();
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());
         let class = if has_repair || self.has_fragmented_key_index() { IoClass::Transfer } else { IoClass::Compaction };
@@ -316,6 +324,10 @@ impl Storage {
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };
         if matches!(&planned.task, Task::MergeRuns(positions) if positions.len() == planned.layout.runs.len()) {
             self.compaction.dead_row_trim_points.insert(group_id, planned.trim_point);
+        }
+        if matches!(planned.task, Task::MergeRuns(_)) && planned.layout.runs.len() <= MAX_MERGED_RUN_COUNT {
+            // Any further merge is due to new checkpoints, and under load one may always be due.
+            self.compaction.fragmented_group_ids.remove(&group_id);
         }
         let output = match output {
             TaskOutput::Repaired(replacement, segments) => {

@@ -131,7 +131,10 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
         None => (directory.wal_start.file_number, 0, Vec::new()),
     };
     let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
-        Some(info) => WalFile::open(&*disk.file_system, *info)?,
+        Some(info) if disk.file_system.get_available_bytes()? < disk.config.min_wal_file_bytes => {
+            WalFile::open(&*disk.file_system, *info)?
+        }
+        Some(info) => run_unpaced(WalFile::inherit(&PacedDisk::new(disk.clone()), *info))?,
         None => {
             run_unpaced(WalFile::create(&PacedDisk::new(disk.clone()), file_number, disk.config.min_wal_file_bytes))?
         }

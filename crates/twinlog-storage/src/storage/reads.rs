@@ -9,7 +9,7 @@ use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
 
 use super::{Storage, key_reads::KeyRead, key_scan::ScanRead};
 use crate::collector::{EntryCollector, RecordCollector};
-use crate::disk::{Disk, ReadFailure, layout::Layout, losses::LostOffsets};
+use crate::disk::{Disk, ReadErrorKind, ReadFailure, layout::Layout, losses::LostOffsets};
 use crate::timer::Timer;
 use crate::{
     Event, GroupLog, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, StorageError,
@@ -284,7 +284,11 @@ impl Storage {
         match result {
             Err(ReadFailure::Unreadable(error)) if is_current => {
                 self.report_read_error(group_id, &error);
-                self.delay_read(read, StorageError::Damaged { group_id, detail: error.to_string() });
+                let failure = match error.kind {
+                    ReadErrorKind::Transient => StorageError::ResourceExhausted { group_id, detail: error.to_string() },
+                    _ => StorageError::Damaged { group_id, detail: error.to_string() },
+                };
+                self.delay_read(read, failure);
             }
             Err(ReadFailure::Lost(LostOffsets(offsets))) if is_current => {
                 let failure = StorageError::Lost { group_id, offsets };

@@ -8,18 +8,16 @@ use twinlog_state_machine::TrimPoint;
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::Layout;
 use crate::disk::rewrite::Task;
-use crate::disk::segment::Segment;
+use crate::disk::segment::{MAX_TIME_SPAN_MS, Segment};
 use crate::{StorageConfig, WriteSequence};
 
 const MIN_MERGED_RUN_COUNT: usize = 4;
-const MAX_MERGED_RUN_COUNT: usize = 64;
+pub(super) const MAX_MERGED_RUN_COUNT: usize = 64;
 /// A record and an idempotency key.
 const MAX_ITEMS_PER_OFFSET: u64 = 2;
 /// About the size of a row with the largest inline record.
 const LARGE_ROW_BYTES: u64 = 80;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
-/// Retention drops whole segments, so a merge must not mix records of very different ages.
-const MAX_MERGED_TIME_SPAN_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// A compaction of one group, which takes several tasks if the trimmed range is large.
 #[derive(Clone, Copy)]
@@ -178,11 +176,14 @@ pub(super) fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config
     Task::Compact { positions, trim_offset: pass.trim_offset, tombstones }
 }
 
-fn can_merge(layout: &Layout, first: &Segment, last: &Segment) -> bool {
+fn can_merge(layout: &Layout, first_position: usize, last_position: usize) -> bool {
+    let (first, last) = (&layout.segments[first_position], &layout.segments[last_position]);
+    let first_timestamps_ms =
+        layout.segments[first_position..last_position].iter().find_map(|segment| segment.timestamps_ms);
     let is_compacted = |segment: &Segment| segment.last_index <= layout.compacted_index;
     let time_span_ms =
-        first.timestamps_ms.zip(last.timestamps_ms).map_or(0, |((start, _), (_, end))| end.saturating_sub(start));
-    is_compacted(first) == is_compacted(last) && (is_compacted(first) || time_span_ms <= MAX_MERGED_TIME_SPAN_MS)
+        first_timestamps_ms.zip(last.timestamps_ms).map_or(0, |((start, _), (_, end))| end.saturating_sub(start));
+    is_compacted(first) == is_compacted(last) && (is_compacted(first) || time_span_ms <= MAX_TIME_SPAN_MS)
 }
 
 /// Merges adjacent small segments once they fill half a segment, or are many and at least double the first.
@@ -201,9 +202,8 @@ pub(super) fn plan_segment_merge(
     let mut start = 0;
     loop {
         start = (start..segments.len()).find(|position| is_small(*position))?;
-        let positions = select_step(layout, start, config, |position| {
-            is_small(position) && can_merge(layout, &segments[start], &segments[position])
-        });
+        let positions =
+            select_step(layout, start, config, |position| is_small(position) && can_merge(layout, start, position));
         let task = Task::MergeSegments(positions.clone());
         let byte_count = task.get_input_bytes(layout);
         let are_many = positions.len() >= merge_count;
@@ -223,7 +223,7 @@ pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config
     let segments = &layout.segments;
     let is_sparse = |position: usize| sparse_file_ids.contains(&segments[position].extent.file_id);
     if let Some(start) = (0..segments.len()).find(|position| is_sparse(*position)) {
-        let accepts = |position| is_sparse(position) && can_merge(layout, &segments[start], &segments[position]);
+        let accepts = |position| is_sparse(position) && can_merge(layout, start, position);
         return Some(Task::MergeSegments(select_step(layout, start, config, accepts)));
     }
     let position = layout.runs.iter().position(|run| sparse_file_ids.contains(&run.extent.file_id))?;

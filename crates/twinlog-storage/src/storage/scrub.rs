@@ -1,6 +1,6 @@
 //! The scrub, which verifies every segment and key run in a loop.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use twinlog_consensus::{BootId, GroupId};
 
@@ -17,8 +17,8 @@ pub(super) struct ScrubState {
     pub timer: Timer,
     /// The groups that this pass has not finished, the current one last.
     group_ids: Vec<GroupId>,
-    /// The number of the current group's extents that are verified.
-    verified_count: usize,
+    /// The unverified extents of the current group, once it has started. Later ones wait for the next pass.
+    pending_extents: Option<BTreeSet<Extent>>,
     is_running: bool,
     /// Selects the group at which passes start, so that frequent restarts do not leave any unverified.
     rotation: u64,
@@ -28,7 +28,7 @@ impl ScrubState {
     pub fn new(config: &StorageConfig, boot_id: BootId) -> Self {
         let timer =
             if config.scrub_bytes_per_second > 0 { Timer::Starting(config.scrub_interval) } else { Timer::Stopped };
-        Self { timer, group_ids: Vec::new(), verified_count: 0, is_running: false, rotation: boot_id.0 }
+        Self { timer, group_ids: Vec::new(), pending_extents: None, is_running: false, rotation: boot_id.0 }
     }
 }
 
@@ -50,13 +50,13 @@ impl Storage {
             return self.scrub.timer.ensure_started(self.disk.config.scrub_interval.max(super::RETRY_DELAY));
         };
         let layout = self.get_log(group_id).map_or_else(Arc::default, |log| log.stored.layout.clone());
-        let first_position = self.scrub.verified_count;
+        let pending_extents = self.scrub.pending_extents.take();
         self.scrub.is_running = true;
-        let verify = move |disk: PacedDisk| async move { verify_extents(&disk, &layout, first_position).await };
+        let verify = move |disk: PacedDisk| async move { verify_extents(&disk, &layout, pending_extents).await };
         self.start_paced_job(IoClass::Scrub, "scrub", verify, move |storage, step| {
             storage.scrub.is_running = false;
-            storage.scrub.verified_count = step.next_position.unwrap_or(0);
-            if step.next_position.is_none() {
+            storage.scrub.pending_extents = step.pending_extents;
+            if storage.scrub.pending_extents.is_none() {
                 storage.scrub.group_ids.pop();
             }
             storage.counters.scrubbed_bytes += step.byte_count;
@@ -66,20 +66,25 @@ impl Storage {
 }
 
 struct ScrubStep {
-    /// `None` if the layout has no further extent.
-    next_position: Option<usize>,
+    /// `None` if the group is finished.
+    pending_extents: Option<BTreeSet<Extent>>,
     byte_count: u64,
     errors: Vec<ReadError>,
 }
 
-/// Verifies about one segment size of the extents of `layout`, from `first_position`.
-async fn verify_extents(disk: &PacedDisk, layout: &Layout, first_position: usize) -> ScrubStep {
-    let mut step = ScrubStep { next_position: None, byte_count: 0, errors: Vec::new() };
-    for (position, extent) in layout.get_extents().enumerate().skip(first_position) {
+/// Verifies about one segment size of the `pending_extents` that `layout` still has. `None` stands for all.
+async fn verify_extents(disk: &PacedDisk, layout: &Layout, pending_extents: Option<BTreeSet<Extent>>) -> ScrubStep {
+    let mut pending_extents = pending_extents.unwrap_or_else(|| layout.get_extents().collect());
+    let mut step = ScrubStep { pending_extents: None, byte_count: 0, errors: Vec::new() };
+    for (position, extent) in layout.get_extents().enumerate() {
+        if !pending_extents.contains(&extent) {
+            continue;
+        }
         if step.byte_count >= disk.config.segment_bytes {
-            step.next_position = Some(position);
+            step.pending_extents = Some(pending_extents);
             break;
         }
+        pending_extents.remove(&extent);
         step.byte_count += extent.length;
         step.errors.extend(verify_extent(disk, layout, position, extent).await.err());
     }

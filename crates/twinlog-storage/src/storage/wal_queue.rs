@@ -355,7 +355,7 @@ impl Storage {
         let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
             match (inherited, recycled) {
-                (Some(file), _) => WalFile::open(file_system, file),
+                (Some(file), _) => WalFile::inherit(&disk, file).await,
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
                 (None, None) => WalFile::create(&disk, number, size).await,
             }

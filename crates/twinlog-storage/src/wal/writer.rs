@@ -31,6 +31,16 @@ impl WalFile {
         Ok(Self { info, handle: file_system.open_file(&format_file_name(info.number), OpenMode::Write)? })
     }
 
+    /// Opens a file of an earlier process, and completes its creation if that was interrupted. Otherwise a power loss
+    /// could leave it empty before a later file, which recovery takes for a loss.
+    pub async fn inherit(disk: &PacedDisk, info: WalFileInfo) -> io::Result<Self> {
+        if info.size == 0 {
+            return Self::create(disk, info.number, disk.config.min_wal_file_bytes).await;
+        }
+        let file = Self::open(&*disk.file_system, info)?;
+        file.handle.sync_data().map(|()| file)
+    }
+
     /// Creates a file of zeros.
     pub async fn create(disk: &PacedDisk, number: u64, size: u64) -> io::Result<Self> {
         let (name, size) = (format_file_name(number), size.next_multiple_of(PAGE_BYTES as u64));

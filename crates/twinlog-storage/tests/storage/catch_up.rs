@@ -224,3 +224,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn key_index_ceases_to_be_fragmented_although_new_checkpoints_keep_a_merge_due() {
+    let config = StorageConfig { transfer_bytes_per_second: 128 << 10, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(3000, config);
+    pair.start_transfer();
+    for _ in 0..10_000 {
+        pair.run_rounds(1);
+        if pair.nodes[1].storage.has_fragmented_key_index() {
+            break;
+        }
+    }
+    let receiver = &mut pair.nodes[1];
+    assert!(receiver.storage.has_fragmented_key_index());
+    for round in 0..1500 {
+        let records: Vec<_> = (0..20).map(|number| (format_key((20 * round + number) % 3000), Some(vec![0]))).collect();
+        receiver.commit_entry(GROUP, pair.log.push_records(&records, None));
+    }
+    assert!(!receiver.storage.has_fragmented_key_index());
+}

@@ -263,3 +263,21 @@ fn damaged_segment_is_reported_and_never_served() {
     let other_record = node.read_keys(GROUP, &[format_key(20)], ALL_VALUES).unwrap().remove(0);
     assert_eq!(other_record.unwrap().value, format_value(GROUP, 20));
 }
+
+#[test]
+fn scrub_leaves_a_group_that_grows_faster_than_it_reads() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig { scrub_bytes_per_second: 64 << 10, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let [mut log, mut growing_log] = [GROUP, OTHER_GROUP].map(|group_id| node.create_group(group_id));
+    node.put_keys(GROUP, &mut log, 0..50);
+    node.run_checkpoint();
+    for round in 0..3000 {
+        node.commit_entry(OTHER_GROUP, growing_log.push_records(&[(Vec::new(), Some(vec![1; 1000]))], None));
+        if round == 500 {
+            let (name, position) = find_bytes(&disk, "data", &format_value(GROUP, 7));
+            disk.flip_bit(&name, position);
+        }
+    }
+    assert!(node.storage.is_damaged(GROUP));
+}

@@ -9,6 +9,7 @@ use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 use crate::scans::ModelScan;
+use crate::space::set_free_bytes;
 
 const KEY_COUNT: u64 = 10_000;
 const LOOKUP_COUNT: u64 = 1000;
@@ -164,7 +165,7 @@ fn runs_of_version_1_are_read_and_rewritten() {
     node.verify_group(GROUP, &log);
 }
 
-/// Returns the name and the contents of the file with the only run.
+/// Returns the name and the contents of the first file with a run.
 fn find_index_file(disk: &SimulatedFileSystem) -> (String, Vec<u8>) {
     let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
     disk.save_image().0.into_iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap()
@@ -290,4 +291,21 @@ fn rebuilt_replica_reports_a_fragmented_index_until_a_lookup_takes_few_reads() {
     // Without memory for filters, a lookup reads a page index and a page.
     assert!(read_count < 5 * LOOKUP_COUNT / 2, "read_count is {read_count}");
     node.verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn key_index_that_does_not_fit_twice_is_rebuilt() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..20_000);
+    node.run_checkpoint();
+    let mut node = open_node(&disk, StorageConfig { segment_bytes: 64 << 10, ..StorageConfig::new_for_simulation() });
+    node.run_for(Duration::from_secs(20));
+    set_free_bytes(&disk, node.get_metric("key_index_bytes") / 4);
+    disk.flip_bit(&find_index_file(&disk).0, 0);
+    (0..6).for_each(|_| node.run_for(Duration::from_secs(10)));
+    assert_eq!(node.get_metric("detected_damage"), 1);
+    assert!(!node.storage.is_damaged(GROUP) && !node.storage.get_pressure().is_disk_full);
+    node.verify_group(GROUP, &log);
 }

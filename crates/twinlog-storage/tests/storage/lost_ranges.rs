@@ -27,7 +27,7 @@ fn create_config_with_one_segment() -> StorageConfig {
 }
 
 impl NodePair {
-    fn commit_on_both(&mut self, entry: twinlog_consensus::Entry) {
+    pub fn commit_on_both(&mut self, entry: twinlog_consensus::Entry) {
         self.nodes.iter_mut().for_each(|node| node.commit_entry(GROUP, entry.clone()));
     }
 
@@ -59,7 +59,7 @@ impl NodePair {
     }
 
     /// Deletes a key on node 0, trims everything, and lets compaction drop the tombstone.
-    fn delete_key_and_compact(&mut self, key_number: u64) {
+    pub fn delete_key_and_compact(&mut self, key_number: u64) {
         let node = &mut self.nodes[0];
         node.commit_entry(GROUP, self.log.push_records(&[(format_key(key_number), None)], None));
         // That many trimmed records make the pass a full one.
@@ -586,4 +586,53 @@ fn restored_record_that_has_expired_does_not_revive_the_older_value_of_its_key()
     assert_eq!(pair.nodes[0].get_metric("salvages"), 1);
     pair.run_until(|pair| pair.nodes[0].storage.list_lost_offsets(GROUP).is_empty());
     pair.nodes[0].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key() {
+    let mut pair = create_pair(50);
+    let entry = pair.log.push_records(&[(format_key(0), None)], Some(create_idempotent_result(b"payment")));
+    pair.nodes[0].commit_entry(GROUP, entry);
+    pair.nodes[0].run_checkpoint();
+    let expiry_index = pair.log.get_last_index().get_next();
+    pair.flip_bit_in(0, b"payment");
+    pair.delete_index_files(0);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    let node = &mut pair.nodes[0];
+    node.put_keys(GROUP, &mut pair.log, 0..50);
+    assert!(node.read_index(GROUP, IndexKey::Idempotency(b"new payment")).is_err());
+    // The payment has the offset and the timestamp 50.
+    for (start_offset, min_timestamp_ms, expected_index) in
+        [(50, 51, None), (51, 50, None), (51, 51, Some(expiry_index))]
+    {
+        node.trim_group(GROUP, &mut pair.log, start_offset);
+        let log = node.storage.get_log(GROUP).unwrap();
+        assert_eq!(
+            log.find_idempotency_expiry_index(log.get_state().get_trim_point(), min_timestamp_ms),
+            expected_index
+        );
+    }
+    node.commit_entry(
+        GROUP,
+        pair.log.push_command(CommandEncoder::default().encode_idempotency_key_expiry(expiry_index)),
+    );
+    assert_eq!(node.read_index(GROUP, IndexKey::Idempotency(b"new payment")), Ok(None));
+    let log = node.storage.get_log(GROUP).unwrap();
+    assert_eq!(log.find_idempotency_expiry_index(log.get_state().get_trim_point(), 51), None);
+}
+
+#[test]
+fn uncommitted_entries_of_a_former_leader_do_not_block_its_salvage() {
+    let mut pair = NodePair::new(100, create_config_with_one_segment());
+    pair.transfer_snapshot();
+    let mut former_log = pair.log.clone();
+    let entries: Vec<_> = (0..40).map(|_| former_log.push_records(&[(format_key(0), None)], None)).collect();
+    pair.nodes[1].storage.append_entries(GROUP, &entries).unwrap();
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_epoch_start(2));
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 100);
+    pair.nodes[0].run_for(Duration::from_secs(60));
+    pair.damage_record(1, 20);
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+    assert_eq!(pair.nodes[1].get_metric("salvages"), 1);
+    pair.transfer_snapshot();
 }

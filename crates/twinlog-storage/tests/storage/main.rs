@@ -17,4 +17,6 @@ mod read_errors;
 mod reads;
 mod scans;
 mod space;
+mod space_for_downloads;
+mod space_for_manifests;
 mod trim;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_storage::{DiskStatus, FileSystem, OpenMode, SimulatedFileSystem};
 
 use crate::model::ModelLog;
-use crate::node::{GROUP, TestNode};
+use crate::node::{GROUP, TestNode, find_bytes, format_value};
 
 /// Within this time a running node has noticed a missing file and, if that needs no peer, has replaced it.
 const REPAIR_TIME: Duration = Duration::from_secs(5);
@@ -129,6 +129,7 @@ fn directory_without_its_manifest_starts_empty_and_keeps_its_files_until_told() 
         let disk = SimulatedFileSystem::default();
         start_node(&disk);
         let data_file_count = list_names(&disk, ".data").len();
+        disk.open_file("old-disk-applied", OpenMode::Create).unwrap();
         lose_files(&disk, "manifest", loss);
         let mut node = TestNode::open(&disk);
         node.run_for(REPAIR_TIME);
@@ -138,5 +139,18 @@ fn directory_without_its_manifest_starts_empty_and_keeps_its_files_until_told() 
         node.storage.delete_orphaned_files();
         node.run_for(REPAIR_TIME);
         assert_eq!(list_names(&disk, ".orphan"), [""; 0]);
+    }
+}
+
+#[test]
+fn wal_file_that_is_cut_within_its_frames_makes_the_disk_old_after_a_reboot() {
+    for (is_frame_cut, expected_status) in [(true, DiskStatus::RolledBack), (false, DiskStatus::Unverified)] {
+        let disk = SimulatedFileSystem::default();
+        start_node(&disk);
+        disk.lose_power(0);
+        let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 44));
+        let size = if is_frame_cut { position } else { position + 300 };
+        disk.open_file(&name, OpenMode::Write).unwrap().truncate(size as u64).unwrap();
+        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [expected_status]);
     }
 }

@@ -13,19 +13,19 @@ use crate::model::create_idempotent_result;
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 
-const MIN_FREE_BYTES: u64 = 128 << 10;
-const MAX_SMALL_MANIFEST_BYTES: u64 = 4 * PAGE_BYTES as u64;
+pub const MIN_FREE_BYTES: u64 = 128 << 10;
+pub const MAX_SMALL_MANIFEST_BYTES: u64 = 4 * PAGE_BYTES as u64;
 
 fn open_node(disk: &SimulatedFileSystem) -> TestNode {
     let config = StorageConfig { min_free_disk_bytes: MIN_FREE_BYTES, ..StorageConfig::new_for_simulation() };
     TestNode::open_with_config(disk, config, 0)
 }
 
-fn count_manifest_bytes(disk: &SimulatedFileSystem) -> u64 {
+pub fn count_manifest_bytes(disk: &SimulatedFileSystem) -> u64 {
     disk.list_files().unwrap().iter().filter(|(name, _)| name.contains("manifest")).map(|(_, size)| size).sum()
 }
 
-fn set_free_bytes(disk: &SimulatedFileSystem, free_bytes: u64) {
+pub fn set_free_bytes(disk: &SimulatedFileSystem, free_bytes: u64) {
     disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
 }
 
@@ -337,25 +337,75 @@ fn stored_bytes_include_the_padding_of_data_files() {
 }
 
 #[test]
-fn disk_without_space_for_two_manifests_stays_full_whatever_min_free_disk_bytes_is() {
-    let disk = SimulatedFileSystem::default();
-    let config = StorageConfig { min_free_disk_bytes: 0, ..StorageConfig::new_for_simulation() };
-    let mut node = TestNode::open_with_config(&disk, config, 0);
-    for group in 0..64 {
-        node.storage.create_replica(GroupId(group), Bytes::from(vec![1; 500])).unwrap();
-    }
-    node.run_checkpoint();
-    node.run_for(Duration::from_secs(5));
-    let manifest_bytes = count_manifest_bytes(&disk);
-    assert!(manifest_bytes > MAX_SMALL_MANIFEST_BYTES);
-    // The next manifest takes one of these.
-    for (manifest_count, is_full) in [(2, true), (4, false)] {
-        set_free_bytes(&disk, manifest_count * manifest_bytes);
-        for _ in 0..10 {
-            node.run_for(Duration::from_secs(1));
-            assert_eq!(node.storage.get_pressure().is_disk_full, is_full, "space for {manifest_count} manifests");
+fn trim_frees_space_although_min_free_disk_bytes_is_below_two_manifests() {
+    for free_page_count in (0..40).step_by(2) {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig { min_free_disk_bytes: 0, ..StorageConfig::new_for_simulation() };
+        let mut node = TestNode::open_with_config(&disk, config, 0);
+        for group in 100..164 {
+            node.storage.create_replica(GroupId(group), Bytes::from(vec![1; 500])).unwrap();
         }
+        let mut log = node.create_group(GROUP);
+        for number in 0..300 {
+            node.commit_entry(GROUP, log.push_records(&[(format_key(number % 3), Some(vec![1; 1000]))], None));
+        }
+        node.run_checkpoint();
+        node.run_for(Duration::from_secs(5));
+        assert!(count_manifest_bytes(&disk) > MAX_SMALL_MANIFEST_BYTES && node.get_metric("segment_bytes") > 300_000);
+
+        set_free_bytes(&disk, free_page_count * PAGE_BYTES as u64);
+        node.trim_group(GROUP, &mut log, 300);
+        node.run_for(Duration::from_secs(30));
+        assert!(node.get_metric("segment_bytes") < 30_000, "{free_page_count} free pages: {:?}", disk.list_files());
+        assert!(!node.storage.get_pressure().is_disk_full, "{free_page_count} free pages");
     }
+}
+
+#[test]
+fn trim_frees_records_that_were_unapplied_when_the_checkpoint_started() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig {
+        min_free_disk_bytes: MIN_FREE_BYTES,
+        checkpoint_bytes: 2 << 20,
+        ..StorageConfig::new_for_simulation()
+    };
+    let mut node = TestNode::open_with_config(&disk, config.clone(), 0);
+    let mut log = node.create_group(GROUP);
+    for number in 0..600 {
+        let entry = log.push_records(&[(format_key(number % 3), Some(vec![number as u8; 1000]))], None);
+        node.storage.append_entries(GROUP, &[entry]).unwrap();
+        node.run_for(Duration::from_millis(10));
+    }
+    node.storage.commit(GROUP, LogIndex(10)).unwrap();
+    node.run_for(Duration::from_secs(2));
+    set_free_bytes(&disk, 0);
+    node.run_for(Duration::from_secs(10));
+    assert!(node.storage.get_pressure().is_disk_full && node.get_metric("segment_bytes") == 0);
+
+    node.trim_group(GROUP, &mut log, 598);
+    node.run_for(Duration::from_secs(30));
+    assert!(!node.storage.get_pressure().is_disk_full, "{:?}", disk.list_files());
+    node.verify_group(GROUP, &log);
+    disk.lose_power(0);
+    TestNode::open_with_config(&disk, config, 0).verify_group_from(GROUP, &log, 598);
+}
+
+#[test]
+fn wal_file_whose_creation_was_interrupted_is_completed_before_its_use() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    node.run_for(Duration::from_secs(2));
+    let get_last_wal_file =
+        || disk.list_files().unwrap().into_iter().rfind(|(name, _)| name.ends_with(".wal")).unwrap();
+    let (name, size) = get_last_wal_file();
+    disk.open_file(&name, twinlog_storage::OpenMode::Create).unwrap();
+
+    let mut node = open_node(&disk);
+    node.commit_entry(GROUP, log.push_records(&[(format_key(0), Some(vec![1]))], None));
+    node.run_for(Duration::from_secs(2));
+    disk.lose_power(0);
+    assert_eq!(get_last_wal_file(), (name, size));
 }
 
 #[test]

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use twinlog_consensus::GroupId;
+use twinlog_state_machine::{CommandEncoder, RecordRef};
 use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError};
 
+use crate::model::create_header;
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key};
+use crate::node_pair::NodePair;
 
 fn sum_file_sizes(disk: &SimulatedFileSystem, extension: &str) -> u64 {
     disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with(extension)).map(|(_, size)| size).sum()
@@ -169,4 +172,21 @@ fn overwritten_large_values_do_not_accumulate_beside_many_small_ones() {
         assert!(node.get_metric("segment_bytes") < 2 * live_bytes, "end_offset {end_offset}");
     }
     node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day() {
+    const HOUR_MS: u64 = 3_600_000;
+    // The first segment has no timestamp.
+    let mut pair = NodePair::new(0, StorageConfig::new_for_simulation());
+    for offset in 0..20 {
+        let header = create_header(25 * HOUR_MS * offset, None);
+        let command = CommandEncoder::default().encode_append(header, offset, [RecordRef::default()].into_iter());
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_command(command));
+        pair.nodes[0].run_checkpoint();
+    }
+    pair.transfer_snapshot();
+    let limits = RetentionLimits { min_timestamp_ms: Some(HOUR_MS), max_bytes: None };
+    let offsets = pair.nodes.each_ref().map(|node| node.storage.get_log(GROUP).unwrap().get_retention_offset(limits));
+    assert_eq!(offsets, [Some(1); 2]);
 }

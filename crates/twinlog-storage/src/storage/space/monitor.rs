@@ -55,7 +55,7 @@ struct Measurement {
 }
 
 pub(in crate::storage) struct SpaceMonitor {
-    configured_min_free_bytes: u64,
+    min_free_bytes: u64,
     measurement: Measurement,
     /// An upper bound of the space that the appends and transfers of this process have taken.
     consumed_bytes: u64,
@@ -74,6 +74,8 @@ pub(in crate::storage) struct SpaceMonitor {
     target_reserve_bytes: u64,
     planned_reserve_change: Option<ReserveChange>,
     is_changing_reserve: bool,
+    /// The reserve file does not grow before this time, so that the job for which it was released can use the space.
+    reserve_growth_at: MonotonicTime,
 }
 
 impl SpaceMonitor {
@@ -90,7 +92,7 @@ impl SpaceMonitor {
         }
         let target_reserve_bytes = reserve_file::compute_size(config, data_bytes + memtable_bytes, manifest_bytes);
         Ok(Self {
-            configured_min_free_bytes: config.min_free_disk_bytes.max(1),
+            min_free_bytes: config.min_free_disk_bytes.max(1),
             measurement: Measurement {
                 available_bytes: file_system.get_available_bytes()?,
                 reserve_bytes,
@@ -109,6 +111,7 @@ impl SpaceMonitor {
             target_reserve_bytes,
             planned_reserve_change: None,
             is_changing_reserve: false,
+            reserve_growth_at: MonotonicTime::default(),
         })
     }
 
@@ -118,7 +121,7 @@ impl SpaceMonitor {
 
     /// Returns whether the disk is full, or so far into `min_free_disk_bytes` that it must not wait for a check to say so.
     pub fn is_exhausted(&self) -> bool {
-        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.get_min_free_bytes() / 4)
+        self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.min_free_bytes / 4)
     }
 
     /// Returns whether half of `min_free_disk_bytes` is used up. The rest is only for work that frees space.
@@ -160,7 +163,18 @@ impl SpaceMonitor {
 
     /// Returns the space that new data files must leave for the manifest that lists them, the node file and the WAL.
     pub fn get_metadata_bytes(&self, config: &StorageConfig) -> u64 {
-        reserve_file::compute_metadata_bytes(config, self.manifest_bytes)
+        self.get_metadata_bytes_after(config, 0)
+    }
+
+    /// Like [`Self::get_metadata_bytes`], for a job that changes the size of the manifest by `growth_bytes`.
+    pub fn get_metadata_bytes_after(&self, config: &StorageConfig, growth_bytes: i64) -> u64 {
+        let manifest_bytes = self.manifest_bytes.saturating_add_signed(growth_bytes);
+        reserve_file::compute_metadata_bytes(config, manifest_bytes.max(2 * PAGE_BYTES as u64))
+    }
+
+    /// Returns the size of the last manifest.
+    pub fn get_manifest_bytes(&self) -> u64 {
+        self.manifest_bytes
     }
 
     /// Returns the free space at the last check.
@@ -254,7 +268,8 @@ impl SpaceMonitor {
             self.trial_write_at = None;
         }
         let size = self.target_reserve_bytes;
-        let accepted_sizes = if self.is_full { 0..=size } else { size..=2 * size };
+        let may_grow = !self.is_full && self.reserve_growth_at <= now;
+        let accepted_sizes = if may_grow { size..=2 * size } else { 0..=size };
         let is_trial_due = self.trial_write_at.is_some_and(|time| time <= now);
         if !self.is_changing_reserve && (is_trial_due || !accepted_sizes.contains(&self.measurement.reserve_bytes)) {
             let margin_bytes = self.get_margin_bytes().max(1).next_multiple_of(PAGE_BYTES as u64);
@@ -270,25 +285,22 @@ impl SpaceMonitor {
     pub(super) fn finish_reserve_change(&mut self, change: ReserveChange, has_succeeded: bool, now: MonotonicTime) {
         self.is_changing_reserve = false;
         self.is_check_requested |= has_succeeded;
+        if matches!(change, ReserveChange::Release(_)) {
+            self.reserve_growth_at = now + TRIAL_WRITE_DELAY;
+        }
         if has_succeeded && matches!(change, ReserveChange::Resize { trial_bytes: 1.., .. }) {
             // A write that has failed meanwhile has set a later time.
             self.trial_write_at.take_if(|time| *time <= now);
         }
     }
 
-    /// Returns `min_free_disk_bytes`, raised to the two manifests that new data files must leave space for. With less, a
-    /// disk would not count as full, and would refill its reserve file, while every rewrite fails.
-    fn get_min_free_bytes(&self) -> u64 {
-        self.configured_min_free_bytes.max(2 * self.manifest_bytes)
-    }
-
     fn get_margin_bytes(&self) -> u64 {
-        self.get_min_free_bytes() / MARGIN_DIVISOR
+        self.min_free_bytes / MARGIN_DIVISOR
     }
 
     fn can_borrow_bytes(&self, byte_count: u64) -> bool {
         self.trial_write_at.is_none()
-            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.get_min_free_bytes() / 2)
+            && self.get_spare_bytes_after(byte_count) >= -clamp_to_signed(self.min_free_bytes / 2)
     }
 
     fn leaves_margin(&self, added_bytes: u64, freed_bytes: u64) -> bool {
@@ -302,7 +314,7 @@ impl SpaceMonitor {
     fn get_spare_bytes_after(&self, byte_count: u64) -> i64 {
         let needed_bytes = self.measurement.unwritten_bytes + self.get_unmeasured_bytes() + byte_count;
         clamp_to_signed(self.measurement.available_bytes)
-            .saturating_sub_unsigned(self.get_min_free_bytes())
+            .saturating_sub_unsigned(self.min_free_bytes)
             .saturating_sub_unsigned(needed_bytes)
     }
 }

@@ -18,8 +18,9 @@ use crate::{GroupLog, Storage};
 /// A snapshot that has not fit on the disk.
 #[derive(Clone, Copy)]
 struct Shortage {
-    /// The end of the replica's log. Once that changes, the replica is catching up in another way.
-    last_index: LogIndex,
+    /// Once the replica's applied index differs from this one, it is catching up in another way. Its last index would
+    /// not show that, because a truncation lets it recur.
+    applied_index: LogIndex,
     prefix_id: u64,
     /// The space below which a download of a snapshot with `prefix_id` is not tried again.
     min_bytes: u64,
@@ -60,7 +61,7 @@ impl Admission {
 
     fn get_shortage(&self, log: &GroupLog) -> Option<Shortage> {
         let shortage = self.shortages.get(&log.get_group_id())?;
-        (shortage.last_index == log.get_last_index()).then_some(*shortage)
+        (shortage.applied_index == log.get_applied_index()).then_some(*shortage)
     }
 }
 
@@ -75,7 +76,8 @@ impl Storage {
     /// Returns whether the last attempt to receive the group's snapshot has ended for lack of space.
     pub fn lacks_space_for_snapshot(&self, group_id: GroupId) -> bool {
         let has_shortage = self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
-        has_shortage && self.transfers.receiver.get_download(group_id).is_none()
+        let download = self.transfers.receiver.get_download(group_id);
+        has_shortage && !matches!(download, Some(Download { goal: Goal::Snapshot { .. }, .. }))
     }
 
     /// Returns the number of groups for which [`Self::lacks_space_for_snapshot`] holds.
@@ -132,7 +134,7 @@ impl Storage {
             self.request_checkpoint();
         }
         if !is_admitted {
-            self.refuse_snapshot(group_id, offer.prefix.id, min_bytes);
+            self.refuse_snapshot(group_id, offer.prefix.id, offer.summary.get_last_index(), min_bytes);
         }
         is_admitted
     }
@@ -162,16 +164,26 @@ impl Storage {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let Some(staged) = &log.stored.staged else { return };
         let size = SnapshotSize::new(log, &staged.layout, download.get_unstaged_bytes());
+        let last_index = offer.summary.get_last_index();
         let (prefix_id, previous_bytes) = (offer.prefix.id, self.transfers.admission.get_min_bytes(log, offer));
         if !self.can_stage_bytes(size, receiver.get_buffered_bytes()) {
             // Files take more than their extents, so a retry that fails at the same point must raise the bound too.
-            self.refuse_snapshot(group_id, prefix_id, size.new_bytes.max(previous_bytes + previous_bytes / 4));
+            self.refuse_snapshot(
+                group_id,
+                prefix_id,
+                last_index,
+                size.new_bytes.max(previous_bytes + previous_bytes / 4),
+            );
         }
     }
 
     /// Drops what is staged of a snapshot that takes at least `min_bytes`, and starts to free the trimmed records.
-    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, min_bytes: u64) {
+    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, last_index: LogIndex, min_bytes: u64) {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
+        if last_index <= log.get_applied_index() {
+            // Entries have overtaken the offer, so no later offer or entry would end a shortage.
+            return self.discard_snapshot(group_id);
+        }
         if !self.has_shortage(log) {
             tracing::warn!(
                 %group_id,
@@ -180,7 +192,7 @@ impl Storage {
                 "a replica cannot catch up, because the disk has no space for its snapshot"
             );
         }
-        let shortage = Shortage { last_index: log.get_last_index(), prefix_id, min_bytes };
+        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes };
         self.transfers.admission.shortages.insert(group_id, shortage);
         if log.stored.staged.is_some() {
             self.discard_snapshot(group_id);

@@ -467,9 +467,13 @@ impl Storage {
         for group_id in silent {
             self.reject_download(group_id, "the sender is silent");
         }
-        if self.space.is_full() || !self.has_disk_space_for_chunks() {
+        let is_blocked = !self.has_disk_space_for_chunks();
+        if self.space.is_full() || is_blocked {
             for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
                 self.enforce_space_limit(group_id);
+                if is_blocked {
+                    self.free_space_for_repair(group_id);
+                }
             }
         }
     }

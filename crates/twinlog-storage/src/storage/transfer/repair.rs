@@ -44,6 +44,8 @@ pub(in crate::storage) struct SegmentRepair {
     salvage_pause_tick_count: u32,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
+    /// Set once the disk had no space for a second compacted prefix.
+    lacks_space_for_prefix: bool,
 }
 
 impl SegmentRepair {
@@ -89,7 +91,10 @@ impl SegmentRepair {
     /// Returns whether the round requests only the damaged segments, which needs a scan of the prefix for each request.
     fn uses_index(&self, layout: &Layout) -> bool {
         // Replacing lost ranges would drop the index, which a salvage of the other damaged segments needs.
-        layout.is_indexed() && (self.failed_round_count >= self.source_count || !layout.losses.is_empty())
+        layout.is_indexed()
+            && (self.failed_round_count >= self.source_count
+                || self.lacks_space_for_prefix
+                || !layout.losses.is_empty())
     }
 
     /// Selects the next adjacent segments to request. Ends the round if there are none.
@@ -205,6 +210,23 @@ impl Storage {
         }
     }
 
+    /// Lets a repair continue although the disk has no space for its next chunk. No trim can free that space, because
+    /// damage stops compaction.
+    pub(super) fn free_space_for_repair(&mut self, group_id: GroupId) {
+        let download = self.transfers.receiver.get_download(group_id).filter(|download| !download.is_staged());
+        let Some(&Goal::Repair { method, .. }) = download.map(|download| &download.goal) else { return };
+        let layout = self.get_log(group_id).map(|log| &log.stored.layout);
+        if method == RepairMethod::WholePrefix
+            && layout.is_some_and(|layout| layout.is_indexed() && layout.has_damaged_segments())
+            && let Some(damage) = self.damage.get_mut(group_id)
+        {
+            damage.repair.lacks_space_for_prefix = true;
+            self.discard_snapshot(group_id);
+        } else {
+            self.space.release_reserve(self.disk.config.segment_bytes, u64::MAX);
+        }
+    }
+
     /// Returns the entries of the group's repair if all are staged, and the segments here are recent enough for them.
     pub(in crate::storage) fn get_replacement(&self, group_id: GroupId) -> Option<Arc<Replacement>> {
         let download = self.transfers.receiver.get_download(group_id).filter(|download| download.is_staged())?;
@@ -223,7 +245,7 @@ impl Storage {
         }
         // The peer dropped records for later ones that are not in the segments here yet.
         let Some(log) = self.get_log(group_id) else { return };
-        if log.stored.staged.as_ref().is_some_and(|staged| staged.layout.reference_index > log.get_last_index()) {
+        if log.stored.staged.as_ref().is_some_and(|staged| staged.layout.reference_index > log.get_applied_index()) {
             // A leader with lost ranges sends those only after this replica has salvaged its segments.
             self.refuse_repair(group_id);
         }

@@ -1,0 +1,98 @@
+//! Snapshots and repairs that do not fit on the disk.
+
+use std::time::Duration;
+
+use twinlog_consensus::NodeId;
+use twinlog_storage::{StorageConfig, TransferOutcome};
+
+use crate::node::{GROUP, format_key};
+use crate::node_pair::NodePair;
+use crate::space::set_free_bytes;
+
+/// Returns two equal replicas of 100 records.
+fn create_pair() -> NodePair {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    pair.transfer_snapshot();
+    pair.run_rounds(500);
+    pair
+}
+
+fn fill_receiver_disk(pair: &mut NodePair) {
+    // The second round takes the space of the WAL files that a full disk deletes.
+    for _ in 0..2 {
+        set_free_bytes(&pair.disks[1], 0);
+        pair.nodes[1].run_for(Duration::from_secs(1));
+    }
+    assert!(pair.nodes[1].storage.get_pressure().is_disk_full);
+}
+
+fn offer_snapshot_to_full_disk(pair: &mut NodePair) {
+    pair.nodes[0].run_checkpoint();
+    fill_receiver_disk(pair);
+    pair.start_transfer();
+    pair.run_rounds(200);
+    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
+}
+
+#[test]
+fn shortage_ends_although_a_truncation_leads_to_the_same_last_index() {
+    let mut pair = create_pair();
+    let applied_index = pair.log.get_last_index();
+    let entry = pair.log.push_records(&[(format_key(0), None)], None);
+    pair.nodes[0].commit_entry(GROUP, entry.clone());
+    pair.nodes[1].storage.append_entries(GROUP, std::slice::from_ref(&entry)).unwrap();
+    offer_snapshot_to_full_disk(&mut pair);
+    let receiver = &mut pair.nodes[1];
+    assert!(receiver.storage.lacks_space_for_snapshot(GROUP));
+
+    receiver.storage.truncate_log(GROUP, applied_index).unwrap();
+    receiver.commit_entry(GROUP, entry);
+    assert_eq!(receiver.storage.count_replicas_without_space(), 0);
+}
+
+#[test]
+fn refused_offer_of_applied_entries_is_no_shortage() {
+    let mut pair = create_pair();
+    let entry = pair.log.push_records(&[(format_key(0), None)], None);
+    pair.commit_on_both(entry);
+    offer_snapshot_to_full_disk(&mut pair);
+    assert_eq!(pair.nodes[1].storage.count_replicas_without_space(), 0);
+}
+
+#[test]
+fn download_of_a_repair_does_not_hide_a_shortage() {
+    let mut pair = create_pair();
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..10);
+    offer_snapshot_to_full_disk(&mut pair);
+    pair.damage_record(1, 50);
+    let receiver = &mut pair.nodes[1];
+    receiver.run_for(Duration::from_secs(5));
+    receiver.storage.start_repair(GROUP, &[NodeId(0)]);
+    assert_eq!(receiver.get_metric("incoming_transfers"), 1);
+    assert!(receiver.storage.lacks_space_for_snapshot(GROUP));
+}
+
+#[test]
+fn download_of_a_repair_gets_the_reserve() {
+    let mut pair = create_pair();
+    fill_receiver_disk(&mut pair);
+    pair.damage_record(1, 50);
+    pair.run_rounds(1500);
+    assert_eq!(["repairs", "salvages"].map(|name| pair.nodes[1].get_metric(name)), [1, 0]);
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn repair_uses_the_key_index_if_the_compacted_prefix_does_not_fit_twice() {
+    let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
+    pair.delete_key_and_compact(10);
+    pair.start_transfer();
+    pair.run_rounds(1500);
+    let free_bytes = 100 << 10;
+    assert!(pair.nodes[1].get_metric("segment_bytes") > 2 * free_bytes);
+    set_free_bytes(&pair.disks[1], free_bytes);
+    pair.damage_record(1, 1990);
+    pair.run_rounds(1500);
+    assert_eq!(["repairs", "salvages"].map(|name| pair.nodes[1].get_metric(name)), [1, 0]);
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
