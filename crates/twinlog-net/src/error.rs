@@ -5,6 +5,8 @@ use std::{io, net::SocketAddr, path::PathBuf};
 /// An invalid option or file, or a listener that cannot be created. Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
+    #[error("cannot start logging: {0}")]
+    StartLogging(std::io::Error),
     #[error("cannot read {path}: {cause}")]
     ReadFile { path: PathBuf, cause: io::Error },
     #[error("cannot write {path}: {cause}")]

@@ -14,6 +14,8 @@ mod grpc;
 mod handshake;
 mod listener;
 #[cfg(feature = "program")]
+mod log_writer;
+#[cfg(feature = "program")]
 mod logging;
 mod network;
 mod node_identity;
@@ -40,7 +42,7 @@ pub use grpc::{
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use listener::{ConnectionLimits, Listener};
 #[cfg(feature = "program")]
-pub use logging::{LogFormat, LogOptions, initialize_logging};
+pub use logging::{LogFormat, LogOptions, finish_logging, initialize_logging};
 pub use network::Network;
 pub use node_identity::{IdentityMismatch, NodeIdentity};
 pub use process::{listen_for_termination, raise_open_file_limit};

@@ -1,10 +1,19 @@
 //! Structured logs on standard error.
 
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
 
-use crate::NetError;
+use crate::{NetError, log_writer::LogWriter};
+
+/// How long an exit waits for a blocked standard error.
+const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+
+static LOG_WRITER: OnceLock<Arc<LogWriter>> = OnceLock::new();
 
 /// The encoding of log lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -46,11 +55,23 @@ pub fn initialize_logging(options: &LogOptions) -> Result<(), NetError> {
         .map_err(|error| NetError::InvalidLogLevel { level: level_name.into(), reason: error.to_string() })?;
     let filter = Targets::new().with_default(level.min(LevelFilter::WARN)).with_target("twinlog", level);
     let registry = tracing_subscriber::registry().with(filter);
-    // An unwritable standard error must not stop the process.
-    let layer = fmt::layer().with_writer(std::io::stderr).with_ansi(false).log_internal_errors(false);
+    if LOG_WRITER.get().is_some() {
+        return Ok(());
+    }
+    let writer = LogWriter::start(io::stderr()).map_err(NetError::StartLogging)?;
+    let writer = LOG_WRITER.get_or_init(|| writer).clone();
+    let layer = fmt::layer().with_writer(writer).with_ansi(false).log_internal_errors(false);
     let _already_initialized = match options.format.unwrap_or_default() {
         LogFormat::Text => registry.with(layer).try_init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).try_init(),
     };
     Ok(())
+}
+
+/// Writes `last_text` to standard error after the queued log lines, and waits for them for a bounded time.
+pub fn finish_logging(last_text: &str) {
+    let _unwritable = match LOG_WRITER.get() {
+        Some(writer) => (&**writer).write_all(last_text.as_bytes()).map(|()| writer.wait_until_written(EXIT_TIMEOUT)),
+        None => io::stderr().write_all(last_text.as_bytes()),
+    };
 }

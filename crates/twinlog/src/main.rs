@@ -22,13 +22,12 @@ struct CommandLine {
 fn main() -> ExitCode {
     #[cfg(feature = "tools")]
     twinlog_harness::local::exit_with_parent_if_requested();
-    match CommandLine::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            if error.is::<arguments::UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
-        }
+    let error = CommandLine::parse().command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
+    twinlog_net::finish_logging(&error.as_ref().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
+    match error {
+        None => ExitCode::SUCCESS,
+        Some(error) if error.is::<arguments::UsageError>() => ExitCode::from(2),
+        Some(_) => ExitCode::FAILURE,
     }
 }
 

@@ -120,8 +120,14 @@ impl Group {
         let backlog_bytes = log.get_bytes_after(next_index.get_previous()).saturating_sub(unapplied_bytes);
         // A transfer also repeats what the follower has only in its memtable, which is about as large as this one.
         let is_mostly_backlog = 2 * backlog_bytes >= log.get_bytes_after(log.get_checkpoint_index());
+        // A group runs one transfer at a time, and the peer must not wait for the whole copy of a learner.
+        let is_blocked_by_learner = self
+            .replica
+            .get_learner()
+            .is_some_and(|learner| learner != follower && self.streams.get_phase(learner) == Some(Phase::Transferring));
         next_index < log.get_first_sendable_index()
             || (is_mostly_backlog
+                && !is_blocked_by_learner
                 && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes)
                 && !context.storage.may_have_lost_entries(self.id, follower.node_id))
     }
