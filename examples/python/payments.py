@@ -83,7 +83,8 @@ class GroupClient:
         deadline = time.monotonic() + self.timeout_s
         error = log_pb2.Error()
         for attempt_index in itertools.count():
-            endpoint_index = self.endpoint_index
+            if not error.leader_address:
+                endpoint_index = self.endpoint_index
             address = error.leader_address or self.endpoints[endpoint_index]
             timeout_s = ATTEMPT_TIMEOUTS_S[min(attempt_index, len(ATTEMPT_TIMEOUTS_S) - 1)]
             try:
@@ -92,7 +93,8 @@ class GroupClient:
                 error = decode_error(failure)
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
                 break
-            if not error.leader_address and address == self.endpoints[endpoint_index]:
+            has_endpoint_or_hint_failed = not error.leader_address or address != self.endpoints[endpoint_index]
+            if has_endpoint_or_hint_failed and endpoint_index == self.endpoint_index:
                 self.endpoint_index = (endpoint_index + 1) % len(self.endpoints)
             time.sleep(random.uniform(0, min(0.01 * attempt_index**2, MAX_BACKOFF_S)))
         raise CallError(error)

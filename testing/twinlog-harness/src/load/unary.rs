@@ -66,8 +66,11 @@ impl UnaryClient {
         let mut leader_address = String::new();
         let mut has_unknown_attempt = false;
         let mut attempt_index: u32 = 0;
+        let mut rotation = 0;
         loop {
-            let rotation = self.rotation.load(Ordering::Relaxed);
+            if leader_address.is_empty() {
+                rotation = self.rotation.load(Ordering::Relaxed);
+            }
             let own_address = &self.addresses[rotation % self.addresses.len()];
             let address = if leader_address.is_empty() { own_address } else { &leader_address };
             let timeout = MIN_ATTEMPT_TIMEOUT.saturating_mul(2u32.saturating_pow(attempt_index));
@@ -78,7 +81,7 @@ impl UnaryClient {
             };
             has_unknown_attempt |= request.is_write() && !error.is_not_applied();
             let is_final = is_final_error(&error);
-            if !is_final && error.leader_address.is_empty() && address == own_address {
+            if !is_final && (error.leader_address.is_empty() || address != own_address) {
                 self.rotation.fetch_max(rotation + 1, Ordering::Relaxed);
             }
             let max_backoff = BACKOFF_UNIT.saturating_mul(attempt_index.saturating_pow(2)).min(MAX_BACKOFF);
