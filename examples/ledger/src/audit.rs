@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use twinlog_client::{GetRequest, Record, ScanRequest};
 
-use crate::{ACCOUNT_PREFIX, DEBIT_COUNT_PREFIX, Ledger, PENDING_PREFIX, PendingTransfer, Transfer};
+use crate::{ACCOUNT_PREFIX, DEBIT_COUNT_PREFIX, Ledger, PENDING_PREFIX, PendingTransfer, PendingValue};
 
 /// The number of groups that are scanned at a time.
 const CONCURRENCY: usize = 32;
@@ -79,8 +79,11 @@ impl Ledger {
     async fn fetch_pending_transfers(&self, keys: &GroupKeys) -> anyhow::Result<Vec<PendingTransfer>> {
         let mut transfers = Vec::new();
         for (name, record) in &keys.records {
-            let transfer: Transfer =
-                serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))?;
+            let (transfer, is_counted) =
+                match serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))? {
+                    PendingValue::Counted { transfer } => (transfer, true),
+                    PendingValue::Uncounted(transfer) => (transfer, false),
+                };
             let group = self.find_account_group(&transfer.from)?;
             let request =
                 GetRequest::new([PENDING_PREFIX, DEBIT_COUNT_PREFIX].map(|prefix| transfer.format_key(prefix)));
@@ -91,7 +94,9 @@ impl Ledger {
                 "group {group} had a forced recovery after its scan: run the command again"
             );
             if reply.results[0].record.as_ref().is_some_and(|current| current.offset == record.offset) {
-                let debit_number = reply.results[1].record.as_ref().and_then(Record::parse_balance);
+                let debit_number =
+                    reply.results[1].record.as_ref().and_then(Record::parse_balance).filter(|_| is_counted);
+                ensure!(debit_number.is_some() == is_counted, "the pending transfer {name} has no counter");
                 transfers.push(PendingTransfer { transfer, offset: record.offset, generation, debit_number });
             }
         }

@@ -58,6 +58,16 @@ pub enum TransferResult {
     Rejected,
 }
 
+/// The value of a pending record.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum PendingValue {
+    /// Release 0.3.0 refuses this form. It would look for another credit record, and credit the transfer again.
+    Counted { transfer: Transfer },
+    /// Written by release 0.3.0, without a counter.
+    Uncounted(Transfer),
+}
+
 /// A transfer across groups whose source account has paid.
 #[derive(Debug)]
 struct PendingTransfer {
@@ -66,7 +76,7 @@ struct PendingTransfer {
     offset: u64,
     /// The generation in which `offset` was read.
     generation: u64,
-    /// Counts the debits with this ID and source, from 1. Release 0.3.0 wrote no counter.
+    /// Counts the debits with this ID and source, from 1. `None` for [`PendingValue::Uncounted`].
     debit_number: Option<i64>,
 }
 
@@ -150,7 +160,10 @@ impl Ledger {
         } else {
             let pending_key = transfer.format_key(PENDING_PREFIX);
             request.conditions.push(Condition::require_absent(pending_key.clone()));
-            request.records.push(NewRecord::put(pending_key, serde_json::to_vec(transfer)?));
+            request.records.push(NewRecord::put(
+                pending_key,
+                serde_json::to_vec(&PendingValue::Counted { transfer: transfer.clone() })?,
+            ));
             request.records.push(NewRecord::add_to_balance(transfer.format_key(DEBIT_COUNT_PREFIX), 1, None));
             request.min_copies = 2;
         }

@@ -132,6 +132,8 @@ async fn export_that_lacks_any_line_of_its_first_append_is_refused() {
         write_records_file(&shell, &(lines[..missing_index].concat() + &lines[missing_index + 1..].concat()));
         shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
     }
+    write_records_file(&shell, &"{\"value\":\"debit\",\"first_in_append\":true}\n".repeat(2));
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "the last record of an append is missing");
     write_records_file(&shell, &shell.get_text("export --group 0 --from 1"));
     shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
     assert_whole_transfers(&client, 1, 0).await;

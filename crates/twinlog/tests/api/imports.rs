@@ -290,3 +290,54 @@ async fn batch_that_is_found_in_the_log_needs_min_copies() {
     shell.get_text(&format!("{APPEND_FILE} --min-copies 2"));
     assert_log_values(&client, 0..10).await;
 }
+
+#[tokio::test]
+async fn resume_prefers_an_interrupted_pipe_to_a_later_one_that_has_ended() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    shell.get_bytes(APPEND_PIPE, format_lines(0..1).as_bytes());
+    shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..20).as_bytes());
+    assert_log_values(&client, (0..10).chain(0..1).chain(10..20)).await;
+}
+
+#[tokio::test]
+async fn renamed_file_continues_after_a_restart_at_its_former_path() {
+    let shell = Shell::start().await;
+    interrupt_file_run(&shell);
+    write_records_file(&shell, &format_lines(1..5));
+    shell.get_text(&format!("{APPEND_FILE} --restart"));
+    fs::write(shell.directory.path().join("renamed.jsonl"), format_lines(0..3000)).unwrap();
+    shell.get_text(&APPEND_FILE.replace("records.jsonl", "renamed.jsonl"));
+    assert_log_values(&shell.cluster.connect_client().await, (0..2048).chain(1..5).chain(2048..3000)).await;
+}
+
+#[tokio::test]
+async fn restart_hides_a_run_without_a_path_from_later_runs_of_that_file() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    write_records_file(&shell, &format_lines(0..5));
+    shell.get_text(&format!("{APPEND_FILE} --restart"));
+    write_records_file(&shell, &format_lines(0..20));
+    shell.get_text(APPEND_FILE);
+    assert_log_values(&client, (0..10).chain(0..5).chain(0..20)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trims_to_the_end_of_the_log_fail_no_run() {
+    let shell = Shell::start().await;
+    let mut trimmers = tokio::task::JoinSet::new();
+    for _ in 0..4 {
+        let client = shell.cluster.connect_client().await;
+        trimmers.spawn(async move {
+            while let Ok(reply) = client.append(create_put("key", "value")).await {
+                client.trim(TrimRequest { before_offset: reply.first_offset + 1, ..Default::default() }).await.unwrap();
+            }
+        });
+    }
+    for _ in 0..40 {
+        assert!(shell.get_bytes(APPEND_PIPE, format_lines(0..1).as_bytes()).starts_with(b"group 0, 1 records"));
+    }
+    assert!(trimmers.try_join_next().is_none());
+}

@@ -323,6 +323,7 @@ async fn credited_transfer_is_not_credited_again_after_its_pending_record_gets_a
         "completed"
     );
     let pending = read_log(&client, source_group).await.swap_remove(1);
+    assert!(serde_json::from_slice::<Transfer>(&pending.value).is_err(), "release 0.3.0 would credit it again");
     let imported_record = AppendRequest::new([NewRecord::put(pending.key, pending.value)]);
     client.append(AppendRequest { group: Some(source_group), ..imported_record }).await.unwrap();
     assert_eq!(ledger.recover_transfers().await.unwrap(), 1);

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use twinlog_client::{AppendRequest, Client, Error, ErrorCode, NewRecord, ReadRequest};
+use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord, ReadRequest};
 
 use super::input::Batch;
 use super::progress::{PendingBatch, Progress, ProgressFile};
@@ -202,9 +202,17 @@ pub struct LogEnd {
 }
 
 pub async fn get_log_end(client: &Client, group: u32) -> Result<LogEnd, Error> {
-    let from_offset = client.get_offset_range(group).await?.end;
-    let reply = client.read(ReadRequest { group, from_offset, max_records: 1, ..Default::default() }).await?;
-    Ok(LogEnd { generation: reply.header.unwrap_or_default().generation, offset: reply.end_offset })
+    // Any get reveals both, and unlike a read it cannot be overtaken by a trim. It fails if absent keys count as lost.
+    let (header, offset) = match client.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await {
+        Ok(reply) => (reply.header, reply.end_offset),
+        Err(error) if error.code() == ErrorCode::DataDamaged => {
+            let from_offset = client.get_offset_range(group).await?.end;
+            let reply = client.read(ReadRequest { group, from_offset, max_records: 1, ..Default::default() }).await?;
+            (reply.header, reply.end_offset)
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(LogEnd { generation: header.unwrap_or_default().generation, offset })
 }
 
 fn create_producer_id() -> String {

@@ -60,6 +60,11 @@ impl BoundaryDetector {
             self.is_inside_append || line.first_in_append != Some(false),
             "the first record of an append is missing"
         );
+        // With offsets, only a gap shows a missing record: an export also starts an append where a trim has split it.
+        ensure!(
+            !(self.is_inside_append && line.first_in_append == Some(true) && line.offset.is_none()),
+            "the last record of an append is missing"
+        );
         self.is_log_range |= line.first_in_append.is_some();
         if !self.is_log_range {
             let key_hash = xxh3_64(&line.record.key);

@@ -30,7 +30,7 @@ pub enum Resumption {
     Required,
     /// Only mentions it. A pipe can deliver new records that equal earlier ones, and skipping those would lose them.
     Offered,
-    /// Ignores it, and deletes its progress if it had the same path.
+    /// Ignores it, as later runs of the same path then do.
     Discarded,
 }
 
@@ -81,11 +81,14 @@ pub async fn append_records(
     let log_end = get_log_end(&client, group).await.context("this run has appended no line")?;
     let generation = if template.generation == 0 { log_end.generation } else { template.generation };
     let directory = ProgressDirectory::open()?;
-    let (file, progress) = open_run(&directory, identity, LogEnd { generation, ..log_end }, resumption)?;
+    let (mut file, progress) = open_run(&directory, identity, LogEnd { generation, ..log_end }, resumption)?;
     let other_prefixes = directory.list_interrupted(identity)?.into_iter().map(|progress| progress.get_sent_end());
     let mut other_prefixes: Vec<_> = other_prefixes.map(|prefix| (prefix, reader.watch_prefix(prefix))).collect();
+    let directory_path = directory.get_path().to_owned();
     drop(directory);
     let pending_batch = skip_appended_lines(&mut reader, &file, &progress)?;
+    // From here on, a resumed run that had ended can be interrupted.
+    file.move_file(&directory_path)?;
     let skipped_line_count = progress.appended.line_count;
 
     let mut appender = BatchAppender::new(client, template, file, progress);
@@ -119,7 +122,11 @@ fn open_run(
             }
         }
         Resumption::Required => {
-            return directory.find_resumable(identity)?.with_context(|| {
+            let run = match directory.find_interrupted(identity)? {
+                None => directory.find_ended(identity)?,
+                run => run,
+            };
+            return run.with_context(|| {
                 let path = directory.get_path().display();
                 format!("--resume: {path} has no interrupted run with this first line in group {}", identity.group)
             });
@@ -133,13 +140,14 @@ fn open_run(
                 );
             }
         }
-        Resumption::Discarded => directory.delete_superseded(identity, &[])?,
+        Resumption::Discarded => directory.discard_interrupted(identity)?,
     }
     let progress = Progress {
         generation: log_end.generation,
         appended: InputPosition::default(),
         min_next_offset: log_end.offset,
         pending: None,
+        ignored_by: Vec::new(),
     };
     Ok((directory.create_file(identity)?, progress))
 }

@@ -17,6 +17,8 @@ const FILE_BYTES: usize = 512;
 /// Holds the runs that have reached the end of a pipe. Its writer may have failed, so `--resume` can continue them.
 const ENDED_DIRECTORY_NAME: &str = "ended";
 const MAX_ENDED_RUN_COUNT: usize = 10_000;
+/// Keeps a progress file within [`FILE_BYTES`].
+const MAX_IGNORING_INPUT_COUNT: usize = 6;
 
 /// What a run has appended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub struct Progress {
     pub min_next_offset: u64,
     /// The batch after `appended`, while its outcome is unknown.
     pub pending: Option<PendingBatch>,
+    /// The `path_hash` of the latest inputs that have ignored this run with `--restart`. They do not find it again.
+    #[serde(default)]
+    pub ignored_by: Vec<Option<u64>>,
 }
 
 impl Progress {
@@ -62,9 +67,12 @@ pub struct InputIdentity {
 enum InputMatch {
     /// A file at another path, with the same first record.
     OtherFile,
-    /// The same first record, and at least one of the two has no path.
+    /// The same first record, and only one of the two has a path.
     SameStart,
+    /// The same path, and another first record.
     SamePath,
+    /// The same first record, and the same path or none.
+    SameSource,
 }
 
 impl InputIdentity {
@@ -86,11 +94,12 @@ impl InputIdentity {
             return None;
         }
         let has_same_start = parse_hash(2)? == self.first_line_hash || parse_hash(5) == Some(self.first_record_hash);
-        let input_match = match parse_hash(6).zip(self.path_hash).map(|(left, right)| left == right) {
-            Some(true) => InputMatch::SamePath,
-            _ if !has_same_start => return None,
-            Some(false) => InputMatch::OtherFile,
-            None => InputMatch::SameStart,
+        let input_match = match (parse_hash(6), self.path_hash, has_same_start) {
+            (left, right, true) if left == right => InputMatch::SameSource,
+            (Some(left), Some(right), false) if left == right => InputMatch::SamePath,
+            (Some(_), Some(_), true) => InputMatch::OtherFile,
+            (_, _, true) => InputMatch::SameStart,
+            (_, _, false) => return None,
         };
         Some((input_match, fields.get(3)?.parse().ok()?))
     }
@@ -159,17 +168,12 @@ impl ProgressDirectory {
     /// Returns the run of `identity` that has stopped before the end of its input: the latest of the closest matches.
     /// Fails if that run is still in progress, because a second run would append the same lines.
     pub fn find_interrupted(&self, identity: InputIdentity) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
-        open_last_run(list_runs(&self.path, identity)?)
+        open_last_run(&self.path, identity)
     }
 
-    /// Like [`Self::find_interrupted`], and also considers the runs that have reached the end of a pipe.
-    pub fn find_resumable(&self, identity: InputIdentity) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
-        let mut runs = list_runs(&self.path, identity)?;
-        runs.extend(list_runs(&self.path.join(ENDED_DIRECTORY_NAME), identity)?);
-        runs.sort_unstable();
-        let Some((mut file, progress)) = open_last_run(runs)? else { return Ok(None) };
-        file.move_file(&self.path)?;
-        Ok(Some((file, progress)))
+    /// Returns the latest run of `identity` that has reached the end of a pipe.
+    pub fn find_ended(&self, identity: InputIdentity) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
+        open_last_run(&self.path.join(ENDED_DIRECTORY_NAME), identity)
     }
 
     /// Returns the progress of the interrupted runs of `identity`, the closest match last. Runs in progress and
@@ -179,18 +183,34 @@ impl ProgressDirectory {
         Ok(runs.iter().filter_map(|(_, path)| open_stopped_run(path).ok()??.read_progress().ok()?).collect())
     }
 
-    /// Deletes the interrupted runs that had the path of `identity`, or have sent exactly one of `repeated_prefixes`.
-    /// Any other can have another input with the same first record, and must be able to continue.
+    /// Keeps `identity` from finding its interrupted runs again. One that can have had another input is not deleted,
+    /// because that input must be able to continue it.
+    pub fn discard_interrupted(&self, identity: InputIdentity) -> anyhow::Result<()> {
+        for ((input_match, _), path) in list_runs(&self.path, identity)? {
+            let Some(file) = open_stopped_run(&path)? else { continue };
+            match file.read_progress() {
+                Ok(Some(mut progress)) if input_match != InputMatch::SameSource => {
+                    progress.ignored_by.retain(|&path_hash| path_hash != identity.path_hash);
+                    progress.ignored_by.insert(0, identity.path_hash);
+                    progress.ignored_by.truncate(MAX_IGNORING_INPUT_COUNT);
+                    file.save_progress(&progress)?;
+                }
+                _ => file.delete_file()?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the interrupted runs of `identity` that have sent exactly one of `repeated_prefixes`.
     pub fn delete_superseded(
         &self,
         identity: InputIdentity,
         repeated_prefixes: &[InputPosition],
     ) -> anyhow::Result<()> {
-        for ((input_match, _), path) in list_runs(&self.path, identity)? {
-            let Some(file) = open_stopped_run(&path)? else { continue };
-            let is_repeated = |progress: Progress| repeated_prefixes.contains(&progress.get_sent_end());
-            if input_match == InputMatch::SamePath
-                || file.read_progress().is_ok_and(|progress| progress.is_none_or(is_repeated))
+        for (_, path) in list_runs(&self.path, identity)? {
+            if let Some(file) = open_stopped_run(&path)?
+                && let Ok(Some(progress)) = file.read_progress()
+                && repeated_prefixes.contains(&progress.get_sent_end())
             {
                 file.delete_file()?;
             }
@@ -215,9 +235,9 @@ fn list_runs(directory: &Path, identity: InputIdentity) -> anyhow::Result<Vec<Ru
     Ok(runs)
 }
 
-/// Opens the last of `runs` that has sent a batch.
-fn open_last_run(runs: Vec<RunEntry>) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
-    for (_, path) in runs.iter().rev() {
+/// Opens the last of [`list_runs`] that has sent a batch, and that `identity` has not discarded.
+fn open_last_run(directory: &Path, identity: InputIdentity) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
+    for (_, path) in list_runs(directory, identity)?.iter().rev() {
         let Some(file) = open_stopped_run(path)? else {
             bail!(
                 "another process is appending this input, or one with the same first record, and has locked {}: if \
@@ -227,6 +247,7 @@ fn open_last_run(runs: Vec<RunEntry>) -> anyhow::Result<Option<(ProgressFile, Pr
             );
         };
         match file.read_progress()? {
+            Some(progress) if progress.ignored_by.contains(&identity.path_hash) => {}
             Some(progress) => return Ok(Some((file, progress))),
             None => file.delete_file()?,
         }
@@ -281,7 +302,7 @@ impl ProgressFile {
         self.move_file(&self.path.with_file_name(ENDED_DIRECTORY_NAME))
     }
 
-    fn move_file(&mut self, directory: &Path) -> anyhow::Result<()> {
+    pub fn move_file(&mut self, directory: &Path) -> anyhow::Result<()> {
         let new_path = directory.join(self.path.file_name().unwrap_or_default());
         fs::rename(&self.path, &new_path).with_context(|| format!("cannot move {}", self.path.display()))?;
         self.path = new_path;
