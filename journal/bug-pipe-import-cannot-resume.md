@@ -1,8 +1,9 @@
-# A pipe could not be resumed after its writer had failed
+# A pipe could not be resumed after its export had failed
 
 - **Found by:** a model-run test of 0.3.0.
-- **Symptom:** `--resume` found no run after `export` had failed.
+- **Symptom:** `--resume` found no run.
 - **Cause:** The end of a pipe deleted the progress file.
-- **Fix:** The file moves to the subdirectory `ended`, where only `--resume` finds it. A new run of that input deletes it, and the
-  newest 10,000 are kept.
-- **Test:** `pipe_whose_writer_has_ended_early_continues_only_with_resume` in `tests/api/imports.rs`.
+- **Fix:** For a piped export, the file moves to the subdirectory `ended`, where only `--resume` finds it. A new run of that input
+  deletes it, and the newest 10,000 are kept. The end of any other pipe still counts as complete
+  (`bug-resume-skips-repeated-pipe.md`).
+- **Test:** `resume_continues_an_ended_pipe_only_with_further_lines_of_an_export` in `tests/api/imports.rs`.

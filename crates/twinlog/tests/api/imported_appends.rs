@@ -160,4 +160,10 @@ async fn lines_before_the_first_marker_are_one_append_or_an_error() {
     assert_whole_transfers(&client, 0, 3).await;
     write_records_file(&shell, &(format_line(1).repeat(1024) + marked_line));
     shell.assert_fails(&format!("{IMPORT_FILE} 1"), "line 1025 is the first with last_in_append");
+    write_records_file(
+        &shell,
+        &(format_line(1).repeat(1024) + &marked_line.replace('{', "{\"first_in_append\":true,")),
+    );
+    shell.get_text(&format!("{IMPORT_FILE} 1"));
+    assert_eq!(read_log(&client, 1).await.len(), 1025);
 }

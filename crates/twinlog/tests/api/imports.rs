@@ -18,6 +18,12 @@ fn format_lines(numbers: Range<u64>) -> String {
     numbers.map(|number| format!("{{\"value\":\"{number}\"}}\n")).collect()
 }
 
+fn format_export(line_count: u64) -> Vec<u8> {
+    let format_line =
+        |offset| format!("{{\"offset\":{offset},\"value\":\"{offset}\",\"timestamp\":1,\"last_in_append\":true}}\n");
+    (0..line_count).map(format_line).collect::<String>().into_bytes()
+}
+
 fn write_records_file(shell: &Shell, text: &str) {
     fs::write(shell.directory.path().join("records.jsonl"), text).unwrap();
 }
@@ -256,14 +262,17 @@ async fn complete_run_supersedes_an_interrupted_run_whose_lines_it_repeats() {
 }
 
 #[tokio::test]
-async fn pipe_whose_writer_has_ended_early_continues_only_with_resume() {
+async fn resume_continues_an_ended_pipe_only_with_further_lines_of_an_export() {
     let shell = Shell::start().await;
-    shell.get_bytes(APPEND_PIPE, format_lines(0..10).as_bytes());
-    for line_count in [20, 30, 30] {
-        shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..line_count).as_bytes());
+    let resume_command = format!("{APPEND_PIPE} --resume");
+    for (command, line_count) in [(APPEND_PIPE, 10), (&resume_command, 20), (&resume_command, 30)] {
+        shell.get_bytes(command, &format_export(line_count));
     }
-    assert_eq!(shell.run_with_input(APPEND_PIPE, format_lines(0..30).as_bytes()).stderr, b"");
-    assert_log_values(&shell.cluster.connect_client().await, (0..30).chain(0..30)).await;
+    assert_failure(&shell.run_with_input(&resume_command, &format_export(30)), "has appended all its lines");
+    assert_eq!(shell.run_with_input(APPEND_PIPE, &format_export(30)).stderr, b"");
+    shell.get_bytes(APPEND_PIPE, format_lines(0..5).as_bytes());
+    assert_failure(&shell.run_with_input(&resume_command, format_lines(0..9).as_bytes()), "no interrupted run");
+    assert_log_values(&shell.cluster.connect_client().await, (0..30).chain(0..30).chain(0..5)).await;
 }
 
 #[tokio::test]
@@ -294,11 +303,11 @@ async fn batch_that_is_found_in_the_log_needs_min_copies() {
 #[tokio::test]
 async fn resume_prefers_an_interrupted_pipe_to_a_later_one_that_has_ended() {
     let shell = Shell::start().await;
-    let client = shell.cluster.connect_client().await;
-    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
-    shell.get_bytes(APPEND_PIPE, format_lines(0..1).as_bytes());
-    shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..20).as_bytes());
-    assert_log_values(&client, (0..10).chain(0..1).chain(10..20)).await;
+    let interrupted_export = [format_export(3000), b"invalid".to_vec()].concat();
+    assert_failure(&shell.run_with_input(APPEND_PIPE, &interrupted_export), "line 3001 is invalid");
+    shell.get_bytes(APPEND_PIPE, &format_export(1));
+    shell.get_bytes(&format!("{APPEND_PIPE} --resume"), &format_export(4000));
+    assert_eq!(read_log(&shell.cluster.connect_client().await, 0).await.len(), 4001);
 }
 
 #[tokio::test]

@@ -65,6 +65,13 @@ pub struct RecordLine {
     pub last_in_append: Option<bool>,
 }
 
+impl RecordLine {
+    /// An export of 0.1.0 does not count. It has neither `timestamp` nor `last_in_append`.
+    pub fn is_exported(&self) -> bool {
+        self.offset.is_some() && self.has_timestamp
+    }
+}
+
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 struct JsonHeader {

@@ -168,8 +168,8 @@ impl BatchAppender {
     }
 
     /// Ends a run that has appended its whole input.
-    pub fn finish_run(self, is_regular_file: bool) -> anyhow::Result<()> {
-        if is_regular_file {
+    pub fn finish_run(self, is_resumable: bool) -> anyhow::Result<()> {
+        if !is_resumable {
             return self.file.delete_file();
         }
         self.file.save_progress(&self.progress)?;

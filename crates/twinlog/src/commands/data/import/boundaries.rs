@@ -74,8 +74,8 @@ impl BoundaryDetector {
                 self.key_hashes.insert(key_hash);
             }
         }
-        // An export omits `last_in_append` where it is false. One of 0.1.0 has neither that field nor `timestamp`.
-        let is_exported = line.offset.is_some() && line.has_timestamp;
+        // An export omits `last_in_append` where it is false.
+        let is_exported = line.is_exported();
         self.has_manual_markers |= !is_exported && line.last_in_append.or(line.first_in_append).is_some();
         self.is_after_unmarked_line = !is_exported && !self.has_manual_markers;
         let continues_unmarked_lines =

@@ -31,6 +31,13 @@ pub struct InputOptions {
     pub path_hash: Option<u64>,
 }
 
+/// The first line of an input.
+pub struct FirstLine {
+    pub text_hash: u64,
+    pub record_hash: u64,
+    pub is_exported: bool,
+}
+
 /// Consecutive records of the input, which are appended atomically.
 #[derive(Default)]
 pub struct Batch {
@@ -90,14 +97,14 @@ impl InputReader {
         self.lines.watch_prefix(prefix)
     }
 
-    /// Returns the hashes of the text and of the record of the next line that is not blank, without consuming it, or
-    /// `None` at the end of the input.
-    pub fn hash_next_line(&mut self) -> anyhow::Result<Option<(u64, u64)>> {
+    /// Describes the next line that is not blank, without consuming it. Returns `None` at the end of the input.
+    pub fn hash_next_line(&mut self) -> anyhow::Result<Option<FirstLine>> {
         while let Some(text) = self.lines.peek_line()? {
             if !text.is_empty() {
                 let (text_hash, line) = (xxh3_64(text), parse_json_line(text).ok().flatten());
+                let is_exported = line.as_ref().is_some_and(RecordLine::is_exported);
                 let record_hash = line.map(|line| xxh3_64_with_seed(&line.record.value, xxh3_64(&line.record.key)));
-                return Ok(Some((text_hash, record_hash.unwrap_or(text_hash))));
+                return Ok(Some(FirstLine { text_hash, record_hash: record_hash.unwrap_or(text_hash), is_exported }));
             }
             self.lines.consume_line();
         }
@@ -200,8 +207,7 @@ impl InputReader {
             ensure!(
                 self.is_at_start,
                 "line {line_number} is the first with last_in_append, and the lines before it were taken for separate \
-                 appends: set that field to true or false in the first line, or pass --allow-partial-appends to \
-                 ignore it"
+                 appends: if they are, add \"first_in_append\":true to this line"
             );
             self.open_append_line_number = 1;
             for record in self.closed_appends.drain(..).flat_map(|append| append.records) {

@@ -66,7 +66,7 @@ pub async fn append_records(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let group = template.group.unwrap_or_default();
-    let Some((first_line_hash, first_record_hash)) = reader.hash_next_line()? else {
+    let Some(first_line) = reader.hash_next_line()? else {
         ensure!(resumption != Resumption::Required, "--resume: the input is empty");
         return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
     };
@@ -74,8 +74,8 @@ pub async fn append_records(
     let identity = InputIdentity {
         cluster_id: client.get_metadata().cluster_id,
         group,
-        first_line_hash,
-        first_record_hash,
+        first_line_hash: first_line.text_hash,
+        first_record_hash: first_line.record_hash,
         path_hash,
     };
     let log_end = get_log_end(&client, group).await.context("this run has appended no line")?;
@@ -87,8 +87,13 @@ pub async fn append_records(
     let directory_path = directory.get_path().to_owned();
     drop(directory);
     let pending_batch = skip_appended_lines(&mut reader, &file, &progress)?;
-    // From here on, a resumed run that had ended can be interrupted.
-    file.move_file(&directory_path)?;
+    if file.is_ended() {
+        ensure!(
+            reader.hash_next_line()?.is_some(),
+            "--resume: no run of this input is interrupted, and an earlier one has appended all its lines"
+        );
+        file.move_file(&directory_path)?;
+    }
     let skipped_line_count = progress.appended.line_count;
 
     let mut appender = BatchAppender::new(client, template, file, progress);
@@ -103,7 +108,8 @@ pub async fn append_records(
     let finish_run = || {
         let directory = ProgressDirectory::open()?;
         directory.delete_superseded(identity, &repeated_prefixes)?;
-        appender.finish_run(is_regular_file)
+        // Other pipes repeat their lines on purpose, and `--resume` must not take this run for a later one.
+        appender.finish_run(!is_regular_file && first_line.is_exported)
     };
     finish_run().context("every line is appended")
 }

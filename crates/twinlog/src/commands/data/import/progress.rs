@@ -14,7 +14,7 @@ use crate::commands::data::output_file::lock_existing_file;
 
 /// One sector, which a disk writes atomically. The file is overwritten in place.
 const FILE_BYTES: usize = 512;
-/// Holds the runs that have reached the end of a pipe. Its writer may have failed, so `--resume` can continue them.
+/// Holds the runs that have reached the end of a piped export. The export may have failed, so `--resume` can continue them.
 const ENDED_DIRECTORY_NAME: &str = "ended";
 const MAX_ENDED_RUN_COUNT: usize = 10_000;
 /// Keeps a progress file within [`FILE_BYTES`].
@@ -274,6 +274,10 @@ pub struct ProgressFile {
 impl ProgressFile {
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.path.parent().is_some_and(|directory| directory.ends_with(ENDED_DIRECTORY_NAME))
     }
 
     /// Returns `None` if the run has sent nothing.
