@@ -1,7 +1,7 @@
 //! Calls to the `Admin` service of many nodes.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     error::Error,
     sync::Mutex,
     time::Duration,
@@ -77,31 +77,47 @@ impl AdminClient {
     /// Succeeds if the node at `address` has now found the cluster's metadata in its store, and has written there.
     /// A node of release 0.1.0 cannot be asked, and passes.
     pub(crate) async fn check_store(&self, address: &str) -> Result<(), String> {
+        self.observe_records(address, Vec::new()).await.map(drop)
+    }
+
+    /// Like [`Self::check_store`], and returns the record counter of each of `observed_node_ids` that has one (R17).
+    pub(crate) async fn observe_records(
+        &self,
+        address: &str,
+        observed_node_ids: Vec<u32>,
+    ) -> Result<BTreeMap<u32, u64>, String> {
         let call = |channel| async move {
-            match create_stub(channel).check_store(CheckStoreRequest {}).await {
+            match create_stub(channel).check_store(CheckStoreRequest { observed_node_ids }).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
                 result => result,
             }
         };
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         let reply = self.call_node(address, call_timeout, call).await.map_err(|error| error.to_string())?;
-        if reply.error.is_empty() { Ok(()) } else { Err(reply.error) }
+        if reply.error.is_empty() { Ok(reply.record_counters) } else { Err(reply.error) }
     }
 
     /// Returns the newest metadata that any node has, and the report of every node in it.
     pub async fn inspect_cluster(&self, endpoints: &[String]) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
-        self.inspect_nodes(self.fetch_metadata(endpoints).await?).await
+        let metadata = self.fetch_metadata(endpoints).await?;
+        // The first answer can come from another cluster at the address of a removed node.
+        let mut unlisted_endpoints = endpoints.to_vec();
+        unlisted_endpoints.retain(|address| metadata.nodes.iter().all(|node| node.client_address != *address));
+        let (cluster_id, no_reports) = (metadata.cluster_id, NodeReports::new());
+        let check = self.check_endpoints(&unlisted_endpoints, cluster_id, &no_reports);
+        Ok(futures::future::try_join(check, self.inspect_nodes(metadata)).await?.1)
     }
 
     /// Fails if one of `endpoints` answers as a node of another cluster, or as a copy of a node of `reports`. A command
-    /// that changes something must not act on another cluster than the operator has named.
+    /// that changes something must not act on another cluster than the operator has named. Returns whether any member answered.
     pub async fn check_endpoints(
         &self,
         endpoints: &[String],
         cluster_id: u64,
         reports: &NodeReports,
-    ) -> Result<(), ClusterError> {
+    ) -> Result<bool, ClusterError> {
         let infos = join_all(endpoints.iter().map(|address| self.get_node_info(address))).await;
+        let has_member = infos.iter().flatten().any(|info| info.cluster_id == cluster_id);
         for (address, info) in endpoints.iter().zip(infos) {
             let Some(info) = info.ok().filter(|info| info.cluster_id != 0) else { continue };
             let reason = match get_node_info(info.node_id, reports) {
@@ -113,7 +129,7 @@ impl AdminClient {
             };
             return Err(ClusterError::ForeignEndpoint { address: address.clone(), cluster_id, reason });
         }
-        Ok(())
+        Ok(has_member)
     }
 
     /// Like [`Self::inspect_cluster`], for the cluster of `metadata`.

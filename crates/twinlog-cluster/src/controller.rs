@@ -79,6 +79,8 @@ struct Detectors {
     dead_nodes: DeadNodeDetector,
     full_nodes: FullNodeDetector,
     slow_nodes: SlowNodeDetector,
+    /// The metadata version at the latest round that succeeded.
+    metadata_version: Option<u64>,
 }
 
 async fn run_round(
@@ -112,7 +114,9 @@ async fn run_round(
     let slow_reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &Default::default()).await;
     let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, now, timeout);
 
-    let has_work = !dead_node_ids.is_empty()
+    // An edit that reverses a move can leave a member outside the placement.
+    let has_work = detectors.metadata_version.is_some_and(|version| version != metadata.version)
+        || !dead_node_ids.is_empty()
         || !full_node_ids.is_empty()
         || !slow_nodes.evacuated_node_ids.is_disjoint(&used_node_ids)
         || metadata
@@ -125,6 +129,7 @@ async fn run_round(
         let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, ..MoveGoal::default() };
         log_plan(&goal, &editor.advance_moves(&goal, limits).await?);
     }
+    detectors.metadata_version = Some(metadata.version);
     Ok(())
 }
 

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{
     AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports,
-    admin_client::find_newest_node, plan_moves, upgrade::check_editable,
+    admin_client::find_newest_node,
+    plan_moves,
+    upgrade::{check_editable, find_format_version},
 };
 
 const MAX_EDIT_ATTEMPTS: usize = 20;
@@ -43,7 +46,12 @@ impl ClusterEditor {
     pub async fn check_installation(&self, endpoints: &[String]) -> Result<(), ClusterError> {
         let metadata = self.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata;
         let reports = self.admin.collect_health_reports(metadata.cluster_id, &Vec::from_iter(&metadata.nodes)).await;
-        self.admin.check_endpoints(endpoints, metadata.cluster_id, &reports).await?;
+        let has_member = self.admin.check_endpoints(endpoints, metadata.cluster_id, &reports).await?
+            || metadata.nodes.iter().any(|node| endpoints.contains(&node.client_address));
+        if let Some(address) = endpoints.first().filter(|_| !has_member).cloned() {
+            let reason = "the store lists none of the endpoints, and none answers as a member".to_owned();
+            return Err(ClusterError::ForeignEndpoint { address, cluster_id: metadata.cluster_id, reason });
+        }
         let nodes = list_active_nodes(&metadata, &reports).filter(|(_, status)| !status.store_unreachable);
         self.require_store_of_nodes(nodes.map(|(node, _)| node).take(STORE_CHECK_NODE_COUNT)).await
     }
@@ -120,6 +128,9 @@ impl ClusterEditor {
             let result = edit(&mut metadata, &reports)?;
             if metadata != stored.metadata {
                 metadata.version += 1;
+                // After `twinlog migrate` only the members have the oldest supported version, which a new node needs too.
+                let migrated_version = find_format_version(&metadata, &reports).min(FormatVersion::OLDEST.get_number());
+                metadata.format_version = metadata.format_version.max(migrated_version);
                 if self.witness.replace_metadata(&stored, metadata.clone()).await?.is_none() {
                     continue;
                 }

@@ -88,7 +88,7 @@ pub enum ClusterError {
     )]
     RetentionNotConfirmed { node_ids: Vec<u32> },
     #[error(
-        "nothing was changed, because the endpoint {address} is not part of cluster {cluster_id:016x}: {reason}; check \
+        "the endpoint {address} is not part of cluster {cluster_id:016x}: {reason}; check \
          --endpoints and the witness settings"
     )]
     ForeignEndpoint { address: String, cluster_id: u64, reason: String },
@@ -111,6 +111,11 @@ pub enum ClusterError {
     ReplicaNotRetired { group: u32, node_id: u32 },
     #[error("node {node_id} is attested to be stopped, but it answers")]
     NodeNotStopped { node_id: u32 },
+    #[error(
+        "nothing was changed, because node {node_id} is attested to be stopped, but still writes to the witness store \
+         and may acknowledge writes; reconnect it or power it off"
+    )]
+    NodeWritesRecord { node_id: u32 },
     #[error(
         "node {node_id} may have a replica of group {group} and does not report it, because it is inactive: {reason}; \
          correct that, or stop the node for good and attest that with --stopped-node {node_id}"

@@ -33,14 +33,14 @@ pub use node_health::NodeFault;
 pub use placement::create_placement;
 pub use recovery::{
     GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery, record_recoveries,
-    select_unavailable_groups,
+    select_remaining_groups, select_unavailable_groups,
 };
 pub use restarts::{plan_restart_waves, select_nodes};
-pub use retention::RetentionImpact;
+pub use retention::{RetentionImpact, select_higher_limits};
 pub use slow_nodes::{SlowNodeGoal, SlowStage, Slowness};
 pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,
     UnavailableGroup, summarize_reports,
 };
-pub use store_rebuild::{DiskEvidence, StoreCondition, build_rebuilt_metadata};
+pub use store_rebuild::{DiskEvidence, StoreCondition, build_rebuilt_metadata, is_cached_form};
 pub use upgrade::Finalization;

@@ -12,7 +12,7 @@ use crate::{
     ClusterError, NodeReports, SlowNodeGoal,
     disk_space::SpaceLedger,
     node_health::find_node_faults,
-    placement::{balance_leaders, find_placement, split_into_racks},
+    placement::{balance_leaders, find_placement, split_into_racks, swap_leader},
     slow_nodes::find_slow_nodes,
     status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
 };
@@ -82,6 +82,9 @@ pub struct MovePlan {
     pub groups_without_space: BTreeSet<u32>,
     /// The groups whose preferred leader changes without a move.
     pub changed_leader_count: usize,
+    /// Changes whenever the destination of a running move receives data.
+    #[serde(skip)]
+    pub copy_progress: u64,
 }
 
 /// Returns the placement that follows that of `metadata`: completed moves end and new ones start.
@@ -104,6 +107,7 @@ pub fn plan_moves(
     let mut planner = Planner::new(metadata, &replicas_by_group, space, limits);
     let had_running_moves = planner.plan.running_count > 0;
     planner.finish_moves(metadata);
+    planner.record_unplaced_members(metadata);
     let draining_node_ids: BTreeSet<u32> =
         metadata.nodes.iter().filter(|node| node.state() == NodeState::Draining).map(|node| node.node_id).collect();
     let node_faults = find_node_faults(metadata, reports);
@@ -140,7 +144,7 @@ pub fn plan_moves(
             planner.rebalance_rack(rack, &node_ids);
         }
     }
-    let mut plan = planner.plan;
+    let mut plan = MovePlan { copy_progress: planner.measure_copy_progress(), ..planner.plan };
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
     if (goal.rebalance || had_running_moves) && plan.running_count + plan.waiting_count == 0 {
         let previous_groups = plan.groups.clone();
@@ -237,6 +241,39 @@ impl<'a> Planner<'a> {
                 self.set_placement(group, GroupPlacement { leaving_node_id: None, ..*placement });
             }
         }
+    }
+
+    /// Makes each member that its group's placement lacks the leaving node, because calls reach only placed nodes. That
+    /// happens if a move is redirected just as its first destination joins the pair.
+    fn record_unplaced_members(&mut self, metadata: &ClusterMetadata) {
+        let get_rack = |node_id| metadata.find_node(node_id).map(|node| &node.rack);
+        for group in 0..self.plan.groups.len() {
+            let (mut placement, Some((leader_node_id, leader))) = (self.plan.groups[group], self.leaders[group]) else {
+                continue;
+            };
+            let is_unplaced = |node_id: &u32| {
+                ![placement.primary_node_id, placement.secondary_node_id].contains(node_id)
+                    && get_rack(*node_id).is_some()
+            };
+            let Some(node_id) = [leader_node_id].iter().chain(&leader.pair_node_ids).copied().find(is_unplaced) else {
+                continue;
+            };
+            if placement.leaving_node_id.replace(node_id) != Some(node_id) {
+                // The destination of a move is the secondary node.
+                if get_rack(placement.primary_node_id) == get_rack(node_id) {
+                    swap_leader(&mut placement);
+                }
+                self.set_placement(group, placement);
+            }
+        }
+    }
+
+    fn measure_copy_progress(&self) -> u64 {
+        let measure_group = |(group, placement): (usize, &GroupPlacement)| {
+            let node_id = placement.leaving_node_id.map(|_| placement.secondary_node_id)?;
+            self.replicas_by_group[group].get(&node_id).map(|replica| replica.stored_bytes + replica.last_index)
+        };
+        self.plan.groups.iter().enumerate().filter_map(measure_group).sum()
     }
 
     fn evacuate_node(&mut self, node_id: u32, is_draining: bool, rack: &[u32], destinations: &[u32]) {
@@ -479,5 +516,17 @@ mod tests {
         let expected_placement =
             GroupPlacement { primary_node_id: 0, secondary_node_id: 3, moved: true, leaving_node_id: Some(2) };
         assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().groups, [expected_placement]);
+    }
+
+    #[test]
+    fn first_destination_that_has_joined_the_pair_stays_placed_after_a_redirection() {
+        let mut metadata = create_metadata(3, 1);
+        metadata.groups[0].secondary_node_id = 4;
+        let reports = create_healthy_reports(&metadata);
+        for (secondary_node_id, leaving_node_id) in [(5, Some(3)), (3, None)] {
+            metadata.groups[0] = GroupPlacement { primary_node_id: 0, secondary_node_id, moved: true, leaving_node_id };
+            let plan = plan_moves(&metadata, &reports, &MoveGoal::default(), LIMITS).unwrap();
+            assert_eq!(plan.groups, [GroupPlacement { leaving_node_id: Some(4), ..metadata.groups[0] }]);
+        }
     }
 }

@@ -140,6 +140,25 @@ pub fn select_unavailable_groups(
     selection
 }
 
+/// Returns `groups` without those that an interrupted command has recovered from `keep_node_id`, and that have a second
+/// replica again. If that leaves none, it returns them all, so that the plan names why each is refused.
+pub fn select_remaining_groups(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    keep_node_id: u32,
+    groups: Vec<u32>,
+) -> Vec<u32> {
+    let replicas_by_group = index_replicas(metadata, reports);
+    let is_recovered = |replicas: &GroupReplicas| {
+        replicas.get(&keep_node_id).is_some_and(|replica| replica.started_generation == Some(true))
+            && find_leader(replicas)
+                .is_some_and(|(node_id, leader)| node_id != keep_node_id || leader.state() == GroupState::Paired)
+    };
+    let mut remaining_groups = groups.clone();
+    remaining_groups.retain(|group| !replicas_by_group.get(*group as usize).is_some_and(is_recovered));
+    if remaining_groups.is_empty() { groups } else { remaining_groups }
+}
+
 /// Returns the logs that a recovery can keep. They are of the newest generation of which any replica has an entry.
 fn list_usable_logs(metadata: &ClusterMetadata, group: u32, replicas: &GroupReplicas) -> Vec<ReplicaExtent> {
     let generation = replicas.values().map(|replica| replica.generation).fold(metadata.get_generation(group), u64::max);
@@ -505,6 +524,18 @@ mod tests {
         for (leader_node_id, generation, is_new) in [(3, 2, true), (2, 2, false), (0, 3, true)] {
             assert_eq!(record_recoveries(&mut metadata, leader_node_id, &[(0, generation)].into()), is_new);
             assert_eq!((metadata.groups[0], metadata.get_generation(0)), (expected, generation));
+        }
+    }
+
+    #[test]
+    fn repeated_command_omits_only_the_groups_that_it_has_recovered() {
+        let metadata = create_metadata(1, 2);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 1).replicas[0].started_generation = Some(true);
+        for (keep_node_id, groups, expected) in
+            [(1, vec![0, 1], vec![1]), (0, vec![0, 1], vec![0, 1]), (1, vec![0], vec![0])]
+        {
+            assert_eq!(select_remaining_groups(&metadata, &reports, keep_node_id, groups), expected);
         }
     }
 }

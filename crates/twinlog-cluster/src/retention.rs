@@ -1,11 +1,15 @@
 //! Changes the retention policy, and determines which existing records a change would delete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
-use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, ReplicaRole, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, GroupState, RetentionPolicy};
 
-use crate::{AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports, upgrade::get_node_info};
+use crate::{
+    AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports,
+    status::{GroupReplicas, find_leader, index_replicas},
+    upgrade::get_node_info,
+};
 
 /// What a retention policy would delete.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -13,7 +17,7 @@ pub struct RetentionImpact {
     /// An upper bound. It includes the latest records of keys, which leave the history and stay readable.
     pub deleted_record_count: u64,
     pub affected_group_count: usize,
-    /// The groups for which no leader has answered.
+    /// The groups for which no current leader has answered.
     pub unknown_group_count: usize,
 }
 
@@ -34,8 +38,7 @@ impl ClusterEditor {
             MetadataChange::SetRetention(policy).apply_to(metadata)
         };
         let (metadata, ()) = self.edit_metadata(edit).await?;
-        let mut limits = list_limits(policy).into_iter().zip(list_limits(expected_policy));
-        if policy != expected_policy && limits.all(|(limit, previous_limit)| limit <= previous_limit) {
+        if policy != expected_policy && select_higher_limits(expected_policy, policy) == expected_policy {
             return Ok(());
         }
         self.require_adoption(&metadata).await
@@ -62,10 +65,16 @@ impl ClusterEditor {
     }
 }
 
-/// Returns the limits of `policy`. A higher one keeps more.
-fn list_limits(policy: RetentionPolicy) -> [u128; 3] {
-    let convert_limit = |limit: u64| if limit == 0 { u128::MAX } else { limit.into() };
-    [convert_limit(policy.max_age_ms), convert_limit(policy.max_bytes), policy.get_idempotency_window().as_millis()]
+/// Returns `policy` with each limit of `other` that keeps more.
+pub fn select_higher_limits(policy: RetentionPolicy, other: RetentionPolicy) -> RetentionPolicy {
+    // 0 is no limit.
+    let select_higher = |first: u64, second: u64| if first == 0 || second == 0 { 0 } else { first.max(second) };
+    let has_longer_window = other.get_idempotency_window() > policy.get_idempotency_window();
+    RetentionPolicy {
+        max_age_ms: select_higher(policy.max_age_ms, other.max_age_ms),
+        max_bytes: select_higher(policy.max_bytes, other.max_bytes),
+        ..if has_longer_window { other } else { policy }
+    }
 }
 
 impl AdminClient {
@@ -85,26 +94,33 @@ impl AdminClient {
         let request = GetNodeStatusRequest { retention_preview: Some(stricter_limits), ..Default::default() };
         let nodes: Vec<_> = metadata.nodes.iter().collect();
         let reports = self.request_reports(metadata.cluster_id, &nodes, &request).await;
+        summarize_previews(metadata, &reports)
+    }
+}
 
-        let mut counts_by_group = BTreeMap::<u32, u64>::new();
-        for replica in reports.values().flatten().flat_map(|status| &status.replicas) {
-            if let (ReplicaRole::Leader, Some(retention_offset)) = (replica.role(), replica.retention_offset) {
-                let count = counts_by_group.entry(replica.group).or_default();
-                *count = retention_offset.saturating_sub(replica.start_offset).max(*count);
-            }
-        }
-        RetentionImpact {
-            deleted_record_count: counts_by_group.values().sum(),
-            affected_group_count: counts_by_group.values().filter(|count| **count > 0).count(),
-            unknown_group_count: metadata.groups.len().saturating_sub(counts_by_group.len()),
-        }
+fn summarize_previews(metadata: &ClusterMetadata, reports: &NodeReports) -> RetentionImpact {
+    let count_records = |replicas: &GroupReplicas| {
+        let (_, leader) = find_leader(replicas)?;
+        // A peer that does not answer may have taken over, unless the leader has fenced it.
+        let is_current = leader.state() == GroupState::Solo
+            || leader.pair_node_ids.iter().all(|node_id| replicas.contains_key(node_id));
+        Some(leader.retention_offset.filter(|_| is_current)?.saturating_sub(leader.start_offset))
+    };
+    let record_counts: Vec<u64> = index_replicas(metadata, reports).iter().filter_map(count_records).collect();
+    RetentionImpact {
+        deleted_record_count: record_counts.iter().sum(),
+        affected_group_count: record_counts.iter().filter(|count| **count > 0).count(),
+        unknown_group_count: metadata.groups.len() - record_counts.len(),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{editor::tests::create_editor, status::tests::create_metadata};
+    use crate::{
+        editor::tests::create_editor,
+        status::tests::{create_healthy_reports, create_metadata, get_node},
+    };
 
     #[tokio::test]
     async fn change_of_the_age_does_not_undo_a_concurrent_change_of_the_window() {
@@ -129,6 +145,19 @@ mod tests {
             let result = editor.replace_retention(create_policy(previous_age_ms), create_policy(age_ms)).await;
             let Err(ClusterError::RetentionNotConfirmed { node_ids }) = result else { panic!("{result:?}") };
             assert_eq!(node_ids, [0, 2]);
+        }
+    }
+
+    #[test]
+    fn preview_of_a_leader_whose_silent_peer_may_have_taken_over_is_unknown() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_healthy_reports(&metadata);
+        get_node(&mut reports, 0).replicas[0].retention_offset = Some(0);
+        assert_eq!(summarize_previews(&metadata, &reports), RetentionImpact::default());
+        reports.insert(1, Err("timeout".to_owned()));
+        for (state, expected_count) in [(GroupState::Paired, 1), (GroupState::Unavailable, 1), (GroupState::Solo, 0)] {
+            get_node(&mut reports, 0).replicas[0].set_state(state);
+            assert_eq!(summarize_previews(&metadata, &reports).unknown_group_count, expected_count, "{state:?}");
         }
     }
 }

@@ -4,7 +4,7 @@
 //! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
 //! that of its group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use twinlog_consensus::{
@@ -14,7 +14,8 @@ use twinlog_consensus::{
 use twinlog_proto::v1::{ClusterMetadata, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
 
-use crate::upgrade::{check_editable, find_format_version};
+use crate::status::{GroupReplicas, NodeReports, index_replicas};
+use crate::upgrade::{check_editable, find_format_version, get_node_info};
 use crate::{ClusterEditor, ClusterError, editor::list_active_nodes};
 
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
@@ -27,7 +28,17 @@ const MAX_UNFLUSHED_RECORD_COUNT: u64 = 8;
 /// Returns the successor of `metadata` under the identity `store_id`.
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
     let version = (metadata.version + VERSION_STEP / 2).next_multiple_of(VERSION_STEP);
-    ClusterMetadata { store_id, version, ..metadata.clone() }
+    let mut rebuilt = ClusterMetadata { store_id, version, ..metadata.clone() };
+    // `metadata` may predate a move, and the group's first nodes must not create it again with empty logs.
+    rebuilt.nodes.iter_mut().for_each(|node| node.initial_storage_id = 0);
+    rebuilt
+}
+
+/// Returns whether a node that adopts `metadata` may store it as `cached`.
+pub fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
+    let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };
+    metadata.restore_dropped_fields(cached);
+    metadata == *cached
 }
 
 /// What [`ClusterEditor::rebuild_store`] has to do.
@@ -43,7 +54,7 @@ pub enum StoreCondition {
 #[derive(Debug)]
 pub enum DiskEvidence {
     None,
-    /// These replicas and the store ended at one moment, as in a power loss of the whole site.
+    /// These replicas and a store that is not durable ended at one moment, as in a power loss of the whole site.
     CommonEnd(BTreeSet<ReplicaId>),
     /// The operator states it.
     Attestation,
@@ -81,7 +92,8 @@ impl ClusterEditor {
             }
             Some(stored)
                 if !is_restored
-                    && stored.metadata.version >= cached_metadata.version
+                    && (stored.metadata.version > cached_metadata.version
+                        || is_cached_form(cached_metadata, &stored.metadata))
                     && self.witness.has_identity(StoreId(stored.metadata.store_id)).await? =>
             {
                 Ok(StoreCondition::Current(stored.metadata))
@@ -117,21 +129,7 @@ impl ClusterEditor {
         metadata: &ClusterMetadata,
         evidence: &DiskEvidence,
     ) -> Result<(), ClusterError> {
-        let mut reports_by_group: BTreeMap<GroupId, Vec<LogReport>> = BTreeMap::new();
-        for status in self.admin.collect_reports(metadata).await.into_values().flatten() {
-            let info = status.info.unwrap_or_default();
-            for replica in &status.replicas {
-                let report = decode_log_report(&info, replica).filter(|report| report.store_id.0 == metadata.store_id);
-                reports_by_group.entry(GroupId(replica.group)).or_default().extend(report);
-            }
-        }
-        let registers: Vec<_> = reports_by_group
-            .into_iter()
-            .filter_map(|(group_id, reports)| {
-                let reports = reports.try_into().ok().filter(|reports| evidence.covers_group(reports))?;
-                Some((group_id, Register::from_log_reports(reports)?))
-            })
-            .collect();
+        let registers = build_awaited_registers(metadata, &self.admin.collect_reports(metadata).await, evidence);
         let may_replace = |previous: Option<Register>, register: &Register| {
             previous.map_or(matches!(evidence, DiskEvidence::Attestation), |previous| is_successor(&previous, register))
         };
@@ -186,6 +184,35 @@ impl ClusterEditor {
     }
 }
 
+/// Returns a register for each group whose best log, and the peer that it names, are reported and wait for one.
+/// Any other replica has left the group.
+fn build_awaited_registers(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    evidence: &DiskEvidence,
+) -> Vec<(GroupId, Register)> {
+    let build_register = |(group, replicas): (u32, GroupReplicas)| {
+        let get_report = |node_id: &u32| {
+            let report = decode_log_report(get_node_info(*node_id, reports)?, replicas.get(node_id)?);
+            report.filter(|report| report.store_id.0 == metadata.store_id)
+        };
+        let best =
+            replicas.keys().filter_map(get_report).max_by_key(|report| (report.generation, report.last_position))?;
+        // A replica that is old or has seen a register sends no log report, and can still show that this pair is outdated.
+        let has_later_epoch = |replica: &&ReplicaStatus| {
+            let epoch = replica.last_epoch.unwrap_or_default();
+            let epoch = Epoch { term: Term(epoch.term), subterm: Subterm(epoch.subterm) };
+            (Generation(replica.generation), epoch) > (best.generation, best.last_position.epoch)
+        };
+        if best.generation.0 < metadata.get_generation(group) || replicas.values().any(has_later_epoch) {
+            return None;
+        }
+        let pair = Some([get_report(&best.peer.node_id.0)?, best]).filter(|pair| evidence.covers_group(pair))?;
+        Some((GroupId(group), Register::from_log_reports(pair)?))
+    };
+    (0..).zip(index_replicas(metadata, reports)).filter_map(build_register).collect()
+}
+
 fn get_replica_id(info: &NodeInfo) -> ReplicaId {
     ReplicaId { node_id: NodeId(info.node_id), storage_id: StorageId(info.storage_id) }
 }
@@ -206,21 +233,25 @@ fn decode_log_report(info: &NodeInfo, replica: &ReplicaStatus) -> Option<LogRepo
     })
 }
 
-/// Returns whether `previous` is of an earlier store identity, and admits the replicas that `register` names.
+/// Returns whether `previous` is of an earlier store identity, and is of an earlier generation or admits the replicas
+/// that `register` names.
 fn is_successor(previous: &Register, register: &Register) -> bool {
     let members = match register.replication_set {
         ReplicationSet::Alone(replica_id) => [replica_id; 2],
         ReplicationSet::Both(pair) => pair.get_members(),
     };
-    previous.store_id != register.store_id
-        && previous.generation == register.generation
-        && members.into_iter().all(|member| previous.admits_candidate(member, register.last_epoch))
+    let admits_members = previous.generation == register.generation
+        && members.into_iter().all(|member| previous.admits_candidate(member, register.last_epoch));
+    previous.store_id != register.store_id && (previous.generation < register.generation || admits_members)
 }
 
 #[cfg(test)]
 mod tests {
+    use twinlog_proto::v1 as api;
+
     use super::*;
     use crate::editor::tests::create_editor;
+    use crate::status::tests::create_metadata;
 
     #[test]
     fn rebuilt_version_is_far_above_any_cached_one() {
@@ -242,6 +273,8 @@ mod tests {
         };
         let fence = create_register(1, 0, 1);
         assert!(is_successor(&fence, &create_register(2, 0, 1)) && is_successor(&fence, &create_register(2, 1, 2)));
+        let recovered = |store_id| Register { generation: Generation(2), ..create_register(store_id, 1, 0) };
+        assert!(is_successor(&fence, &recovered(2)) && !is_successor(&recovered(1), &create_register(2, 1, 9)));
         for (store_id, node_id, subterm) in [(2, 0, 0), (2, 1, 1), (1, 0, 2)] {
             assert!(!is_successor(&fence, &create_register(store_id, node_id, subterm)));
         }
@@ -269,5 +302,47 @@ mod tests {
         let rebuilt = editor.rebuild_store(&metadata, condition).await.unwrap();
         assert!(!editor.witness.has_identity(StoreId(7)).await.unwrap());
         assert!(editor.witness.has_identity(StoreId(rebuilt.store_id)).await.unwrap());
+    }
+
+    #[test]
+    fn rebuilt_metadata_names_no_initial_replica() {
+        let mut metadata = create_metadata(1, 1);
+        metadata.nodes[0].initial_storage_id = 5;
+        assert_eq!(build_rebuilt_metadata(&metadata, 7).nodes[0].initial_storage_id, 0);
+    }
+
+    /// Returns the nodes that group 0's new register names, for rebooted `replicas` of a node, its peer and its last term.
+    fn list_resumed_nodes(metadata: &ClusterMetadata, replicas: &[(u32, u32, u64)]) -> BTreeSet<u32> {
+        let create_report = |&(node_id, peer_node_id, last_term)| {
+            let log_report = Some(api::LogReport { peer_node_id, last_term, ..Default::default() });
+            let replica = ReplicaStatus { generation: 1, unverified: true, log_report, ..Default::default() };
+            let info = Some(NodeInfo { node_id, ..Default::default() });
+            (node_id, Ok(api::NodeStatus { info, replicas: vec![replica], ..Default::default() }))
+        };
+        let reports = replicas.iter().map(create_report).collect();
+        match build_awaited_registers(metadata, &reports, &DiskEvidence::Attestation).pop() {
+            Some((_, Register { replication_set: ReplicationSet::Both(pair), .. })) => {
+                pair.get_members().map(|id| id.node_id.0).into()
+            }
+            _ => BTreeSet::new(),
+        }
+    }
+
+    #[test]
+    fn only_the_pair_of_the_best_log_and_of_the_recorded_generation_resumes() {
+        let mut metadata = create_metadata(2, 1);
+        assert_eq!(list_resumed_nodes(&metadata, &[(0, 3, 2), (2, 0, 1), (3, 0, 2)]), [0, 3].into());
+        assert_eq!(list_resumed_nodes(&metadata, &[(0, 2, 1), (2, 0, 1), (3, 1, 2)]), [].into());
+        metadata.generations.insert(0, 2);
+        assert_eq!(list_resumed_nodes(&metadata, &[(0, 3, 2), (3, 0, 2)]), [].into());
+    }
+
+    #[tokio::test]
+    async fn store_with_other_contents_under_the_cached_version_is_lost() {
+        let editor = create_editor();
+        editor.witness.create_metadata(ClusterMetadata::default()).await.unwrap();
+        let retention = Some(api::RetentionPolicy { max_age_ms: 1, ..Default::default() });
+        let condition = editor.check_store(&ClusterMetadata { retention, ..Default::default() }, false).await;
+        assert!(matches!(condition, Ok(StoreCondition::Lost(Some(_)))), "{condition:?}");
     }
 }

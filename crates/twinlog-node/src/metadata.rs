@@ -1,24 +1,25 @@
 //! The node's durable copy of the cluster metadata, and the polling that keeps it current.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     sync::{
         Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use prost::Message;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
-use twinlog_cluster::record_recoveries;
-use twinlog_consensus::StoreId;
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
+use twinlog_cluster::{is_cached_form, record_recoveries, select_higher_limits};
+use twinlog_consensus::{NodeId, RecordKey, RecordRequest, ReplicaId, StoreId};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo, RetentionPolicy};
 use twinlog_storage::{FormatVersion, NodeFile};
-use twinlog_witness::Witness;
+use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::{NodeError, generations::Generations};
 
@@ -46,6 +47,8 @@ pub(crate) struct MetadataCache {
     refresh_request: Notify,
     /// Whether the store's metadata may lack fields that this node has restored.
     needs_store_repair: AtomicBool,
+    /// The checksum of the latest stored metadata that agreed with this node's. It saves each poll the comparison.
+    confirmed_checksum: AtomicU64,
     /// Why the latest poll or check of the store failed.
     store_error: Mutex<Option<String>>,
 }
@@ -77,6 +80,7 @@ impl MetadataCache {
             current: watch::Sender::new(metadata),
             refresh_request: Notify::new(),
             needs_store_repair: AtomicBool::new(false),
+            confirmed_checksum: AtomicU64::new(0),
             store_error: Mutex::new(None),
         })
     }
@@ -152,14 +156,15 @@ impl MetadataCache {
         }
         if let Some(current) = current.filter(|current| current.version < metadata.version) {
             // A copy of the store has the same identities. A node without its store must still learn of raised limits.
-            if let Ok(Ok(Some((summary, false)))) =
-                timeout(STORE_CHECK_TIMEOUT, witness.compare_metadata(&metadata)).await
+            if let Ok(Ok(Some((summary, checksum)))) =
+                timeout(STORE_CHECK_TIMEOUT, witness.get_metadata_checksum()).await
                 && summary.cluster_id == current.cluster_id
+                && checksum != Witness::compute_metadata_checksum(&metadata)
             {
                 return self.adopt_stored_successor(witness, metadata).await;
             }
         }
-        self.adopt_metadata(metadata).await
+        self.adopt_metadata(witness, metadata).await
     }
 
     /// Adopts the store's metadata instead of `pushed`, which differs. Fails unless that is `pushed` or a later version.
@@ -184,10 +189,42 @@ impl MetadataCache {
     }
 
     /// Saves and publishes `metadata`, unless the current version is at least as new.
-    async fn adopt_metadata(self: &Arc<Self>, metadata: ClusterMetadata) -> Result<(), Error> {
+    async fn adopt_metadata(self: &Arc<Self>, witness: &Witness, mut metadata: ClusterMetadata) -> Result<(), Error> {
+        if self.find_dropped_limits(&metadata).is_some() {
+            metadata = self
+                .restore_limits(witness)
+                .await
+                .map_err(|error| Error::not_applied(ErrorCode::Unavailable, error))?;
+        }
         let cache = self.clone();
         let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata)).await;
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
+    }
+
+    /// Returns the policy that `metadata` needs, if it is of a rebuilt store and keeps less than this node's. The rebuild
+    /// may have used the cache of a node that had missed an edit.
+    fn find_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<RetentionPolicy> {
+        let current = self.get_current().filter(|_| self.may_write_store())?;
+        let is_rebuilt = metadata.cluster_id == current.cluster_id
+            && metadata.store_id != current.store_id
+            && metadata.version > current.version;
+        let policy = metadata.retention.unwrap_or_default();
+        let higher_policy = select_higher_limits(policy, current.retention.unwrap_or_default());
+        (is_rebuilt && higher_policy != policy).then_some(higher_policy)
+    }
+
+    /// Writes the policy of [`Self::find_dropped_limits`] to the store, and returns the stored metadata.
+    async fn restore_limits(&self, witness: &Witness) -> Result<ClusterMetadata, String> {
+        let stored = read_stored_metadata(witness).await?;
+        let Some(policy) = self.find_dropped_limits(&stored.metadata) else { return Ok(stored.metadata) };
+        tracing::warn!(
+            ?policy,
+            "the rebuilt store has lower retention limits than this node, so this node raises them"
+        );
+        let (retention, version) = (Some(policy), stored.metadata.version + 1);
+        let written =
+            witness.replace_metadata(&stored, ClusterMetadata { retention, version, ..stored.metadata.clone() }).await;
+        Ok(written.map_err(|error| error.to_string())?.ok_or("the metadata has changed concurrently")?.metadata)
     }
 
     fn save_metadata(&self, mut metadata: ClusterMetadata) -> Result<(), Error> {
@@ -226,8 +263,7 @@ impl MetadataCache {
     /// concurrent edit has prevented that.
     pub async fn complete_stored_metadata(&self, witness: &Witness, generations: &Generations) -> Result<bool, String> {
         let cached = self.get_current().unwrap_or_default();
-        let stored =
-            witness.get_metadata().await.map_err(|error| error.to_string())?.ok_or("the store has no metadata")?;
+        let stored = read_stored_metadata(witness).await?;
         let mut metadata = stored.metadata.clone();
         if (metadata.cluster_id, metadata.store_id) != (cached.cluster_id, cached.store_id)
             || metadata.version < cached.version
@@ -325,23 +361,75 @@ impl MetadataCache {
     }
 
     async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
-        let summary = witness.get_metadata_summary().await;
-        match (self.get_current(), summary.map_err(|error| error.to_string())?) {
+        // Before the read, so that a push during it does not make the store seem to be behind.
+        let current = self.get_current();
+        let summary = witness.get_metadata_checksum().await.map_err(|error| error.to_string())?;
+        match (&current, summary) {
             (None, None) => return Ok(()),
             (Some(_), None) => return Err("the store holds no cluster metadata".into()),
-            (Some(current), Some(summary)) => {
+            (Some(current), Some((summary, checksum))) => {
                 check_cluster_id(current.cluster_id, summary.cluster_id)?;
                 if summary.version <= current.version {
-                    return Ok(());
+                    return self.confirm_stored_metadata(witness, current, summary.version, checksum).await;
                 }
             }
             (None, Some(_)) => {}
         }
         match witness.get_metadata().await.map_err(|error| error.to_string())? {
-            Some(stored) => self.adopt_metadata(stored.metadata).await.map_err(|error| error.message),
+            Some(stored) => self.adopt_metadata(witness, stored.metadata).await.map_err(|error| error.message),
             None => Ok(()),
         }
     }
+
+    /// Fails if the store, whose metadata has `version` and `checksum`, has lost the edit that produced `current`.
+    async fn confirm_stored_metadata(
+        &self,
+        witness: &Witness,
+        current: &ClusterMetadata,
+        version: u64,
+        checksum: u64,
+    ) -> Result<(), String> {
+        let is_known = version == current.version
+            && (checksum == self.confirmed_checksum.load(SeqCst)
+                || checksum == Witness::compute_metadata_checksum(current));
+        if !is_known {
+            let stored = read_stored_metadata(witness).await?.metadata;
+            if stored.version <= current.version && !is_cached_form(current, &stored) {
+                return Err(format!(
+                    "the store has lost an edit: its metadata (version {}) does not continue this node's (version {}); \
+                     run `twinlog cluster rebuild-store`, and repeat any later edit",
+                    stored.version, current.version
+                ));
+            }
+        }
+        self.confirmed_checksum.store(checksum, SeqCst);
+        Ok(())
+    }
+
+    /// Returns the record counter of each of `node_ids` that is a member, and has a record for its latest disk (R17).
+    pub async fn read_record_counters(
+        &self,
+        witness: &Witness,
+        node_ids: &[u32],
+    ) -> Result<BTreeMap<u32, u64>, String> {
+        let (metadata, node_ids) = (self.get_current().unwrap_or_default(), HashSet::<&u32>::from_iter(node_ids));
+        let read_counter = async |node_id| {
+            let directory = witness.read_directory_record(node_id).await.map_err(|error| error.to_string())?;
+            let Some(storage_id) = directory.map(|record| record.storage_id) else { return Ok(None) };
+            let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id };
+            let key = RecordKey { store_id: StoreId(metadata.store_id), replica_id };
+            let reading = witness.execute_record_call(key, RecordRequest::Read).await;
+            let reading = reading.ok_or_else(|| format!("the read of the record of node {node_id} has failed"))?;
+            Ok::<_, String>(reading.stored.map(|stored| (node_id, stored.record.stamp.counter)))
+        };
+        let member_ids: Vec<u32> =
+            metadata.nodes.iter().map(|node| node.node_id).filter(|id| node_ids.contains(id)).collect();
+        Ok(try_join_all(member_ids.into_iter().map(read_counter)).await?.into_iter().flatten().collect())
+    }
+}
+
+async fn read_stored_metadata(witness: &Witness) -> Result<StoredMetadata, String> {
+    Ok(witness.get_metadata().await.map_err(|error| error.to_string())?.ok_or("the store has no metadata")?)
 }
 
 /// A member's directory is ahead of the metadata after `twinlog migrate`, after a frame of a newer version, and after the
@@ -350,13 +438,6 @@ fn raise_to_directory_version(metadata: &mut ClusterMetadata, node_file: &NodeFi
     if node_file.get_cluster_id().is_some() {
         metadata.format_version = metadata.format_version.max(node_file.get_format_version().get_number());
     }
-}
-
-/// Returns whether a node that adopts `metadata` may store it as `cached`.
-fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
-    let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };
-    metadata.restore_dropped_fields(cached);
-    metadata == *cached
 }
 
 fn log_retention_change(predecessor: &ClusterMetadata, metadata: &ClusterMetadata) {

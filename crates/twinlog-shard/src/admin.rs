@@ -6,6 +6,8 @@ use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogPosition, Repli
 use twinlog_proto::v1 as api;
 use twinlog_storage::WriteSequence;
 
+use crate::context::ShardContext;
+use crate::group::Group;
 use crate::status::get_superseding_generation;
 use crate::{AdminReply, AdminRequest, Output, Shard};
 
@@ -87,6 +89,17 @@ impl Shard {
             })
             .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
         Ok(group_id)
+    }
+}
+
+impl Group {
+    pub(crate) fn check_recorded_generation(&mut self, context: &mut ShardContext) {
+        let generation = Generation(context.metadata.get_generation(self.id.0));
+        if generation > self.replica.get_generation() && self.replica.is_leader() {
+            self.step_replica(context, |replica, step_context| {
+                replica.check_recorded_generation(step_context, generation)
+            });
+        }
     }
 }
 

@@ -112,6 +112,7 @@ impl Group {
 
     /// Takes the steps that the current state calls for.
     pub fn reconcile_replica(&mut self, context: &mut ShardContext) {
+        self.check_recorded_generation(context);
         self.reconcile.has_status_changed = false;
         let status = self.replica.get_status();
         let Some(placement) = context.get_placement(self.id) else { return };

@@ -53,15 +53,21 @@ impl OfflineReader {
         visit_log(&self.directory.disk, group_id, &log.stored.layout, later_entries, first_index, visit)
     }
 
-    /// Visits the entries of the group's most recently quarantined replica (R12) from `first_index`.
+    /// Returns the number of the group's quarantined replicas (R12).
+    pub fn count_quarantined_replicas(&self, group_id: GroupId) -> usize {
+        self.directory.replicas.quarantined.iter().filter(|replica| replica.group_id == group_id).count()
+    }
+
+    /// Visits the entries of a quarantined replica from `first_index`. The group's oldest one has `replica_index` 0.
     pub fn visit_quarantined_entries(
         &self,
         group_id: GroupId,
+        replica_index: usize,
         first_index: LogIndex,
         visit: impl FnMut(&Entry) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        let replica = self.directory.replicas.quarantined.iter().rfind(|replica| replica.group_id == group_id);
-        let replica = replica.ok_or(StorageError::UnknownGroup(group_id))?;
+        let mut replicas = self.directory.replicas.quarantined.iter().filter(|replica| replica.group_id == group_id);
+        let replica = replicas.nth(replica_index).ok_or(StorageError::UnknownGroup(group_id))?;
         visit_log(&self.directory.disk, group_id, &replica.layout, replica.entries.iter(), first_index, visit)
     }
 }

@@ -114,14 +114,14 @@ impl Witness {
         Ok(self.read_head().await?.map(|stored| stored.head.summary))
     }
 
-    /// Like [`Self::get_metadata_summary`], and also returns whether the stored metadata equals `metadata`.
-    pub async fn compare_metadata(
-        &self,
-        metadata: &ClusterMetadata,
-    ) -> Result<Option<(MetadataSummary, bool)>, WitnessError> {
-        let Some(StoredHead { head, .. }) = self.read_head().await? else { return Ok(None) };
-        let is_equal = head.summary.version == metadata.version && head.checksum == xxh3_64(&metadata.encode_to_vec());
-        Ok(Some((head.summary, is_equal)))
+    /// Like [`Self::get_metadata_summary`], and also returns the checksum of the stored metadata.
+    pub async fn get_metadata_checksum(&self) -> Result<Option<(MetadataSummary, u64)>, WitnessError> {
+        Ok(self.read_head().await?.map(|stored| (stored.head.summary, stored.head.checksum)))
+    }
+
+    /// Returns the checksum that a store has for `metadata`.
+    pub fn compute_metadata_checksum(metadata: &ClusterMetadata) -> u64 {
+        xxh3_64(&metadata.encode_to_vec())
     }
 
     /// Deletes the identities `store_ids`, so that no node acts on their registers any more (R17).

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::Value;
-use support::{TestCluster, create_options};
+use support::{CONDITION_TIMEOUT, TestCluster, create_options};
 use twinlog_client::Client;
 use twinlog_cluster::ClusterStatus;
-use twinlog_harness::local::ClusterSetup;
+use twinlog_harness::local::{ClusterSetup, spawn_process};
+use twinlog_harness::wait::wait_until;
 use twinlog_proto::v1::{AppendReply, AppendRequest, ErrorCode, NewRecord, ReadRequest, SubscribeRequest, TrimRequest};
 
 /// Runs `twinlog cluster` with the space-separated `arguments`. Returns its JSON output, or its error message.
@@ -250,4 +251,31 @@ async fn one_rack_is_safe_to_stop_and_both_are_not() {
         run_cluster_command(&cluster, &format!("status --wait-paired 2m --safe-to-stop {selectors}")).unwrap();
     }
     assert_refused(&cluster, "status --safe-to-stop rack-a,1", "not safe to stop: 4 groups");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_that_cannot_join_fails_the_command_and_drains_nothing() {
+    let cluster = TestCluster::start(4, 4).await;
+    let node = cluster.start_extra_node("rack-a").await.unwrap();
+    cluster.inject("kill --target node:4").await;
+    let command = [&node.command[..], &["--witness-prefix=mistyped".to_owned()]].concat();
+    let mut process = spawn_process(&command, &node.log_file, true).unwrap();
+    let admin = cluster.create_admin_client();
+    wait_until("the node to answer", CONDITION_TIMEOUT, async || admin.get_node_info(&node.address).await.is_ok())
+        .await
+        .unwrap();
+    for command in ["add-node", "replace-node 0"] {
+        assert_refused(&cluster, &format!("{command} {} --stall-timeout 1s", node.address), "cannot take replicas");
+    }
+    assert!(cluster.get_status().await.unwrap().nodes.iter().all(|node| !node.is_draining));
+    drop((process.kill(), process.wait()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn started_move_that_copies_nothing_fails_the_command() {
+    let cluster = TestCluster::start_with_options(&create_options(4, 1, create_setup_without_timeouts())).await;
+    for node_id in [0, 1] {
+        cluster.inject(&format!("cut --from node:{node_id} --to node:3")).await;
+    }
+    assert_refused(&cluster, "move-group 0 --to 3 --stall-timeout 2s", "1 started moves have copied nothing");
 }

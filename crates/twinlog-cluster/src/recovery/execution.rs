@@ -14,6 +14,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A group that is only between two leaders gets this long to become available.
 const ELECTION_DELAY: Duration = Duration::from_secs(1);
+/// A running node writes its record once per period, and that write can be late.
+const OBSERVED_PERIOD_COUNT: u32 = 2;
 
 /// Executes the `plans` of `request`, and returns the plans that took effect. `timeout` bounds the wait for the kept
 /// node's store, and then that for the leaders of the new generations. The node abandons each recovery after it.
@@ -25,8 +27,9 @@ pub async fn execute_recovery(
     timeout: Duration,
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
     let execution = Execution { admin, metadata, request, timeout };
-    execution.wait_for_kept_node().await?;
+    let record_period = execution.wait_for_kept_node().await?;
     sleep(ELECTION_DELAY).await;
+    execution.check_attestations(record_period).await?;
     let plans = execution.confirm_plans(plans).await?;
     let (mut started_plans, mut start_result) = (Vec::new(), Ok(()));
     for plan in plans {
@@ -58,7 +61,8 @@ impl Execution<'_> {
     }
 
     /// Waits until the kept node can write a register. A retirement cannot be undone, so none may precede that.
-    async fn wait_for_kept_node(&self) -> Result<(), ClusterError> {
+    /// Returns the period of the nodes' records.
+    async fn wait_for_kept_node(&self) -> Result<Duration, ClusterError> {
         let (node_id, start_time) = (self.request.keep_node_id, Instant::now());
         let address = self.get_address(node_id)?;
         let check_node = async || {
@@ -68,17 +72,41 @@ impl Execution<'_> {
                 .map_err(|error| format!("it cannot use the witness store: {error}"))?;
             let status = self.admin.get_node_status(address).await.map_err(|error| error.to_string())?;
             match status.inactive_reason.as_str() {
-                "" => Ok(()),
+                "" => Ok(Duration::from_millis(status.record_period_ms)),
                 reason => Err(format!("it is inactive: {reason}")),
             }
         };
-        while let Err(reason) = check_node().await {
-            if start_time.elapsed() >= self.timeout {
-                return Err(ClusterError::KeptNodeNotReady { node_id, reason });
+        loop {
+            match check_node().await {
+                Err(_) if start_time.elapsed() < self.timeout => sleep(POLL_INTERVAL).await,
+                result => return result.map_err(|reason| ClusterError::KeptNodeNotReady { node_id, reason }),
             }
-            sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+    }
+
+    /// Fails if an attested node writes its record. It acknowledges writes alone only while it reaches the store (R9).
+    async fn check_attestations(&self, record_period: Duration) -> Result<(), ClusterError> {
+        let (node_id, stopped_node_ids) = (self.request.keep_node_id, &self.request.stopped_node_ids);
+        let read_counters = async || {
+            let counters =
+                self.admin.observe_records(self.get_address(node_id)?, stopped_node_ids.iter().copied().collect());
+            counters.await.map_err(|reason| ClusterError::KeptNodeNotReady { node_id, reason })
+        };
+        if stopped_node_ids.is_empty() {
+            return Ok(());
+        }
+        let previous_counters = read_counters().await?;
+        let duration = record_period * OBSERVED_PERIOD_COUNT;
+        tracing::info!(?duration, "checking that no attested node writes to the witness store");
+        sleep(duration).await;
+        match read_counters()
+            .await?
+            .into_iter()
+            .find(|(node_id, counter)| previous_counters.get(node_id) != Some(counter))
+        {
+            Some((node_id, _)) => Err(ClusterError::NodeWritesRecord { node_id }),
+            None => Ok(()),
+        }
     }
 
     /// Plans again, and fails if that would keep another log: the operator has accepted only the loss that `plans`

@@ -55,6 +55,16 @@ impl Replica {
         self.process_input(context, |replica, context| replica.discard_recovery(context));
     }
 
+    /// Stops a leader whose group has a later `generation` in the cluster metadata, if it has seen no register in its
+    /// current store. It would otherwise create one for its superseded generation (R13).
+    pub fn check_recorded_generation(&mut self, context: &mut Context, generation: Generation) {
+        if generation > self.hard_state.generation && self.is_leader() && self.get_new_store_id().is_some() {
+            self.process_input(context, |replica, context| {
+                replica.stop(context, StopReason::Superseded { generation })
+            });
+        }
+    }
+
     /// Returns whether a forced recovery that kept this replica has started its generation.
     pub fn has_started_generation(&self) -> bool {
         let replica_id = self.get_replica_id();

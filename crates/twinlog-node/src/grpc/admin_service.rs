@@ -31,9 +31,17 @@ impl Admin for AdminService {
         Ok(self.context.get_node_status(request.into_inner()).await?.into())
     }
 
-    async fn check_store(&self, _request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
-        let result = self.context.metadata.check_store(&self.context.witness).await;
-        Ok(api::CheckStoreReply { error: result.err().unwrap_or_default() }.into())
+    async fn check_store(&self, request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
+        let NodeContext { metadata, witness, .. } = &*self.context;
+        let check = async {
+            metadata.check_store(witness).await?;
+            metadata.read_record_counters(witness, &request.get_ref().observed_node_ids).await
+        };
+        let reply = match check.await {
+            Ok(record_counters) => api::CheckStoreReply { record_counters, ..Default::default() },
+            Err(error) => api::CheckStoreReply { error, ..Default::default() },
+        };
+        Ok(reply.into())
     }
 
     async fn read_replica(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadReply> {

@@ -17,7 +17,8 @@ use twinlog_cluster::{ClusterEditor, ClusterError, InitOptions, initialize_clust
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
 use twinlog_proto::v1::{
-    ClusterMetadata, GetMetadataRequest, RetentionPolicy, SubscribeRequest, admin_client::AdminClient,
+    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, RetentionPolicy, SubscribeRequest,
+    admin_client::AdminClient,
 };
 use twinlog_witness::{MemoryStore, Witness, WitnessConfig};
 
@@ -95,6 +96,10 @@ fn connect_store(cluster: &TestCluster) -> Witness {
     config.connect(&Network::default()).unwrap()
 }
 
+fn create_editor(witness: Witness) -> ClusterEditor {
+    ClusterEditor { admin: twinlog_cluster::AdminClient::new(Network::default()), witness }
+}
+
 async fn store_metadata(witness: &Witness, metadata: &ClusterMetadata) {
     let stored = witness.get_metadata().await.unwrap().unwrap();
     witness.replace_metadata(&stored, metadata.clone()).await.unwrap().unwrap();
@@ -105,7 +110,7 @@ async fn copy_of_the_store_is_refused_by_the_command_and_by_the_node() {
     let cluster = TestCluster::start(2, false).await;
     let witness = Witness::new(Arc::new(MemoryStore::default()));
     witness.create_metadata(cluster.metadata.clone()).await.unwrap();
-    let editor = ClusterEditor { admin: twinlog_cluster::AdminClient::new(Network::default()), witness };
+    let editor = create_editor(witness);
     let result = editor.check_installation(&[]).await;
     assert!(matches!(result, Err(ClusterError::OtherStore { .. })), "{result:?}");
 
@@ -131,11 +136,38 @@ async fn endpoint_of_another_cluster_is_refused() {
     };
     let endpoints = [&cluster, &other_cluster].map(|cluster| cluster.nodes[0].info.client_address.clone());
     editor.check_installation(&endpoints[..1]).await.unwrap();
+    let result = editor.check_installation(std::slice::from_ref(&other_cluster.nodes[0].metrics_address)).await;
+    assert!(matches!(result, Err(ClusterError::ForeignEndpoint { .. })), "{result:?}");
+    assert!(matches!(cluster.admin.get_cluster_status(&endpoints).await, Err(ClusterError::ForeignEndpoint { .. })));
     let result = editor.check_installation(&endpoints).await;
     assert!(
         matches!(&result, Err(ClusterError::ForeignEndpoint { address, .. }) if *address == endpoints[1]),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn store_that_has_lost_an_edit_is_reported() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    for (version, max_bytes, is_error_expected) in [(2, 1 << 40, false), (1, 0, true), (2, 1 << 41, true)] {
+        let retention = Some(RetentionPolicy { max_bytes, ..RetentionPolicy::default() });
+        store_metadata(&connect_store(&cluster), &ClusterMetadata { version, retention, ..cluster.metadata.clone() })
+            .await;
+        let error = admin.check_store(CheckStoreRequest::default()).await.unwrap().into_inner().error;
+        assert_eq!(error.contains("the store has lost an edit"), is_error_expected, "{error}");
+    }
+}
+
+#[tokio::test]
+async fn node_restores_a_limit_that_a_rebuild_from_an_outdated_cache_has_lowered() {
+    let cluster = TestCluster::start(2, false).await;
+    let editor = create_editor(connect_store(&cluster));
+    let retention = Some(RetentionPolicy { max_bytes: 1, ..RetentionPolicy::default() });
+    let outdated_cache = ClusterMetadata { retention, ..cluster.metadata.clone() };
+    let condition = editor.check_store(&outdated_cache, true).await.unwrap();
+    editor.rebuild_store(&outdated_cache, condition).await.unwrap();
+    assert_eq!(editor.load_cluster().await.unwrap().0.metadata.retention, cluster.metadata.retention);
 }
 
 #[tokio::test]

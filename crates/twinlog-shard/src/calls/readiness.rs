@@ -1,6 +1,6 @@
 //! Recognizes a replica or a node that cannot serve a call until its network returns.
 
-use twinlog_consensus::{InactiveReason, MonotonicTime};
+use twinlog_consensus::{InactiveReason, MonotonicTime, NodeId};
 use twinlog_witness_scheduler::ProbeSequence;
 
 use crate::Shard;
@@ -35,8 +35,11 @@ impl Shard {
     pub(super) fn update_unready_reason(&mut self) {
         self.context.update_contact_check();
         let context = &self.context;
-        let is_cut_off =
-            context.is_store_silent() && context.peers.nodes.values().all(|peer| peer.get_healthy_link().is_none());
+        // A move leaves a link within the rack, which survives a cut and lets no group commit.
+        let get_rack = |node_id: NodeId| context.metadata.find_node(node_id.0).map(|node| &node.rack);
+        let mut healthy_peers = context.peers.nodes.iter().filter(|(_, peer)| peer.get_healthy_link().is_some());
+        let is_cut_off = context.is_store_silent()
+            && healthy_peers.all(|(node_id, _)| get_rack(*node_id) == get_rack(context.get_node_id()));
         let inactive_reason = self.get_counter_writer().get_inactive_reason().map(UnreadyReason::Inactive);
         self.context.calls.unready_reason = inactive_reason.or(is_cut_off.then_some(UnreadyReason::CutOff));
     }

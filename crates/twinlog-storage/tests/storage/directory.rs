@@ -83,7 +83,7 @@ fn verify_sample_data(directory: &Path, logs: &[ModelLog; 3]) {
         ControlFlow::Continue(())
     };
     reader.visit_entries(GROUP, first_index, &mut collect_entry).unwrap();
-    reader.visit_quarantined_entries(ARCHIVED_GROUP, LogIndex(1), &mut collect_entry).unwrap();
+    reader.visit_quarantined_entries(ARCHIVED_GROUP, 0, LogIndex(1), &mut collect_entry).unwrap();
     assert!(first_index > LogIndex(40));
     assert_eq!(entries, [&logs[0].entries[first_index.0 as usize - 1..], &logs[2].entries].concat());
     drop(reader);

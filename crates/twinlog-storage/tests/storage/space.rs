@@ -213,7 +213,10 @@ fn manifest_does_not_keep_the_memtable_of_a_quarantined_replica() {
         entries.push(entry.clone());
         ControlFlow::Continue(())
     };
-    OfflineReader::open(Arc::new(disk)).unwrap().visit_quarantined_entries(GROUP, LogIndex(1), collect_entry).unwrap();
+    OfflineReader::open(Arc::new(disk))
+        .unwrap()
+        .visit_quarantined_entries(GROUP, 0, LogIndex(1), collect_entry)
+        .unwrap();
     assert_eq!(entries, log.entries);
 }
 

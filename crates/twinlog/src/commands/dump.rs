@@ -1,5 +1,6 @@
 //! `twinlog dump`.
 
+use std::num::NonZeroUsize;
 use std::{io::Write, ops::ControlFlow, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
@@ -25,9 +26,9 @@ pub struct Arguments {
     /// [default: the first entry that is not trimmed, or with --records the first that is stored]
     #[arg(long, value_name = "INDEX")]
     from_index: Option<u64>,
-    /// Print the replica that a forced recovery has retired
-    #[arg(long)]
-    archived: bool,
+    /// Print the replica that a forced recovery has retired. After several recoveries, NUMBER selects one, from 1 for the oldest
+    #[arg(long, value_name = "NUMBER")]
+    archived: Option<Option<NonZeroUsize>>,
     /// Include the records, with keys and values in base64
     #[arg(long, requires = "json")]
     records: bool,
@@ -46,9 +47,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     };
     let from_index = arguments.from_index.map(LogIndex);
-    if arguments.archived {
+    if let Some(number) = arguments.archived {
+        let replica_index = select_archive(number, reader.count_quarantined_replicas(group_id))?;
         reader
-            .visit_quarantined_entries(group_id, from_index.unwrap_or_default(), print_entry)
+            .visit_quarantined_entries(group_id, replica_index, from_index.unwrap_or_default(), print_entry)
             .with_context(|| format!("cannot read an archived replica in {directory}"))?;
     } else {
         let log = reader.get_log(group_id).with_context(|| format!("cannot read a replica in {directory}"))?;
@@ -59,10 +61,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     result?;
     stdout.flush().map_err(convert_stdout_error)?;
     ensure!(
-        arguments.archived || !reader.has_lost_writes(group_id),
+        arguments.archived.is_some() || !reader.has_lost_writes(group_id),
         "the replica of group {group_id} has lost writes to corruption or a rollback, so its log may be incomplete"
     );
     Ok(())
+}
+
+/// Returns the index of the archived replica that `number` selects among `archive_count`.
+fn select_archive(number: Option<NonZeroUsize>, archive_count: usize) -> anyhow::Result<usize> {
+    ensure!(
+        number.map_or(archive_count <= 1, |number| number.get() <= archive_count),
+        "the group has {archive_count} archived replicas on this node; select each with --archived NUMBER, from 1 for the oldest"
+    );
+    Ok(number.map_or(0, |number| number.get() - 1))
 }
 
 fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) -> anyhow::Result<()> {
@@ -107,4 +118,16 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
             .collect();
     }
     writeln!(output, "{object}").map_err(convert_stdout_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_of_several_archives_must_be_named() {
+        let selections = [(0, 1), (0, 2), (1, 2), (2, 2), (3, 2)];
+        let indexes = selections.map(|(number, count)| select_archive(NonZeroUsize::new(number), count).ok());
+        assert_eq!(indexes, [Some(0), None, Some(0), Some(1), None]);
+    }
 }

@@ -56,3 +56,17 @@ async fn generation_is_not_reused_after_its_replicas_and_the_store_are_lost() {
     cluster.wait_for_status("the emptied nodes", has_all_nodes).await;
     assert!(cluster.run_successfully(&recover).contains("new generation 3"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attestation_for_a_silent_node_that_writes_its_record_is_refused() {
+    let (cluster, peer_kill) = TestCluster::start_with_survivor().await;
+    cluster.inject("cut --from node:0 --to node:1").await;
+    let client_cut = cluster.inject("cut --from node:0 --to clients").await;
+    cluster.undo_fault(peer_kill).await.unwrap();
+    cluster.wait_for_node(&cluster.get_node(1).address, |status| !status.replicas.is_empty()).await;
+    let command = "cluster recover --group 0 --keep-node 1 --stopped-node 0 --accept-data-loss";
+    let output = cluster.run_command(&command.split(' ').collect::<Vec<_>>());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("still writes to the witness store"), "{output:?}");
+    cluster.undo_fault(client_cut).await.unwrap();
+    wait_for_balance(&cluster.get_node(0).address, 100).await;
+}

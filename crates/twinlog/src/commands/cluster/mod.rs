@@ -85,6 +85,11 @@ impl StoreArguments {
     }
 
     fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
+        let (config, network) = (self.resolve_witness_config()?, self.cluster.create_network()?);
+        Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
+    }
+
+    fn resolve_witness_config(&self) -> anyhow::Result<WitnessConfig> {
         let base_config = match (&self.cluster.dir, &self.node_config) {
             (_, Some(path)) => load_witness_table(path)?,
             (Some(directory), None) => WitnessConfig {
@@ -98,8 +103,7 @@ impl StoreArguments {
             config != WitnessConfig::default(),
             "no witness store is selected: set --witness-endpoints, --node-config or --dir"
         );
-        let network = self.cluster.create_network()?;
-        Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
+        Ok(config)
     }
 }
 

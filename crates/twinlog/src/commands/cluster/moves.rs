@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
-    ClusterEditor, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, summarize_reports,
+    ClusterEditor, ClusterError, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove,
+    summarize_reports,
 };
+use twinlog_proto::v1::GroupPlacement;
 
 use super::StoreArguments;
 use super::status::format_group_list;
@@ -91,7 +93,7 @@ pub struct MoveOptions {
     /// The most moves in the cluster at a time [default: 128]
     #[arg(long, value_name = "COUNT")]
     max_moves: Option<NonZeroUsize>,
-    /// Fail if moves remain and none can start for this long
+    /// Fail if moves remain and none starts or copies data for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
     #[command(flatten)]
@@ -130,10 +132,17 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     if options.dry_run {
         return print_preview(&preview, output);
     }
-    editor.apply_changes(&procedure.first_changes).await?;
-    let move_count = preview.running_count + preview.waiting_count;
-    wait_for_moves(&editor, &procedure.goal, options, move_count).await?;
+    let previous_groups = editor.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata.groups;
+    for change in &procedure.first_changes {
+        editor.apply_changes(std::slice::from_ref(change)).await?;
+        if let MetadataChange::AddNode(info) = change {
+            let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
+            wait_for_new_node(&editor, options, info.node_id, needs_replicas).await?;
+        }
+    }
+    wait_for_moves(&editor, &procedure.goal, options, preview.running_count + preview.waiting_count).await?;
     let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
+    let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     editor.distribute_metadata(&metadata, |_| true).await;
     if let Command::MoveLeader { group, to_node_id, .. } = command {
@@ -144,6 +153,12 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     } else {
         print_line(format_args!("done: {move_count} replicas moved, metadata version {}", metadata.version))
     }
+}
+
+/// Counts the nodes of `current` that had no complete replica under `previous`.
+fn count_moved_replicas((previous, current): (&GroupPlacement, &GroupPlacement)) -> usize {
+    let holder_node_ids = [previous.primary_node_id, previous.leaving_node_id.unwrap_or(previous.secondary_node_id)];
+    [current.primary_node_id, current.secondary_node_id].iter().filter(|id| !holder_node_ids.contains(id)).count()
 }
 
 async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::Result<Procedure> {
@@ -205,22 +220,52 @@ fn describe_lack_of_space(plan: &MovePlan) -> Option<String> {
     (!groups.is_empty()).then(|| format!("no node of their rack has disk space for the groups {group_list}"))
 }
 
+/// Waits until `node_id` answers as a member and, if it `needs_replicas`, is a destination that the planner accepts.
+async fn wait_for_new_node(
+    editor: &ClusterEditor,
+    options: &MoveOptions,
+    node_id: u32,
+    needs_replicas: bool,
+) -> anyhow::Result<()> {
+    let find_problem = |status: ClusterStatus| {
+        let Some(node) = status.nodes.into_iter().find(|node| node.node_id == node_id) else {
+            return Some(format!("node {node_id} has been removed again"));
+        };
+        let cause = node.error.or(node.fault.filter(|_| needs_replicas).map(|fault| fault.to_string()))?;
+        Some(format!(
+            "node {node_id} is listed, but cannot take replicas ({cause}); check its log and its witness settings"
+        ))
+    };
+    wait_for_status(editor, options, find_problem).await
+}
+
 async fn wait_for_leader(
     editor: &ClusterEditor,
     options: &MoveOptions,
     group: u32,
     node_id: u32,
 ) -> anyhow::Result<()> {
+    let find_problem = |status: ClusterStatus| {
+        let mut leaders = status.available_groups.iter().map(|available| (available.group, available.leader_node_id));
+        (!leaders.any(|leader| leader == (group, node_id)))
+            .then(|| format!("node {node_id} does not lead group {group}"))
+    };
+    wait_for_status(editor, options, find_problem).await
+}
+
+/// Waits until `find_problem` returns `None`, for at most the stall timeout.
+async fn wait_for_status(
+    editor: &ClusterEditor,
+    options: &MoveOptions,
+    find_problem: impl Fn(ClusterStatus) -> Option<String>,
+) -> anyhow::Result<()> {
     let start_time = Instant::now();
     loop {
         let (stored, reports) = editor.load_cluster().await?;
-        let groups = summarize_reports(&stored.metadata, &reports).available_groups;
-        if groups.iter().any(|available| available.group == group && available.leader_node_id == node_id) {
-            return Ok(());
-        }
+        let Some(problem) = find_problem(summarize_reports(&stored.metadata, &reports)) else { return Ok(()) };
         ensure!(
             start_time.elapsed() < options.stall_timeout,
-            "node {node_id} does not lead group {group} after {:?}; see `twinlog cluster status`, then run this command again",
+            "after {:?}, {problem}; see `twinlog cluster status`, then run this command again",
             options.stall_timeout
         );
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -239,19 +284,30 @@ async fn wait_for_moves(
         max_moves: options.max_moves.map_or(defaults.max_moves, NonZeroUsize::get),
     };
     let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
+    let mut previous_progress = None;
     loop {
         let plan = editor.advance_moves(goal, limits).await?;
         let (running_count, waiting_count) =
             (plan.running_count - plan.blocked_count, plan.waiting_count + plan.blocked_count);
-        if running_count + waiting_count == 0 {
+        // A reversed move has no leaving node, and only the next reports show whether it is complete.
+        if running_count + waiting_count == 0 && plan.started_moves.is_empty() {
             if let Some(description) = describe_lack_of_space(&plan) {
                 eprintln!("warning: {description}, so they stay where they are");
             }
             return Ok(());
         }
-        if running_count > 0 {
+        let progress = (running_count, plan.copy_progress);
+        if (previous_progress.replace(progress) != Some(progress) && running_count > 0)
+            || !plan.started_moves.is_empty()
+        {
             activity_time = Instant::now();
         }
+        ensure!(
+            running_count == 0 || activity_time.elapsed() < options.stall_timeout,
+            "{running_count} started moves have copied nothing for {:?}; check that their nodes reach each other, see \
+             `twinlog cluster status`, then run this command again",
+            options.stall_timeout
+        );
         ensure!(
             activity_time.elapsed() < options.stall_timeout,
             "{waiting_count} replicas could not start to move for {:?}, because {}; see `twinlog cluster status`, then \

@@ -7,6 +7,7 @@ use serde_json::json;
 use twinlog_cluster::{ClusterEditor, DiskEvidence, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
 use twinlog_proto::v1::ClusterMetadata;
+use twinlog_witness::Backend;
 
 use super::{StoreArguments, inspect_selected_cluster, status::format_group_list};
 use crate::arguments::OutputArguments;
@@ -23,7 +24,7 @@ pub struct Arguments {
     /// State that the store was restored from a backup, if no node has detected that. This discards every register
     #[arg(long)]
     restored_from_backup: bool,
-    /// State that no node runs on a restored or copied disk. The groups of rebooted nodes need it, except paired ones after a power loss of the whole site
+    /// State that no node runs on a restored or copied disk. The groups of rebooted nodes need it, except paired ones after a power loss of a whole site with an S3 store
     #[arg(long)]
     disks_are_current: bool,
     /// Print the groups that cannot get a register now, and change nothing
@@ -54,9 +55,12 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         pending_groups.extend(status.unavailable_groups.iter().map(|group| group.group));
         pending_groups.sort_unstable();
     } else {
+        // The other stores are durable, so one that is behind was restored, and the disks may have been restored with it.
+        let may_be_power_loss =
+            arguments.store.resolve_witness_config()?.backend == Backend::S3 && !arguments.restored_from_backup;
         let evidence = match condition {
             _ if arguments.disks_are_current => DiskEvidence::Attestation,
-            StoreCondition::Lost(_) if !arguments.restored_from_backup => editor.collect_disk_evidence(&metadata).await,
+            StoreCondition::Lost(_) if may_be_power_loss => editor.collect_disk_evidence(&metadata).await,
             _ => DiskEvidence::None,
         };
         let metadata = editor.rebuild_store(&metadata, condition).await?;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
     AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery,
-    select_unavailable_groups,
+    select_remaining_groups, select_unavailable_groups,
 };
 
 use super::inspect_selected_cluster;
@@ -55,7 +55,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let GroupSelection { mut groups, skipped_groups } = if arguments.all_unavailable {
         select_unavailable_groups(&metadata, &reports, keep_node_id)
     } else {
-        GroupSelection { groups: arguments.groups, ..GroupSelection::default() }
+        let groups = select_remaining_groups(&metadata, &reports, keep_node_id, arguments.groups);
+        GroupSelection { groups, ..GroupSelection::default() }
     };
     for (group, node_id) in &skipped_groups {
         eprintln!(
