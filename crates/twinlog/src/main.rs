@@ -7,9 +7,12 @@ mod cpu_affinity;
 mod huge_pages;
 mod output;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+use crate::arguments::ClusterFile;
 
 /// A two-copy replicated log with a compare-and-swap witness
 #[derive(Parser)]
@@ -19,10 +22,29 @@ struct CommandLine {
     command: commands::Command,
 }
 
+/// Parses the arguments. If `--dir` selects a local cluster and the variables do not name its store, they describe
+/// another cluster, and are ignored.
+fn parse_command_line() -> CommandLine {
+    let mut matches = CommandLine::command().get_matches();
+    let local_cluster = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1))
+        .find_map(|matches| ClusterFile::read_from(matches.try_get_one::<PathBuf>("dir").ok()??).ok());
+    let witness_endpoints = std::env::var("TWINLOG_WITNESS_ENDPOINTS").unwrap_or_default();
+    if local_cluster.is_some_and(|cluster| cluster.witness_endpoints.join(",") != witness_endpoints) {
+        matches = remove_cluster_variables(CommandLine::command()).get_matches();
+    }
+    CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+}
+
+fn remove_cluster_variables(command: clap::Command) -> clap::Command {
+    let remove_variable =
+        |argument: clap::Arg| if argument.get_id() == "log_level" { argument } else { argument.env(None) };
+    command.mut_args(remove_variable).mut_subcommands(remove_cluster_variables)
+}
+
 fn main() -> ExitCode {
     #[cfg(feature = "tools")]
     twinlog_harness::local::exit_with_parent_if_requested();
-    let error = CommandLine::parse().command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
+    let error = parse_command_line().command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
     twinlog_net::finish_logging(&error.as_ref().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
     match error {
         None => ExitCode::SUCCESS,

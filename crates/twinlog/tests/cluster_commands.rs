@@ -279,3 +279,16 @@ async fn started_move_that_copies_nothing_fails_the_command() {
     }
     assert_refused(&cluster, "move-group 0 --to 3 --stall-timeout 2s", "1 started moves have copied nothing");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_takes_precedence_over_the_variables_of_another_cluster() {
+    let (cluster, other_directory) = (TestCluster::start(2, 1).await, tempfile::tempdir().unwrap());
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_twinlog"));
+    command.args(["cluster", "retention", "--retention-age", "1d", "--dir"]).arg(cluster.get_directory());
+    command.env("TWINLOG_WITNESS_PREFIX", "production");
+    for name in ["TWINLOG_NODE_CONFIG", "TWINLOG_TLS_CA", "TWINLOG_TLS_CERT", "TWINLOG_TLS_KEY"] {
+        command.env(name, other_directory.path().join(name));
+    }
+    let output = command.arg("--yes").output().unwrap();
+    assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 86_400_000, "{output:?}");
+}
