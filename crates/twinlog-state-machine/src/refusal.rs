@@ -3,7 +3,8 @@
 use twinlog_codec::{DecodeError, Decoder, put_signed_varint, put_varint};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
-/// Why an append is refused. `index` is the position of the condition or the record in its request.
+/// Why an append is refused. `index` is the position of the condition or the record in its request. The messages
+/// omit balances, which are record values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("min_copies is 2, and the group commits on one copy")]
@@ -18,9 +19,9 @@ pub enum Refusal {
     NextOffsetDiffers { index: u32, next_offset: u64, expected: u64 },
     #[error("record {index}: the key's value is not a 64-bit decimal integer")]
     NotABalance { index: u32 },
-    #[error("record {index}: balance {balance} plus delta {delta} overflows 64 bits")]
+    #[error("record {index}: the balance plus the delta overflows 64 bits")]
     BalanceOverflow { index: u32, balance: i64, delta: i64 },
-    #[error("record {index}: balance {balance} plus delta {delta} is below the minimum {minimum}")]
+    #[error("record {index}: the balance plus the delta is below the minimum {minimum}")]
     Overdraft { index: u32, balance: i64, delta: i64, minimum: i64 },
 }
 
@@ -82,6 +83,18 @@ impl Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn messages_contain_no_balance() {
+        let (index, balance, delta) = (9, 73, -80);
+        let refusals = [
+            Refusal::BalanceOverflow { index, balance, delta },
+            Refusal::Overdraft { index, balance, delta, minimum: 0 },
+        ];
+        let expected = ["overflows 64 bits", "is below the minimum 0"]
+            .map(|cause| format!("record 9: the balance plus the delta {cause}"));
+        assert_eq!(refusals.map(|refusal| refusal.to_error().message), expected);
+    }
 
     #[test]
     fn refusals_have_their_golden_bytes() {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::{
-    Append, AppendInputs, AppliedState, CommandHeader, IndexValue, ProducerLimits, Record, Refusal, RequestResult,
-    SequenceConflict, iterate_records,
+    Append, AppendInputs, AppliedState, CommandHeader, IndexKey, IndexValue, ProducerLimits, Record, Refusal,
+    RequestResult, SequenceConflict, iterate_records,
 };
 use twinlog_storage::{Lookup, ReadId, ReadLimits};
 
@@ -20,12 +20,23 @@ const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
 #[derive(Default)]
 pub(super) struct AppendReads {
     includes_producer: bool,
+    /// Why the lookup of all inputs has failed. Further lookups ask only for the idempotency key.
+    lookup_error: Option<Box<api::Error>>,
     pub index_values: Option<Vec<Option<IndexValue>>>,
     /// The records of the result that the append may repeat. Empty if they cannot be read.
     pub logged_records: Option<Vec<Record>>,
 }
 
 impl AppendReads {
+    /// Keeps the `error` of a lookup if `request` may be a repeat, whose reply needs no record. Otherwise returns it.
+    pub fn defer_lookup_error(&mut self, request: &api::AppendRequest, error: api::Error) -> Result<(), api::Error> {
+        if request.idempotency_key.is_empty() || self.lookup_error.is_some() || error.code() == ErrorCode::Overloaded {
+            return Err(error);
+        }
+        self.lookup_error = Some(Box::new(error));
+        Ok(())
+    }
+
     /// Drops the results before a further wait, after which they would be out of date.
     pub fn discard_results(&mut self) {
         self.index_values = None;
@@ -58,7 +69,13 @@ impl Group {
         if !needs_expiry_lookup {
             self.check_sequence(context, request, &append, &limits, reads)?;
         }
-        let inputs = self.look_up_inputs(context, &append, needs_expiry_lookup, reads)?;
+        let inputs = match self.look_up_inputs(context, &append, needs_expiry_lookup, reads) {
+            Err(EarlyExit::Refuse(error)) => {
+                reads.defer_lookup_error(request, error).map_err(EarlyExit::Refuse)?;
+                self.look_up_inputs(context, &append, needs_expiry_lookup, reads)?
+            }
+            result => result?,
+        };
         if inputs.is_producer_expired {
             let message = format!("group {} has expired the producer and its results; use a new producer_id", self.id);
             return Err(
@@ -70,6 +87,9 @@ impl Group {
         }
         if let Some(result) = &inputs.logged_result {
             return Err(self.answer_repeat(context, request, result, &[]));
+        }
+        if let Some(error) = reads.lookup_error.take() {
+            return Err(self.answer_with_error(context, *error));
         }
         self.check_capacity(context, request.min_copies).map_err(EarlyExit::Refuse)?;
 
@@ -194,7 +214,10 @@ impl Group {
         includes_producer: bool,
         reads: &mut AppendReads,
     ) -> Result<AppendInputs<'a>, EarlyExit> {
-        let queries = append.list_queries(includes_producer);
+        let mut queries = append.list_queries(includes_producer);
+        if reads.lookup_error.is_some() {
+            queries.retain(|query| matches!(query.key, IndexKey::Idempotency(_)));
+        }
         if queries.is_empty() {
             return Ok(AppendInputs::default());
         }

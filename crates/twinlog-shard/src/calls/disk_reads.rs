@@ -85,6 +85,7 @@ impl Shard {
             self.context.record_key_lookup(append.call.caller);
             let result = result.map(|values| append.reads.index_values = Some(values));
             let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
+            let result = result.or_else(|error| append.reads.defer_lookup_error(&append.call.request, error));
             self.resume_append(group_id, append, result);
         }
     }

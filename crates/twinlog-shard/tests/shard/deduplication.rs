@@ -38,3 +38,16 @@ fn new_leader_knows_the_idempotency_keys_of_the_previous_one() {
     assert!(pair.get_append_reply(repeat_id).deduplicated);
     assert_eq!(pair.get_error(other_id).code(), api::ErrorCode::IdempotencyMismatch);
 }
+
+#[test]
+fn repeat_has_its_result_although_the_values_of_its_keys_exceed_the_lookup_limit() {
+    let mut pair = ShardPair::start(1);
+    let deposits = api::AppendRequest::new(vec![api::NewRecord::add_to_balance("account", 1, None); 1000]);
+    pair.start_call(LEADER, deposits.clone().with_idempotency_key("a"));
+    pair.start_call(LEADER, api::AppendRequest::new([api::NewRecord::put("account", vec![7; 40_000])]));
+    let [repeat_id, other_id] =
+        ["a", "b"].map(|key| pair.start_call(LEADER, deposits.clone().with_idempotency_key(key)));
+    let reply = pair.get_append_reply(repeat_id);
+    assert_eq!((reply.first_offset, reply.balances[999], reply.deduplicated), (0, 1000, true));
+    assert_eq!(pair.get_error(other_id).code(), api::ErrorCode::InvalidArgument);
+}
