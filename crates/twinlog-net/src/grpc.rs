@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper_util::rt::TokioIo;
 use tonic::{
     Request, Status,
@@ -12,6 +13,11 @@ use crate::{ConnectionInfo, NetError, Network, Permission, ServerIdentity, parse
 
 /// Starts the user agent of every channel, since release 0.3.
 pub const USER_AGENT: &str = concat!("twinlog/", env!("CARGO_PKG_VERSION"));
+/// With this request header, a `Batch` stream gets empty replies while one of its messages arrives slowly. A ping cannot
+/// show that such a link works, because it waits behind the message.
+pub const PROGRESS_HEADER: &str = "twinlog-report-progress";
+/// A receiver sees only complete HTTP/2 frames, so a stream with [`PROGRESS_HEADER`] sends frames of at most this size.
+const PROGRESS_FRAME_BYTES: usize = 32 << 10;
 /// The HTTP/2 flow control windows bound the bytes that were received but not processed.
 const CLIENT_STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The largest that HTTP/2 allows, so that unread subscriptions do not stop the other calls of their connection.
@@ -93,6 +99,11 @@ pub fn create_http2_client() -> h2::client::Builder {
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .enable_push(false);
     builder
+}
+
+/// Splits a `message` of a stream with [`PROGRESS_HEADER`] into the payloads of its frames.
+pub fn split_into_frames(mut message: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || (!message.is_empty()).then(|| message.split_to(message.len().min(PROGRESS_FRAME_BYTES))))
 }
 
 /// Returns the connection on which `request` arrived. Fails unless the server uses a [`crate::Listener`].

@@ -36,8 +36,8 @@ pub use connection::{Connection, ConnectionInfo};
 pub use error::NetError;
 pub use fault::FaultInjector;
 pub use grpc::{
-    MAX_STREAMS_PER_CONNECTION, SERVER_KEEPALIVE_INTERVAL, USER_AGENT, create_grpc_server, create_http2_client,
-    create_http2_server, get_connection_info, require_permission,
+    MAX_STREAMS_PER_CONNECTION, PROGRESS_HEADER, SERVER_KEEPALIVE_INTERVAL, USER_AGENT, create_grpc_server,
+    create_http2_client, create_http2_server, get_connection_info, require_permission, split_into_frames,
 };
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use listener::{ConnectionLimits, Listener};

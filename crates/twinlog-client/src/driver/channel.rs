@@ -87,6 +87,7 @@ impl Channel {
         let request = http::Request::post(format!("http://{}/twinlog.v1.Log/{method}", self.address))
             .header("content-type", "application/grpc")
             .header("user-agent", twinlog_net::USER_AGENT)
+            .header(twinlog_net::PROGRESS_HEADER, "1")
             .header("te", "trailers");
         let request = request.body(()).map_err(create_transport_error)?;
         let mut sender = self.sender.clone().ready().await.map_err(create_transport_error)?;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, SendStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use twinlog_net::NodeIdentity;
+use twinlog_net::{NodeIdentity, split_into_frames};
 use twinlog_proto::v1::{BatchReply, CallReply};
 
 use super::Driver;
@@ -114,7 +114,8 @@ impl Connection {
                     dispatcher.poll_batch(self.node_id, self.connection_id, context.waker())
                 })
             });
-            if batch.await.is_none_or(|batch| stream.send_data(frame_message(&batch), false).is_err()) {
+            let Some(batch) = batch.await else { return Ok(()) };
+            if split_into_frames(frame_message(&batch)).any(|frame| stream.send_data(frame, false).is_err()) {
                 return Ok(());
             }
         }

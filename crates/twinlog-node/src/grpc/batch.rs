@@ -1,6 +1,9 @@
 //! One `Batch` stream: admits its calls, passes them to the shard or their leaders, and encodes the replies.
 
-use std::{pin::pin, time::Instant};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{
@@ -39,6 +42,8 @@ const REPLY_FRAMING_BYTES: usize = 5;
 const WRITE_REPLY_BYTES: usize = 96;
 /// An upper bound on the encoding of one balance.
 const BALANCE_BYTES: usize = 10;
+/// The least time between two reports of progress. It is below the silence after which a forwarding node stops sending.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 struct PendingCall {
     /// The client's ID of the call. The shard sees the slab index instead, which is unique.
@@ -69,7 +74,11 @@ struct BatchSession<'a> {
     closed: &'a CancellationToken,
 }
 
-pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<(), StreamClosed> {
+pub(super) async fn serve_batch(
+    stream: CallStream,
+    origin: Origin,
+    reports_progress: bool,
+) -> Result<(), StreamClosed> {
     let CallStream { caller, reader, mut response } = stream;
     let admission =
         caller.get_context().get_metadata().and_then(|metadata| Ok((metadata.cluster_id, caller.admit_long_call()?)));
@@ -91,7 +100,7 @@ pub(super) async fn serve_batch(stream: CallStream, origin: Origin) -> Result<()
         writer: MessageWriter::start_response_with_headers(&mut response, headers, caller.get_budget().clone())?,
         closed: &closed,
     };
-    let status = session.serve_calls(reader).await;
+    let status = session.serve_calls(reader, reports_progress).await;
     while session.writer.has_unsent_bytes() {
         caller.send_chunk_or_reset(&mut session.writer).await?;
     }
@@ -110,7 +119,8 @@ async fn drive_writer(caller: &Caller, writer: &mut MessageWriter) -> Result<(),
 impl BatchSession<'_> {
     /// Runs until the requests end and every call has its reply. It outlives a disconnected client, so that the
     /// writes that a shard still holds stay charged to that client.
-    async fn serve_calls(&mut self, reader: MessageReader) -> Result<(), Error> {
+    async fn serve_calls(&mut self, mut reader: MessageReader, reports_progress: bool) -> Result<(), Error> {
+        let (fragment_received, mut report_time) = (reader.watch_fragments(), Instant::now());
         let context = self.caller.get_context();
         let mut call_batches =
             pin!(Some(read_call_batches(reader, &context.shard_queue, self.caller.get_pause_permits())));
@@ -129,6 +139,12 @@ impl BatchSession<'_> {
                     Some(Err(error)) => Some(Err(error)),
                     None => Some(Ok(())),
                 },
+                () = fragment_received.notified(), if reports_progress => {
+                    if report_time.elapsed() >= PROGRESS_INTERVAL && !self.writer.has_unsent_bytes() {
+                        report_time = Instant::now();
+                        self.writer.queue_bytes(encode_message(&BatchReply::default(), self.caller.get_budget()));
+                    }
+                }
             }
             self.pending_charge.set_byte_count(self.pending_bytes);
             self.encode_replies();

@@ -15,7 +15,7 @@ use h2::RecvStream;
 use http::HeaderMap;
 use prost::Message;
 use tokio::{
-    sync::Semaphore,
+    sync::{Notify, Semaphore},
     time::{Instant, sleep, timeout},
 };
 use tonic::{Status, metadata::MetadataValue};
@@ -59,6 +59,7 @@ pub(super) struct MessageReader<B = RecvStream> {
     body: B,
     unread_bytes: Bytes,
     budget: Arc<Budget>,
+    fragment_received: Option<Arc<Notify>>,
 }
 
 impl MessageReader {
@@ -70,7 +71,12 @@ impl MessageReader {
 
 impl<B: ChunkSource> MessageReader<B> {
     pub fn new(body: B, budget: Arc<Budget>) -> Self {
-        Self { body, unread_bytes: Bytes::new(), budget }
+        Self { body, unread_bytes: Bytes::new(), budget, fragment_received: None }
+    }
+
+    /// Returns a notification of each chunk that leaves its message incomplete.
+    pub fn watch_fragments(&mut self) -> Arc<Notify> {
+        self.fragment_received.get_or_insert_default().clone()
     }
 
     /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
@@ -145,6 +151,9 @@ impl<B: ChunkSource> MessageReader<B> {
                 return Err(Error::invalid_argument(message));
             }
             bytes.put((&mut self.unread_bytes).take(byte_count - bytes.len()));
+            if let Some(fragment_received) = self.fragment_received.as_ref().filter(|_| bytes.len() < byte_count) {
+                fragment_received.notify_one();
+            }
         }
         Ok(bytes.freeze())
     }

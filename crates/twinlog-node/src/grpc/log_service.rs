@@ -63,7 +63,10 @@ pub(super) fn serve_log_request(
         "Scan" => drop(tokio::spawn(serve_unary::<api::ScanRequest, api::ScanReply>(stream, timeout_ms, now))),
         "Trim" => drop(tokio::spawn(serve_unary::<api::TrimRequest, api::TrimReply>(stream, timeout_ms, now))),
         "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
-        "Batch" => spawner.spawn_task(serve_batch(stream, Origin::from_request(&head.headers, role))),
+        "Batch" => {
+            let reports_progress = head.headers.contains_key(twinlog_net::PROGRESS_HEADER);
+            spawner.spawn_task(serve_batch(stream, Origin::from_request(&head.headers, role), reports_progress))
+        }
         "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
         method => {
             let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));

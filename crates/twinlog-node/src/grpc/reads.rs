@@ -35,12 +35,20 @@ const CONTENDED_PAGE: PageLimits = PageLimits { max_records: MAX_APPEND_RECORDS 
 /// Cuts no append that the request itself does not cut.
 const WHOLE_APPEND_PAGE: PageLimits = PageLimits { max_bytes: u32::MAX, ..CONTENDED_PAGE };
 
-/// The permits for large pages, which readers get in FIFO order.
-pub(crate) struct PagePermits(Semaphore);
+/// The permits for large pages.
+pub(crate) struct PagePermits {
+    /// Readers get them in FIFO order.
+    concurrent_pages: Semaphore,
+    /// Held until its end by a page that no small one precedes, since it may wait for a leader with its reservation.
+    immediate_pages: Semaphore,
+}
 
 impl Default for PagePermits {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_CONCURRENT_PAGES))
+        Self {
+            concurrent_pages: Semaphore::new(MAX_CONCURRENT_PAGES),
+            immediate_pages: Semaphore::new(MAX_CONCURRENT_PAGES),
+        }
     }
 }
 
@@ -69,8 +77,9 @@ fn resolve_limit(requested: u32, default: usize) -> usize {
 
 /// Executes `read` on this node's shard. While readers compete, the reply can be shorter than its limits allow.
 pub(super) async fn execute_read(caller: &Caller, read: ReadRequest, times: CallTimes) -> Result<ReadReply, Error> {
-    let permits = &caller.get_context().page_permits.0;
+    let PagePermits { concurrent_pages: permits, immediate_pages } = &caller.get_context().page_permits;
     if read.wait_ms == 0
+        && let Ok(_immediate_permit) = immediate_pages.try_acquire()
         && let Ok(permit) = permits.try_acquire()
     {
         return hold_permit(permit, read_large_page(caller, read, times)).await;

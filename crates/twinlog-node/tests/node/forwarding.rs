@@ -1,5 +1,7 @@
 //! A generated client works against any node.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt};
 use twinlog_proto::v1::{
     AppendRequest, BatchRequest, Call, Error, ErrorCode, GetMetadataRequest, GetRequest, ReadRequest, SubscribeRequest,
@@ -79,4 +81,18 @@ async fn subscription_continues_across_a_change_of_leader() {
     let records = subscription.flat_map(|reply| futures::stream::iter(reply.unwrap().records));
     let actual: Vec<_> = records.take(20).map(|record| (record.offset, record.value)).collect().await;
     assert_eq!(actual, (0..20).map(|index| (index, index.to_string().into())).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn forwarded_read_waits_for_its_whole_wait_ms() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut request = tonic::Request::new(ReadRequest { wait_ms: 50_000, ..Default::default() });
+    request.set_timeout(Duration::from_secs(60));
+    let append_later = async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        cluster.nodes[0].create_client().append(create_append("late")).await.unwrap();
+    };
+    let mut client = cluster.nodes[1].create_client();
+    let (reply, ()) = tokio::join!(client.read(request), append_later);
+    assert_eq!(reply.unwrap().get_ref().records[0].value, "late");
 }

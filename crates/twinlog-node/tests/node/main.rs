@@ -9,4 +9,5 @@ mod limits;
 mod other_releases;
 mod reused_addresses;
 mod roles;
+mod slow_links;
 mod stream_resources;

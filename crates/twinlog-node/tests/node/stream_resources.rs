@@ -146,3 +146,26 @@ async fn reflection_streams_count_toward_the_budget_of_their_address() {
     drop(streams);
     wait_until_buffered(&cluster, 0..1).await;
 }
+
+#[tokio::test]
+async fn cancelled_forwarded_read_ends_at_the_leader() {
+    let cluster = TestCluster::start(2, false).await;
+    let requests = stream::iter([create_batch(create_waiting_read(), 1000)]);
+    let replies = cluster.nodes[1].create_client().batch(requests).await.unwrap();
+    wait_until_buffered(&cluster, 200_000..usize::MAX).await;
+    drop(replies);
+    // The streams of the forwarding links remain.
+    wait_until_buffered(&cluster, 0..10_000).await;
+}
+
+#[tokio::test]
+async fn graceful_stop_answers_a_waiting_read_and_ends_its_stream_as_not_applied() {
+    let mut cluster = TestCluster::start(2, false).await;
+    let requests = stream::iter([create_batch(create_waiting_read(), 1), create_batch(create_get("key"), 1)]);
+    let mut replies =
+        cluster.nodes[0].create_client().batch(requests.chain(stream::pending())).await.unwrap().into_inner();
+    replies.message().await.unwrap().expect("the get has its reply");
+    let read_to_end = async move { (replies.message().await.unwrap().unwrap(), replies.message().await.unwrap_err()) };
+    let ((), (batch, status)) = tokio::join!(cluster.nodes.remove(0).stop_gracefully(), read_to_end);
+    assert_eq!((batch.replies.len(), status.message()), (1, "not applied: the node is stopping (UNAVAILABLE)"));
+}

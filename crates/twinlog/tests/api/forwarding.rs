@@ -189,3 +189,29 @@ async fn leader_with_a_slow_commit_of_a_large_append_is_not_taken_for_failed() {
     let append = create_append(vec![NewRecord::put("", vec![0; limits::MAX_VALUE_BYTES]); 2]);
     assert_eq!(append_at(&cluster, address, &append).await.unwrap().first_offset, 1);
 }
+
+#[tokio::test]
+async fn call_that_expires_during_a_failover_names_the_replica_that_answers() {
+    let cluster = TestCluster::start(4, 4).await;
+    let endpoints = &cluster.get_layout().endpoints;
+    let client = cluster.connect_client().await;
+    let leader_node_id = find_leader(&client).await;
+    let follower_node_id = client.get_metadata().groups[0].list_node_ids().find(|id| *id != leader_node_id).unwrap();
+    cluster.inject("witness_delay --delay-ms 30000").await;
+    cluster.inject(&format!("pause --target node:{leader_node_id}")).await;
+    // On a busy machine the client's own timeout can precede the node's error.
+    let get_hint = async |node_id: u32| {
+        let mut hint = String::new();
+        let has_hint = async || {
+            let mut request = tonic::Request::new(create_deposit(0, "deposit".into()));
+            request.set_timeout(Duration::from_secs(2));
+            let channel = cluster.get_network().create_channel(&endpoints[node_id as usize], ServerIdentity::Node);
+            hint = Error::from(LogClient::new(channel.unwrap()).append(request).await.unwrap_err()).leader_address;
+            !hint.is_empty()
+        };
+        wait_until("an error with an address", CONDITION_TIMEOUT, has_hint).await.unwrap();
+        hint
+    };
+    let hints = futures::future::join_all([follower_node_id, follower_node_id ^ 2].map(get_hint)).await;
+    assert_eq!(hints, [endpoints[follower_node_id as usize].as_str(); 2]);
+}

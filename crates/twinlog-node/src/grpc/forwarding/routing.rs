@@ -11,10 +11,12 @@ use std::{
 
 use tokio::time::{sleep, sleep_until, timeout};
 use twinlog_proto::v1::{
-    ClusterMetadata, Error, ErrorCode, Outcome, ReadRequest, call::Request, call_reply::Result as CallResult,
+    ClusterMetadata, Error, ErrorCode, NodeDescriptor, Outcome, ReadRequest, call::Request,
+    call_reply::Result as CallResult,
 };
 
 use super::link::{Attempt, Link, LinkKind, LinkState};
+use crate::context::create_stopping_error;
 use crate::grpc::{
     Caller,
     call::{CallTimes, execute_locally, execute_on_shard},
@@ -27,6 +29,11 @@ const MAX_REPLY_MARGIN: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(64);
 /// The other replica holds a query for the leader during an election, at most for this long.
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest `wait_ms` of a forwarded attempt. The leader does not learn of a cancellation, and holds each attempt
+/// within the budget that all clients of this node share.
+const MAX_FORWARDED_WAIT_MS: u32 = 1000;
+/// A draining node ends a call after this long, so that the error is sent before it closes its connections.
+const DRAINING_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct RoutedCall<'a> {
     caller: &'a Caller,
@@ -40,6 +47,10 @@ struct RoutedCall<'a> {
     may_relay: bool,
     /// Set once an attempt may have been applied.
     has_unknown_outcome: bool,
+    /// Set if the last attempt had a lower `wait_ms` than the request.
+    is_wait_reduced: bool,
+    /// When the first of the current series of attempts has failed.
+    failure_time: Option<Instant>,
 }
 
 /// What follows an attempt that another node may serve better.
@@ -75,8 +86,24 @@ pub(in crate::grpc) async fn route_call(
         attempt_deadline: times.deadline - ((times.deadline - times.arrival_time) / 10).min(MAX_REPLY_MARGIN),
         may_relay: origin == Origin::Client,
         has_unknown_outcome: false,
+        is_wait_reduced: false,
+        failure_time: None,
     };
-    let mut result = call.find_leader(node_id).await;
+    let is_waiting_read = get_wait_ms(&call.request) > 0;
+    let wait_for_stop = async {
+        caller.get_context().draining.cancelled().await;
+        if !is_waiting_read {
+            sleep(DRAINING_CALL_TIMEOUT).await;
+        }
+    };
+    let mut result = tokio::select! {
+        biased;
+        result = call.execute_at_leader(node_id) => result,
+        () = wait_for_stop => {
+            call.has_unknown_outcome |= call.request.is_write();
+            CallResult::Error(create_stopping_error())
+        }
+    };
     // The key or sequence of a mismatched request belongs to another one, so none of its attempts applies.
     if let CallResult::Error(error) = &mut result
         && call.has_unknown_outcome
@@ -88,11 +115,46 @@ pub(in crate::grpc) async fn route_call(
     result
 }
 
+fn get_wait_ms(request: &Request) -> u32 {
+    if let Request::Read(read) = request { read.wait_ms } else { 0 }
+}
+
 impl RoutedCall<'_> {
+    /// Repeats a read whose reduced wait has ended without the expected progress, until its own wait ends.
+    async fn execute_at_leader(&mut self, node_id: u32) -> CallResult {
+        let wait_end_time = self.times.arrival_time + Duration::from_millis(get_wait_ms(&self.request).into());
+        let mut result = self.find_leader(node_id).await;
+        while self.is_wait_reduced
+            && let (CallResult::Read(reply), Request::Read(read)) = (&result, &mut self.request)
+            && reply.records.is_empty()
+            && read.known_two_copy_offset.is_none_or(|known_offset| known_offset >= reply.two_copy_offset)
+            && let Some(wait) = wait_end_time.min(self.attempt_deadline).checked_duration_since(Instant::now())
+        {
+            (read.wait_ms, self.failure_time) = (wait.as_micros().div_ceil(1000) as u32, None);
+            self.metadata = self.caller.get_context().metadata.get_current().unwrap_or_default();
+            let node_id = self.caller.get_context().forwarder.get_leader(&self.metadata, self.group);
+            match self.find_leader(node_id).await {
+                // The earlier reply is a valid result of the call.
+                CallResult::Error(error)
+                    if is_routing_error(&error)
+                        || matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) =>
+                {
+                    break;
+                }
+                next_result => result = next_result,
+            }
+        }
+        result
+    }
+
     async fn find_leader(&mut self, first_node_id: u32) -> CallResult {
         let (mut node_id, mut backoff) = (first_node_id, Duration::ZERO);
         loop {
             let error = match self.execute_attempt(node_id, true).await {
+                CallResult::Error(error) if let Some(node) = self.find_responsive_replica(&error) => {
+                    let (leader_node_id, leader_address) = (Some(node.node_id), node.client_address.clone());
+                    return CallResult::Error(Error { leader_node_id, leader_address, ..error });
+                }
                 CallResult::Error(error) if is_routing_error(&error) => error,
                 result => {
                     if node_id != first_node_id && result.get_header().is_some() {
@@ -102,6 +164,7 @@ impl RoutedCall<'_> {
                 }
             };
             self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
+            self.failure_time.get_or_insert_with(Instant::now);
             let can_repeat = self.is_repeatable() || !self.has_unknown_outcome;
             match self.choose_next_step(node_id, &error) {
                 NextStep::Redirect(leader) => {
@@ -120,6 +183,18 @@ impl RoutedCall<'_> {
             }
             backoff = (backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
         }
+    }
+
+    /// If `error` is the call's timeout and a replica does not answer, returns another one. That one knows the result of
+    /// the failover, whereas an attempt at the silent one could take the client's whole next timeout.
+    fn find_responsive_replica(&self, error: &Error) -> Option<&NodeDescriptor> {
+        // A forwarded timeout is rounded down to milliseconds.
+        let has_expired = matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded)
+            && Instant::now() + Duration::from_millis(1) >= self.attempt_deadline;
+        let mut node_ids = self.metadata.groups.get(self.group as usize).filter(|_| has_expired)?.list_node_ids();
+        let is_responsive = |node_id: &u32| self.get_link_state(*node_id) == LinkState::Responsive;
+        let has_silent_replica = node_ids.clone().any(|node_id| !is_responsive(&node_id));
+        self.metadata.find_node(node_ids.find(is_responsive).filter(|_| has_silent_replica)?)
     }
 
     fn is_repeatable(&self) -> bool {
@@ -142,7 +217,9 @@ impl RoutedCall<'_> {
             LinkState::Failed(_) if is_failed(node_id) => NextStep::Redirect(node_id),
             LinkState::Failed(_) if self.may_relay && node_id != forwarder.node_id => NextStep::Relay,
             // This replica hears the leader. Either it notices the failure next, or the link reconnects.
-            LinkState::Failed(_) if self.times.arrival_time.elapsed() < forwarder.fence_timeout * 2 => {
+            LinkState::Failed(_)
+                if self.failure_time.is_some_and(|time| time.elapsed() < forwarder.fence_timeout * 2) =>
+            {
                 NextStep::Attempt(node_id)
             }
             LinkState::Failed(_) => NextStep::Redirect(next_node_id),
@@ -177,6 +254,7 @@ impl RoutedCall<'_> {
     }
 
     async fn execute_attempt(&mut self, node_id: u32, no_forward: bool) -> CallResult {
+        self.is_wait_reduced = false;
         let Some(link) = self.get_link(node_id) else {
             self.request.set_no_forward(false);
             return execute_locally(self.caller, self.request.clone(), self.times).await;
@@ -185,11 +263,15 @@ impl RoutedCall<'_> {
             return CallResult::Error(Error::not_applied(ErrorCode::Unavailable, &*cause));
         }
         self.request.set_no_forward(no_forward);
-        let mut attempt = link.start_attempt(&self.request, self.attempt_deadline);
-        let wait = match &self.request {
-            Request::Read(read) => Duration::from_millis(read.wait_ms.into()),
-            _ => Duration::ZERO,
+        let wait_ms = get_wait_ms(&self.request).min(MAX_FORWARDED_WAIT_MS);
+        let mut attempt = match &self.request {
+            Request::Read(read) if wait_ms < read.wait_ms => {
+                self.is_wait_reduced = true;
+                link.start_attempt(&ReadRequest { wait_ms, ..*read }.into(), self.attempt_deadline)
+            }
+            request => link.start_attempt(request, self.attempt_deadline),
         };
+        let wait = Duration::from_millis(wait_ms.into());
         // A leader that is cut off from its peer and from the witness still answers pings.
         let overdue_time = Instant::now() + wait + self.caller.get_context().forwarder.fence_timeout * 3 / 4;
         let result = tokio::select! {

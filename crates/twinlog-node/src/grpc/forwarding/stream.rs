@@ -26,7 +26,9 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tonic::Status;
-use twinlog_net::{HANDSHAKE_TIMEOUT, Network, NodeIdentity, ServerIdentity, create_http2_client};
+use twinlog_net::{
+    HANDSHAKE_TIMEOUT, Network, NodeIdentity, PROGRESS_HEADER, ServerIdentity, create_http2_client, split_into_frames,
+};
 use twinlog_proto::{
     limits::MAX_BATCH_CALLS,
     v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, NodeInfo, call_reply::Result as CallResult},
@@ -155,6 +157,7 @@ async fn start_call(
     let request = http::Request::post(format!("http://{}{path}", settings.node.client_address))
         .header(CONTENT_TYPE, "application/grpc")
         .header(TE, "trailers")
+        .header(PROGRESS_HEADER, "1")
         .header(USER_AGENT, create_node_user_agent(settings.own_node_id))
         .body(())?;
     let (response, mut stream) = client.clone().ready().await?.send_request(request, false)?;
@@ -201,7 +204,8 @@ impl LinkTask<'_> {
 
     /// Sends attempts and delivers their results until the stream fails. Returns the cause.
     async fn exchange_messages(&mut self, stream: OpenStream) -> String {
-        let OpenStream { mut writer, reader, mut pings, _connection_task } = stream;
+        let OpenStream { mut writer, mut reader, mut pings, _connection_task } = stream;
+        let fragment_received = reader.watch_fragments();
         let mut batches =
             pin!(stream::unfold(reader, async |mut reader| Some((read_batch(&mut reader).await, reader))));
         let mut ticks = interval(self.settings.tick_interval);
@@ -220,6 +224,7 @@ impl LinkTask<'_> {
                     }
                     Err(error) => return self.end_stream(error),
                 },
+                () = fragment_received.notified() => has_answered = true,
                 result = writer.send_chunk(), if writer.has_unsent_bytes() => {
                     // The reader then gets the remaining replies and the status.
                     if result.is_err() {
@@ -245,7 +250,7 @@ impl LinkTask<'_> {
                     if self.sent_attempts.is_empty() {
                         ticks.reset();
                     }
-                    writer.queue_bytes(self.encode_batch(attempt).into());
+                    split_into_frames(self.encode_batch(attempt).into()).for_each(|frame| writer.queue_bytes(frame));
                 }
             }
             if has_answered && std::mem::take(&mut silent_tick_count) >= SILENCE_TICK_COUNT {
