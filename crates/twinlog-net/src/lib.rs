@@ -21,6 +21,7 @@ mod network;
 mod node_identity;
 mod process;
 mod remote_certificates;
+mod resolver;
 mod role;
 mod runtime;
 mod socket;

@@ -4,7 +4,7 @@ use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::{TcpSocket, TcpStream},
     time::timeout,
 };
 
@@ -12,6 +12,7 @@ use crate::{
     Connection, ConnectionInfo, FaultInjector, NetError, Role, ServerIdentity, TlsOptions,
     credentials::Credentials,
     remote_certificates::GuardedStream,
+    resolver::Resolver,
     tls::{TlsContext, explain_handshake_error},
 };
 
@@ -26,6 +27,7 @@ pub struct Network {
     pub(crate) tls: Option<Arc<Credentials>>,
     pub(crate) faults: FaultInjector,
     pub(crate) is_insecure: bool,
+    resolver: Arc<Resolver>,
 }
 
 impl Network {
@@ -69,6 +71,12 @@ impl Network {
         }
     }
 
+    /// Returns the IP addresses of `address` (`HOST:PORT`), or its previous ones if DNS is slow. A caller with a short
+    /// timeout and no retry calls this before [`Self::connect`], which then waits for no name server.
+    pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        self.resolver.resolve_address(address).await
+    }
+
     /// Connects to `address` (`HOST:PORT`). The caller sets the timeout: across a cut, this never completes.
     pub async fn connect(&self, address: &str, identity: ServerIdentity) -> io::Result<Connection> {
         self.start_tls(self.connect_without_tls(address).await?, address, identity).await
@@ -78,7 +86,7 @@ impl Network {
     pub async fn connect_without_tls(&self, address: &str) -> io::Result<Connection> {
         self.faults.traverse_outbound(address).await;
         self.faults.traverse_inbound(address).await;
-        let remote_addresses: Vec<_> = lookup_host(address).await?.collect();
+        let remote_addresses = self.resolve_address(address).await?;
         let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
         let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None, certificate_name: None };

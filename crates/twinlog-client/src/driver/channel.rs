@@ -65,6 +65,7 @@ impl Channel {
         on_accept: impl FnOnce(),
     ) -> Result<(Self, Connection<twinlog_net::Connection>), Error> {
         parse_address(address).map_err(create_transport_error)?;
+        network.resolve_address(address).await.map_err(create_transport_error)?;
         let connect = async { network.connect_without_tls(address).await.map_err(create_transport_error) };
         let socket = run_with_timeout("connection", CONNECT_TIMEOUT, connect).await?;
         on_accept();

@@ -12,7 +12,6 @@ use std::{
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::{
-    net::lookup_host,
     sync::Mutex,
     time::{Instant, timeout},
 };
@@ -30,13 +29,14 @@ pub(super) struct Resolver(Arc<Endpoint>);
 struct Endpoint {
     host: String,
     port: u16,
+    network: Network,
     /// The address that last accepted a connection, and when. Locked during a test, so that callers share it.
     preferred_address: Mutex<Option<(IpAddr, Instant)>>,
 }
 
 impl Resolver {
     pub fn new(host: String, port: u16) -> Self {
-        Self(Arc::new(Endpoint { host, port, preferred_address: Mutex::new(None) }))
+        Self(Arc::new(Endpoint { host, port, network: Network::default(), preferred_address: Mutex::new(None) }))
     }
 }
 
@@ -49,7 +49,7 @@ impl Resolve for Resolver {
 
 impl Endpoint {
     async fn resolve_host(&self, host: &str) -> Result<Addrs, BoxedError> {
-        let mut addresses: Vec<_> = lookup_host((host, self.port)).await?.collect();
+        let mut addresses = self.network.resolve_address(&format!("{host}:{}", self.port)).await?;
         // Spreads the nodes over the store's servers.
         addresses.shuffle(&mut rand::rng());
         // Another host is a proxy or a source of credentials, whose port is unknown.
@@ -68,7 +68,7 @@ impl Endpoint {
         {
             return Ok(address);
         }
-        let socket = timeout(CONNECT_TIMEOUT, Network::default().connect_to_any(addresses)).await??;
+        let socket = timeout(CONNECT_TIMEOUT, self.network.connect_to_any(addresses)).await??;
         let address = socket.peer_addr()?.ip();
         *preferred_address = Some((address, Instant::now()));
         Ok(address)
