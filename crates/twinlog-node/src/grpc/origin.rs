@@ -12,6 +12,8 @@ use twinlog_proto::{
 
 /// In a user agent, this precedes `NODE_ID.NEWEST_FORMAT_VERSION`.
 const NODE_PRODUCT_PREFIX: &str = "twinlog-node/";
+/// The whole user agent of releases 0.1.0 and 0.2.0.
+const EARLY_RELEASE_USER_AGENT: &str = "tonic/0.14.11";
 
 /// The kind of program that has opened a `Batch` stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,8 +23,10 @@ pub(super) enum Origin {
         node_id: u32,
         newest_format_version: u32,
     },
-    /// A program before release 0.3 with a node's certificate. Without TLS, it cannot be told from a client.
+    /// A program before release 0.3 with a node's certificate.
     UnidentifiedNode,
+    /// A program with [`EARLY_RELEASE_USER_AGENT`] and without TLS: such a node, or a client with the same library.
+    UnidentifiedProgram,
 }
 
 /// Returns the user agent of the streams on which a node forwards.
@@ -40,6 +44,7 @@ impl Origin {
         match node {
             Some(node) => node,
             None if role == Some(Role::Node) && !user_agent.starts_with("twinlog/") => Self::UnidentifiedNode,
+            None if role.is_none() && user_agent == EARLY_RELEASE_USER_AGENT => Self::UnidentifiedProgram,
             None => Self::Client,
         }
     }
@@ -54,8 +59,19 @@ impl Origin {
             Self::Node { node_id, newest_format_version } if newest_format_version < format_version => {
                 format!("node {node_id}, whose release does not support the cluster's format version {format_version}")
             }
-            Self::UnidentifiedNode if request.get_no_forward() && infer_format_version(request) < format_version => {
+            Self::UnidentifiedNode if request.get_no_forward() && format_version > 2 => {
                 format!("a node whose release does not support the cluster's format version {format_version}")
+            }
+            Self::UnidentifiedNode if format_version == 2 && may_be_from_first_release(request) => {
+                "a node of release 0.1, or of release 0.2 for a certificate without a common name".into()
+            }
+            Self::UnidentifiedProgram
+                if format_version > 2
+                    && matches!(request, Request::Append(append) if append.no_forward && !append.is_deduplicated()) =>
+            {
+                format!(
+                    "a node before release 0.3, by its user agent {EARLY_RELEASE_USER_AGENT} (a client must set another)"
+                )
             }
             _ => return Ok(()),
         };
@@ -64,11 +80,7 @@ impl Origin {
     }
 }
 
-/// Returns the newest format version of the unidentified node that has forwarded `request`. Release 0.2 adds the name
-/// of the client's certificate to each append.
-fn infer_format_version(request: &Request) -> u32 {
-    match request {
-        Request::Append(append) if append.writer.is_empty() && append.idempotency_key.is_empty() => 1,
-        _ => 2,
-    }
+/// Returns whether release 0.1 may have forwarded `request`. Release 0.2 adds the name of the client's certificate.
+fn may_be_from_first_release(request: &Request) -> bool {
+    matches!(request, Request::Append(append) if append.no_forward && append.writer.is_empty() && append.idempotency_key.is_empty())
 }

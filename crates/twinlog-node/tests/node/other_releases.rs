@@ -41,6 +41,7 @@ async fn call_of_a_removed_or_outdated_node_is_refused() {
             (format!("twinlog/0.3.0 twinlog-node/7.{version}"), false),
             (format!("twinlog/0.3.0 twinlog-node/1.{}", version - 1), false),
             // Releases 0.1 and 0.2 send only the name of their gRPC library.
+            ("tonic/0.14.11".to_owned(), false),
             ("tonic/0.14".to_owned(), !uses_tls),
         ];
         for (user_agent, is_accepted) in cases {

@@ -84,7 +84,7 @@ pub(in crate::grpc) async fn route_call(
         group,
         times,
         attempt_deadline: times.deadline - ((times.deadline - times.arrival_time) / 10).min(MAX_REPLY_MARGIN),
-        may_relay: origin == Origin::Client,
+        may_relay: matches!(origin, Origin::Client | Origin::UnidentifiedProgram),
         has_unknown_outcome: false,
         is_wait_reduced: false,
         failure_time: None,
