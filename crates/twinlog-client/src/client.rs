@@ -127,7 +127,14 @@ impl Client {
     /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.
     pub async fn get_offset_range(&self, group: u32) -> Result<Range<u64>, Error> {
         // Any get reveals the end of the log, and a read there is valid whatever has been trimmed.
-        let get = self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
+        let get = match self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await {
+            // After a lost range with unknown keys, every absent key counts as lost. A scan costs more, but needs no key.
+            Err(error) if error.code() == ErrorCode::DataDamaged => {
+                let request = ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() };
+                return self.scan(request).await.map(|page| page.start_offset..page.end_offset);
+            }
+            result => result?,
+        };
         let generation = get.header.unwrap_or_default().generation;
         let request =
             ReadRequest { group, from_offset: get.end_offset, max_records: 1, generation, ..Default::default() };

@@ -11,6 +11,9 @@ use crate::{ReplyHeader, Request};
 
 /// The backoff doubles from 1 ms up to 2 to the power of this, in milliseconds.
 const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// A group that is stalled for longer than an ordinary failover may have a placement that the client does not know.
+const STALL_REFRESH_DELAY_MS: u64 = 500;
+const STALL_REFRESH_INTERVAL_MS: u64 = 1000;
 
 /// How many calls a group may have in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub struct Group {
     /// The failed rounds since the leader last answered.
     pub failure_count: u32,
     pub last_failure: Option<String>,
+    /// The time of the first failure or probe since the leader last answered.
+    stall_start_ms: Option<u64>,
     /// No call is sent before this time.
     pub retry_time_ms: u64,
     /// The node in whose congestion window the group waits for a turn.
@@ -64,6 +69,7 @@ impl Group {
             round: 0,
             failure_count: 0,
             last_failure: None,
+            stall_start_ms: None,
             retry_time_ms: 0,
             blocking_node_id: None,
             hedge: HedgeState::default(),
@@ -106,7 +112,7 @@ impl Group {
 
     /// Records that the leader has decided a call.
     pub fn record_progress(&mut self) {
-        (self.failure_count, self.last_failure) = (0, None);
+        (self.failure_count, self.last_failure, self.stall_start_ms) = (0, None, None);
         self.window = match self.window {
             Window::Congested(limit) => Window::Congested(limit + 1),
             _ => Window::Unlimited,
@@ -166,8 +172,8 @@ impl Dispatcher {
                 continue;
             }
             let sequence = self.calls[&call_id].assigned_sequence;
-            if sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id))
-                || !self.acquire_window(group, turn_call_count > 0)
+            let is_blocked = sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id));
+            if (is_blocked && !self.replace_blocked_producer(group)) || !self.acquire_window(group, turn_call_count > 0)
             {
                 return;
             }
@@ -232,6 +238,16 @@ impl Dispatcher {
         state.round = state.round.wrapping_add(1);
         state.failure_count = state.failure_count.saturating_add(1);
         state.last_failure = Some(cause);
+        self.record_stall(group);
+    }
+
+    /// Requests metadata if the group stays without an answer. A success does not reveal that a replica has moved.
+    pub(super) fn record_stall(&mut self, group: u32) {
+        let stall_start_ms = *self.groups[group as usize].stall_start_ms.get_or_insert(self.now_ms);
+        if self.now_ms >= (stall_start_ms + STALL_REFRESH_DELAY_MS).max(self.stall_refresh_time_ms) {
+            self.stall_refresh_time_ms = self.now_ms + STALL_REFRESH_INTERVAL_MS;
+            (self.has_stalled_group, self.effects.needs_metadata) = (true, true);
+        }
     }
 
     /// Delays the group's calls by a time that grows with its failures, with jitter.

@@ -154,6 +154,7 @@ impl Dispatcher {
     /// Pings the target, and asks another replica whether it leads the group, unless such a probe is in flight.
     /// The caller sends the group's waiting calls.
     pub(super) fn send_probe(&mut self, group: u32) {
+        self.record_stall(group);
         self.select_target(group);
         self.send_ping(self.groups[group as usize].target_node_id);
         let Group { hedge, target_node_id, .. } = &self.groups[group as usize];

@@ -69,6 +69,10 @@ pub struct Dispatcher {
     metadata: Arc<ClusterMetadata>,
     /// A node that has reported newer metadata.
     metadata_source: Option<u32>,
+    /// The pending refresh is for a stalled group, so the connected nodes may be out of date too.
+    has_stalled_group: bool,
+    /// A stalled group requests no metadata before this time.
+    stall_refresh_time_ms: u64,
     assign_producer: bool,
     allow_forwarding: bool,
     hedge_delay_ms: u64,
@@ -98,6 +102,8 @@ impl Dispatcher {
         let mut dispatcher = Self {
             metadata,
             metadata_source: None,
+            has_stalled_group: false,
+            stall_refresh_time_ms: 0,
             assign_producer: config.assign_producer,
             allow_forwarding: config.allow_forwarding,
             hedge_delay_ms: convert_to_ms(config.hedge_delay),
@@ -134,6 +140,16 @@ impl Dispatcher {
 
     pub fn take_metadata_source(&mut self) -> Option<u32> {
         self.metadata_source.take()
+    }
+
+    /// Returns whether a stalled group has requested metadata since the last call.
+    pub fn take_stalled_group_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_stalled_group)
+    }
+
+    /// Returns the nodes that have left a ping unanswered.
+    pub fn list_silent_nodes(&self) -> BTreeSet<u32> {
+        self.links.iter().filter(|(_, link)| link.health.is_silent()).map(|(node_id, _)| *node_id).collect()
     }
 
     /// Adopts `metadata` if it is a newer version for the same cluster.

@@ -13,6 +13,8 @@ const MAX_SEQUENCE_SPAN: u64 = MAX_UNCONFIRMED_RESULTS as u64 / 2;
 pub struct Producer {
     id: u128,
     last_sequence: u64,
+    /// The highest sequence with a logged result. By `after_sequence`, each pending one below it is logged too.
+    pub logged_sequence: u64,
     /// The sequence and ID of each call without a result.
     pending: SortedDeque<(u64, CallId)>,
     /// The group has answered `PRODUCER_EXPIRED`.
@@ -28,6 +30,7 @@ impl Producer {
         Self {
             id,
             last_sequence: 0,
+            logged_sequence: 0,
             pending: SortedDeque::new(),
             is_expired: false,
             start_index: 0,
@@ -88,6 +91,31 @@ impl Dispatcher {
                 _ => break,
             }
         }
+    }
+
+    /// Replaces a producer that cannot confirm its results, because the leader holds the reply to a logged call until it
+    /// has two copies. Such a call keeps its producer ID, as if its caller had set it. Returns false, and changes
+    /// nothing, if there is none, or if a later call may have been applied.
+    pub(super) fn replace_blocked_producer(&mut self, group: u32) -> bool {
+        let producer = &mut self.groups[group as usize].producer;
+        let logged_sequence = producer.logged_sequence;
+        let may_be_applied =
+            |(_, call_id)| self.calls[&call_id].attempt.is_some() || self.calls[&call_id].has_unknown_outcome();
+        if producer.is_expired
+            || producer.get_confirmed_sequence() >= logged_sequence
+            || producer.pending.iterate_from((logged_sequence, CallId(0))).any(may_be_applied)
+        {
+            return false;
+        }
+        while let Some((sequence, call_id)) =
+            producer.pending.get_first().filter(|(sequence, _)| *sequence < logged_sequence)
+        {
+            producer.release_sequence(sequence, call_id);
+            let call = self.calls.get_mut(&call_id).expect("a pending sequence has its call");
+            (call.assigned_sequence, call.has_assigned_generation) = (None, false);
+        }
+        self.replace_expired_producer(group);
+        true
     }
 
     /// Replaces an expired producer once none of its calls waits for an answer. A call with an

@@ -74,10 +74,15 @@ impl Dispatcher {
     }
 
     fn handle_final_result(&mut self, node_id: u32, call_id: CallId, result: CallResult) {
-        let Some(kind) = self.calls.get(&call_id).map(|call| call.kind) else { return };
+        let Some((kind, sequence)) = self.calls.get(&call_id).map(|call| (call.kind, call.assigned_sequence)) else {
+            return;
+        };
+        let logged_sequence = sequence.filter(|_| !matches!(&result, CallResult::Error(error) if !error.logged));
         let header = result.get_header();
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
+        let producer = &mut self.groups[group as usize].producer;
+        producer.logged_sequence = producer.logged_sequence.max(logged_sequence.unwrap_or(0));
         self.hedge_limits.record_answered_call();
         if let Some(header) = header {
             self.record_leader_answer(group, node_id, &header);
@@ -120,7 +125,8 @@ impl Dispatcher {
             return self.expire_call(call_id);
         }
         let state = &mut self.groups[group as usize];
-        let assigned_sequence = call.assigned_sequence;
+        let (assigned_sequence, is_producer_full) =
+            (call.assigned_sequence, error.code() == ErrorCode::TooManyUnconfirmed);
         state.requeue_call(call_id, call);
         state.producer.is_expired |= recovery == Recovery::ReplaceProducer;
         state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
@@ -132,6 +138,9 @@ impl Dispatcher {
         }
         if let Some(sequence) = assigned_sequence {
             self.mark_sequence_gap(group, sequence);
+        }
+        if is_producer_full {
+            self.replace_blocked_producer(group);
         }
         self.send_waiting_calls(group);
     }

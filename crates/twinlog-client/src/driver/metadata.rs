@@ -127,12 +127,23 @@ pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
         let mut result = request_from_connected_nodes(&driver).await;
         let is_newer = result.as_ref().is_ok_and(|metadata| metadata.version > current.version);
         unchanged_count = if is_newer { 0 } else { unchanged_count + 1 };
-        // The connected nodes may all have been removed from the cluster.
-        if result.is_err() || unchanged_count > MAX_UNCHANGED_COUNT {
+        let has_stalled_group = driver.update_dispatcher(|dispatcher| dispatcher.take_stalled_group_flag());
+        // The connected nodes may all be isolated, or have been removed from the cluster.
+        if result.is_err() || unchanged_count > MAX_UNCHANGED_COUNT || (has_stalled_group && unchanged_count > 1) {
             unchanged_count = 0;
             let mut addresses: Vec<_> =
                 current.nodes.iter().map(|node| &node.client_address).chain(&endpoints).collect();
             addresses.shuffle(&mut rand::rng());
+            let connected_addresses: HashSet<_> = {
+                let connections = driver.lock_connections();
+                current
+                    .nodes
+                    .iter()
+                    .filter(|node| connections.contains_key(&node.node_id))
+                    .map(|node| &node.client_address)
+                    .collect()
+            };
+            addresses.sort_by_key(|address| connected_addresses.contains(address));
             let create_request =
                 |address: &&String| request_from_member(&driver.config.network, (*address).clone(), current.cluster_id);
             let requests = addresses.iter().take(MAX_SOURCE_COUNT).map(create_request).collect();
@@ -158,12 +169,15 @@ async fn request_from_member(network: &Network, address: String, cluster_id: u64
     Ok(metadata)
 }
 
-/// Asks the node that has reported newer metadata first, and then random ones.
+/// Asks the node that has reported newer metadata first, and then random ones that are not silent.
 async fn request_from_connected_nodes(driver: &Arc<Driver>) -> Result<ClusterMetadata, Error> {
     let source_node_id = driver.update_dispatcher(|dispatcher| dispatcher.take_metadata_source());
+    let silent_node_ids = driver.update_dispatcher(|dispatcher| dispatcher.list_silent_nodes());
     let requests = {
         let connections = driver.lock_connections();
-        let mut others = connections.values().choose_multiple(&mut rand::rng(), MAX_SOURCE_COUNT - 1);
+        let others = connections.iter().filter(|(node_id, _)| !silent_node_ids.contains(node_id));
+        let mut others =
+            others.map(|(_, connection)| connection).choose_multiple(&mut rand::rng(), MAX_SOURCE_COUNT - 1);
         others.shuffle(&mut rand::rng());
         let sources = source_node_id.and_then(|node_id| connections.get(&node_id)).into_iter().chain(others);
         sources.map(|connection| request_metadata(connection.channel.clone())).collect()

@@ -220,3 +220,33 @@ fn payment_is_not_sent_to_a_cluster_at_format_version_1() {
     client.assert_error(index, ErrorCode::UpgradeNotFinalized, Outcome::NotApplied);
     assert!(client.needs_metadata && client.receive_calls(NODE_A).is_empty());
 }
+
+#[test]
+fn append_that_waits_for_its_second_copy_does_not_block_later_ones() {
+    for (append_count, is_refused) in [(8191, false), (3, true)] {
+        let mut client = TestClient::new();
+        client.submit(AppendRequest { min_copies: 2, ..create_append(0) });
+        let held_call = client.receive_one_call(NODE_A);
+        for index in 0..append_count + usize::from(is_refused) {
+            client.submit_appends(1);
+            let call = client.receive_one_call(NODE_A);
+            assert_eq!(get_append(&call).producer_id, get_append(&held_call).producer_id);
+            let result = if index < append_count {
+                create_success(NODE_A, 1)
+            } else {
+                create_refusal(ErrorCode::TooManyUnconfirmed)
+            };
+            client.send_reply(NODE_A, &call, result);
+        }
+        client.submit_appends(usize::from(!is_refused));
+        client.advance_time(200);
+        let call = client.receive_one_call(NODE_A);
+        assert_ne!(get_append(&call).producer_id, get_append(&held_call).producer_id);
+        assert_eq!(list_sequences(std::slice::from_ref(&call)), [(1, 0, 0)]);
+        client.send_reply(NODE_A, &call, create_success(NODE_A, 1));
+
+        client.send_reply(NODE_A, &held_call, create_refusal(ErrorCode::Overloaded));
+        client.advance_time(10);
+        assert_eq!(get_append(&client.receive_one_call(NODE_A)), get_append(&held_call));
+    }
+}

@@ -212,3 +212,16 @@ fn direct_call_is_sent_once_and_unchanged() {
     let index = client.submit_with(Some(NODE_C), create_append(0).into(), TIMEOUT_MS);
     client.assert_error(index, ErrorCode::InvalidArgument, Outcome::NotApplied);
 }
+
+#[test]
+fn only_a_lasting_stall_requests_metadata() {
+    let mut client = TestClient::new();
+    client.stopped_nodes.insert(NODE_B);
+    client.submit_appends(1);
+    client.receive_one_call(NODE_A);
+    let requests = [500, 200, 700, 400].map(|duration_ms| {
+        client.advance_time(duration_ms);
+        std::mem::take(&mut client.needs_metadata)
+    });
+    assert_eq!(requests, [false, true, false, true]);
+}
