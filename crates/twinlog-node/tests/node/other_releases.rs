@@ -1,16 +1,17 @@
 //! No field of a request is dropped, whichever release the client or the forwarding node has.
 
 use bytes::Bytes;
-use futures::stream;
 use http_body_util::Full;
 use prost::Message;
-use tonic::{Status, body::Body, codegen::Service, transport::Endpoint};
+use tonic::{Status, body::Body, codegen::Service};
 use twinlog_net::{Network, Role, ServerIdentity};
-use twinlog_proto::v1::{
-    AppendReply, AppendRequest, BatchRequest, Call, Error, ErrorCode, ReadRequest, log_client::LogClient,
-};
+use twinlog_proto::v1::{AppendReply, AppendRequest, BatchReply, BatchRequest, Call, Error, ErrorCode, ReadRequest};
 
 use crate::cluster::{TestCluster, create_append};
+
+fn frame_message(message: &[u8]) -> Bytes {
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat().into()
+}
 
 /// Sends `append` to node 0 as a forwarding node with `user_agent` does.
 async fn forward_append(
@@ -18,16 +19,17 @@ async fn forward_append(
     user_agent: &str,
     append: AppendRequest,
 ) -> Result<AppendReply, ErrorCode> {
-    let (network, address) = (cluster.create_network(Role::Node), cluster.nodes[0].info.client_address.clone());
-    let connector = tower::service_fn(move |_uri| {
-        let (network, address) = (network.clone(), address.clone());
-        async move { network.connect(&address, ServerIdentity::Node).await.map(hyper_util::rt::TokioIo::new) }
-    });
-    let channel =
-        Endpoint::from_static("http://node").user_agent(user_agent).unwrap().connect_with_connector_lazy(connector);
+    let network = cluster.create_network(Role::Node);
+    let socket = network.connect(&cluster.nodes[0].info.client_address, ServerIdentity::Node).await.unwrap();
+    // tonic would append its own name to `user_agent`.
+    let (sender, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post("http://node/twinlog.v1.Log/Batch").header("user-agent", user_agent).body(());
+    let (response, mut requests) = sender.ready().await.unwrap().send_request(request.unwrap(), false).unwrap();
     let calls = vec![Call { request: Some(AppendRequest { no_forward: true, ..append }.into()), ..Call::default() }];
-    let mut replies = LogClient::new(channel).batch(stream::iter([BatchRequest { calls }])).await.unwrap().into_inner();
-    let result = replies.message().await.unwrap().unwrap().replies.remove(0).result.unwrap();
+    requests.send_data(frame_message(&BatchRequest { calls }.encode_to_vec()), true).unwrap();
+    let frame = response.await.unwrap().into_body().data().await.unwrap().unwrap();
+    let result = BatchReply::decode(&frame[5..]).unwrap().replies.remove(0).result.unwrap();
     AppendReply::try_from(result).inspect_err(|error| assert!(error.is_not_applied())).map_err(|error| error.code())
 }
 
@@ -66,7 +68,7 @@ async fn request_with_an_unknown_field_is_refused() {
     for node in &cluster.nodes {
         let mut channel = node.create_channel(&Network::default());
         for (method, message, expected) in &cases {
-            let frame = Bytes::from([&[0][..], &(message.len() as u32).to_be_bytes(), message].concat());
+            let frame = frame_message(message);
             let request = http::Request::post(format!("/twinlog.v1.Log/{method}")).body(Body::new(Full::new(frame)));
             std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
             let response = channel.call(request.unwrap()).await.unwrap();
