@@ -295,6 +295,9 @@ impl AdminClient {
         let create_error = |reason| ClusterError::Node { address: address.to_owned(), reason };
         // The channel returns to the map only after a success, so a silent connection is replaced.
         let cached_channel = self.lock_channels().remove(address);
+        if cached_channel.is_none() && twinlog_net::parse_address(address).is_ok() {
+            self.network.resolve_address(address).await.map_err(|error| create_error(error.to_string()))?;
+        }
         let channel = cached_channel
             .map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)
             .map_err(|error| create_error(error.to_string()))?;
