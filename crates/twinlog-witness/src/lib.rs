@@ -12,6 +12,7 @@ mod directory_record;
 mod metadata;
 mod node_record;
 mod race_check;
+mod register_chain;
 mod relay_client;
 mod store;
 mod witness;

@@ -178,11 +178,15 @@ impl Witness {
     ) -> Result<(), WitnessError> {
         let reads = registers.iter().map(|(group_id, _)| (Key::Register(*group_id), Operation::Read));
         let outcomes = self.execute_with_retries(reads.collect()).await?;
+        let mut checked_outcomes = outcomes.clone();
+        self.check_found_registers(registers.iter().map(|(group_id, _)| *group_id).collect(), &mut checked_outcomes)
+            .await?;
         let mut writes = Vec::new();
-        for ((group_id, register), outcome) in registers.iter().zip(outcomes) {
+        for (((group_id, register), outcome), checked_outcome) in registers.iter().zip(outcomes).zip(checked_outcomes) {
             let key = Key::Register(*group_id);
-            let (previous, version) = match outcome {
-                Outcome::Found(stored) => (decode_value(&key, &stored.value).ok(), Some(stored.version)),
+            let (previous, version) = match (outcome, checked_outcome) {
+                (_, Outcome::Found(stored)) => (decode_value(&key, &stored.value).ok(), Some(stored.version)),
+                (Outcome::Found(stored), _) => (None, Some(stored.version)),
                 _ => (None, None),
             };
             if may_replace(previous, register) {
@@ -198,7 +202,7 @@ impl Witness {
         calls: &[(GroupId, RegisterRequest)],
         extra_operations: Vec<(Key, Operation)>,
     ) -> Result<(Vec<RegisterReply>, Vec<Outcome>), StoreError> {
-        let mut outcomes = self.store.execute(calls.iter().map(convert_call).chain(extra_operations).collect()).await?;
+        let mut outcomes = self.execute_chained_calls(calls, extra_operations).await?;
         if let Some(Outcome::Unknown(error)) = outcomes.iter().find(|outcome| matches!(outcome, Outcome::Unknown(_))) {
             tracing::warn!(%error, "a register call failed");
         }
@@ -237,8 +241,9 @@ impl Witness {
     async fn convert_outcomes(
         &self,
         calls: &[(GroupId, RegisterRequest)],
-        outcomes: Vec<Outcome>,
+        mut outcomes: Vec<Outcome>,
     ) -> Result<Vec<RegisterReply>, StoreError> {
+        self.check_found_registers(calls.iter().map(|(group_id, _)| *group_id).collect(), &mut outcomes).await?;
         let mut replies: Vec<_> =
             calls.iter().zip(outcomes).map(|((group_id, _), outcome)| convert_outcome(*group_id, outcome)).collect();
         let mut valid_identities = BTreeMap::new();
@@ -360,7 +365,7 @@ pub(crate) fn get_identity_key(store_id: StoreId) -> Key {
     Key::Named(format!("identity/{:016x}", store_id.0))
 }
 
-fn convert_call((group_id, request): &(GroupId, RegisterRequest)) -> (Key, Operation) {
+pub(crate) fn convert_call((group_id, request): &(GroupId, RegisterRequest)) -> (Key, Operation) {
     let operation = match request {
         RegisterRequest::Read => Operation::Read,
         RegisterRequest::Create { register } => Operation::Create { value: encode_value(register) },

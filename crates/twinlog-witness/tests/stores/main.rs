@@ -7,6 +7,7 @@ mod conformance;
 mod defective_stores;
 mod etcd;
 mod records;
+mod register_chains;
 mod relays;
 mod s3;
 mod servers;

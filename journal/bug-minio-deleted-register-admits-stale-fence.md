@@ -1,0 +1,21 @@
+# On MinIO, a delayed fence succeeded on a deleted register
+
+- **Found by:** A model-run test of 0.3.0.
+- **Symptom:** A leader's fence was delayed until its peer had been elected and the register had been deleted. Both nodes then
+  acknowledged the same offset.
+- **Cause:** MinIO applies `If-Match` to an absent key. With that key alone, the writer gets the same replies as if its write were
+  only slow.
+- **Fix:** On such a store each value names its position in a chain of successors, and counts only once a second key has recorded
+  it for that position. Any reader records a value whose writer has not, so a crash blocks nobody. A second value for a position
+  counts as a missing register. Recording only the term was rejected, because a delayed vote has a higher term than the fence that
+  beat it. One key per write was rejected, because none could ever be deleted. The position follows the register in its value,
+  where earlier releases ignore it, and a value without one starts a new chain. So the format version is unchanged, and a group is
+  protected once both its nodes run this release. Deleting both keys during the delay still goes unnoticed, as it would with any
+  further key.
+- **Tests:** `register_chains::delayed_write_of_a_deleted_register_counts_for_nobody`,
+  `register_chains::write_whose_reply_is_overtaken_leaves_the_register_valid`, and the reproduction
+  `minio_deleted_register_admits_stale_fence`.
+- **Cost:** Only on such stores: two more `GET`s and one more `PUT` per write of a register, and one more `GET` per read.
+  `measure_store` wrote 1,000 registers on MinIO nine times per build, in three alternating runs, with the dev profile on a busy
+  machine. That took 1.4 to 3.6 s before (median 2.5 s), and 2.6 to 5.6 s after (median 3.9 s). Up to 8 writes of a storm were not
+  confirmed at the first attempt before, and up to 128 after.
