@@ -166,10 +166,9 @@ impl Group {
                 let logged_records = self.read_logged_records(context, result, reads)?;
                 self.answer_repeat(context, request, result, &logged_records)
             }
-            SequenceConflict::Discarded(error) => self.answer_with_error(context, error),
             SequenceConflict::Gap(_) if self.calls.append_disk_read_count > 0 => EarlyExit::AwaitPredecessor,
-            SequenceConflict::Gap(error) | SequenceConflict::Limit(error) => {
-                EarlyExit::Refuse(error.with_header(self.create_header(context)))
+            SequenceConflict::Discarded(error) | SequenceConflict::Gap(error) | SequenceConflict::Limit(error) => {
+                self.answer_with_error(context, error)
             }
         })
     }

@@ -51,3 +51,25 @@ fn repeat_has_its_result_although_the_values_of_its_keys_exceed_the_lookup_limit
     assert_eq!((reply.first_offset, reply.balances[999], reply.deduplicated), (0, 1000, true));
     assert_eq!(pair.get_error(other_id).code(), api::ErrorCode::InvalidArgument);
 }
+
+#[test]
+fn deposed_leader_reports_no_gap_for_a_sequence_that_its_successor_has_acknowledged() {
+    let mut pair = ShardPair::start(1);
+    let create_append = |sequence: u64| api::AppendRequest {
+        producer_id: "producer".into(),
+        sequence,
+        after_sequence: sequence - 1,
+        ..api::AppendRequest::new([api::NewRecord::put("key", "value")])
+    };
+    let gap_id = pair.start_call(LEADER, create_append(2));
+    assert_eq!(pair.get_error(gap_id).code(), api::ErrorCode::SequenceGap);
+
+    pair.nodes[LEADER].reaches_witness = false;
+    pair.fail_over_to(FOLLOWER);
+    let first_id = pair.start_call(FOLLOWER, create_append(1));
+    assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(CommitMode::Paired));
+    let second_id = pair.start_call(LEADER, create_append(2));
+    pair.run_for(2 * CALL_TIMEOUT);
+    assert_eq!(pair.get_append_reply(first_id).copies, 1);
+    assert_eq!(pair.get_error(second_id).code(), api::ErrorCode::Unavailable);
+}

@@ -143,7 +143,11 @@ fn idle_group_stays_paired_beside_a_full_disk() {
         simulation.run_for(SECOND * 10)?;
         stop_load(simulation)?;
         let fence_count = simulation.sum_metric("fences_started")?;
-        simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 200 << 10 });
+        // The node's first reaction can free enough space to end the shortage, so the fault takes that too.
+        for _ in 0..2 {
+            simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 200 << 10 });
+            simulation.run_for(SECOND * 5)?;
+        }
         wait_until_full(simulation, &[NODE_B])?;
         simulation.trim_all_groups()?;
         simulation.run_for(SECOND * 5)?;
