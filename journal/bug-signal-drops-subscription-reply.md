@@ -11,3 +11,5 @@
 - **Test:** `test_reply_that_arrives_while_a_signal_is_pending_is_delivered`,
   `test_failed_iterator_never_ends_as_if_it_were_complete` and `test_scan_continues_after_a_cancelled_wait` in
   `clients/python/tests`.
+- **Remainder:** A model tester hit that window with 6 of about 4,200 signals. The package cannot tell such a caller from one
+  that has stored the reply or skipped it on purpose.

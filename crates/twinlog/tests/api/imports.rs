@@ -312,13 +312,15 @@ async fn resume_prefers_an_interrupted_pipe_to_a_later_one_that_has_ended() {
 
 #[tokio::test]
 async fn renamed_file_continues_after_a_restart_at_its_former_path() {
-    let shell = Shell::start().await;
-    interrupt_file_run(&shell);
-    write_records_file(&shell, &format_lines(1..5));
-    shell.get_text(&format!("{APPEND_FILE} --restart"));
-    fs::write(shell.directory.path().join("renamed.jsonl"), format_lines(0..3000)).unwrap();
-    shell.get_text(&APPEND_FILE.replace("records.jsonl", "renamed.jsonl"));
-    assert_log_values(&shell.cluster.connect_client().await, (0..2048).chain(1..5).chain(2048..3000)).await;
+    for final_name in ["renamed.jsonl", "records.jsonl"] {
+        let shell = Shell::start().await;
+        interrupt_file_run(&shell);
+        write_records_file(&shell, &format_lines(1..5));
+        shell.get_text(&format!("{APPEND_FILE} --restart"));
+        fs::write(shell.directory.path().join(final_name), format_lines(0..3000)).unwrap();
+        shell.get_text(&APPEND_FILE.replace("records.jsonl", final_name));
+        assert_log_values(&shell.cluster.connect_client().await, (0..2048).chain(1..5).chain(2048..3000)).await;
+    }
 }
 
 #[tokio::test]

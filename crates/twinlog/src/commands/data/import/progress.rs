@@ -30,9 +30,9 @@ pub struct Progress {
     pub min_next_offset: u64,
     /// The batch after `appended`, while its outcome is unknown.
     pub pending: Option<PendingBatch>,
-    /// The `path_hash` of the latest inputs that have ignored this run with `--restart`. They do not find it again.
+    /// The source hashes of the latest inputs that have ignored this run with `--restart`. They do not find it again.
     #[serde(default)]
-    pub ignored_by: Vec<Option<u64>>,
+    pub ignored_by: Vec<u64>,
 }
 
 impl Progress {
@@ -76,6 +76,11 @@ enum InputMatch {
 }
 
 impl InputIdentity {
+    /// Covers the path and the first record.
+    fn get_source_hash(self) -> u64 {
+        self.path_hash.unwrap_or(0) ^ self.first_record_hash
+    }
+
     /// Returns the parts of a file name around its random part. Names of 0.3.0 have no suffix.
     fn format_prefix_and_suffix(self) -> (String, String) {
         let start_time_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
@@ -190,8 +195,8 @@ impl ProgressDirectory {
             let Some(file) = open_stopped_run(&path)? else { continue };
             match file.read_progress() {
                 Ok(Some(mut progress)) if input_match != InputMatch::SameSource => {
-                    progress.ignored_by.retain(|&path_hash| path_hash != identity.path_hash);
-                    progress.ignored_by.insert(0, identity.path_hash);
+                    progress.ignored_by.retain(|&hash| hash != identity.get_source_hash());
+                    progress.ignored_by.insert(0, identity.get_source_hash());
                     progress.ignored_by.truncate(MAX_IGNORING_INPUT_COUNT);
                     file.save_progress(&progress)?;
                 }
@@ -247,7 +252,7 @@ fn open_last_run(directory: &Path, identity: InputIdentity) -> anyhow::Result<Op
             );
         };
         match file.read_progress()? {
-            Some(progress) if progress.ignored_by.contains(&identity.path_hash) => {}
+            Some(progress) if progress.ignored_by.contains(&identity.get_source_hash()) => {}
             Some(progress) => return Ok(Some((file, progress))),
             None => file.delete_file()?,
         }
