@@ -16,19 +16,24 @@ fn create_plan(simulation: &mut Simulation, stopped_node_ids: &[u32]) -> Result<
 
 #[test]
 fn leader_applies_no_retention_limit_while_its_peer_has_newer_metadata() -> TestResult {
-    let mut config = SimulationConfig { has_client_trims: false, ..SimulationConfig::new(1, 2, 1) };
-    config.retention.max_bytes = 4 << 10;
-    let mut simulation = start_cluster(config)?;
-    simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Witness });
-    let client_cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Clients });
-    simulation.set_retention(RetentionPolicy { max_bytes: 1 << 30, ..RetentionPolicy::default() });
-    simulation.run_for(SECOND * 5)?;
-    simulation.end_fault(client_cut);
-    let expected_start_offset = simulation.get_start_offset(0);
-    simulation.run_for(SECOND * 20)?;
-    assert_eq!(simulation.find_pair(0), Some([NODE_A, NODE_B]));
-    assert_eq!(simulation.get_start_offset(0), expected_start_offset);
-    simulation.finish()
+    for is_limit_raised in [false, true] {
+        let mut config = SimulationConfig { has_client_trims: false, ..SimulationConfig::new(1, 2, 1) };
+        config.retention.max_age_ms = 20_000;
+        let mut simulation = start_cluster(config)?;
+        simulation.run_for(SECOND * 5)?;
+        simulation.set_request_rate(0.0);
+        for target in [Target::Witness, Target::Clients] {
+            simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: target });
+        }
+        if is_limit_raised {
+            simulation.set_retention(RetentionPolicy::default());
+        }
+        simulation.run_for(SECOND * 40)?;
+        assert_eq!(simulation.find_pair(0), Some([NODE_A, NODE_B]));
+        assert_eq!(simulation.get_start_offset(0) == 0, is_limit_raised);
+        simulation.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
