@@ -138,7 +138,8 @@ impl Execution<'_> {
         self.admin.change_node(address, |mut stub| async move { stub.recover_replica(request).await }).await.map(drop)
     }
 
-    /// Waits until each group continues from the kept replica, and has a leader that calls can reach.
+    /// Waits until each group continues from the kept replica, has its generation in the metadata, and has a leader
+    /// that calls can reach.
     async fn wait_for_leaders(&self, plans: &mut [RecoveryPlan]) -> Result<(), ClusterError> {
         let mut start_time = Instant::now();
         loop {
@@ -167,8 +168,8 @@ impl Execution<'_> {
                 sleep(POLL_INTERVAL).await;
                 continue;
             }
-            if metadata.groups != self.metadata.groups {
-                // A node that misses the new placement reads it from the store.
+            if metadata.version != self.metadata.version {
+                // A node without witness contact must know the new generations too, or a later recovery could repeat one.
                 self.admin.distribute_metadata(&metadata, |id| matches!(reports.get(&id), Some(Ok(_)))).await;
             }
             return match (superseded_group, pending_group) {
@@ -201,7 +202,10 @@ fn get_progress(
         return Progress::Superseded;
     }
     let is_placed = |node_id| metadata.groups[plan.group as usize].list_node_ids().any(|id| id == node_id);
-    if has_new_generation && find_leader(replicas).is_some_and(|(node_id, _)| is_placed(node_id)) {
+    // A node of an earlier release may record no generation.
+    let is_recorded =
+        kept_replica.started_generation.is_none() || metadata.get_generation(plan.group) >= plan.new_generation;
+    if has_new_generation && is_recorded && find_leader(replicas).is_some_and(|(node_id, _)| is_placed(node_id)) {
         Progress::Complete
     } else {
         Progress::Pending
@@ -243,6 +247,7 @@ mod tests {
         }
         let progress = [0, 1].map(|node_id| {
             let plan = plan_group(&metadata, &create_leaderless_reports(&metadata), node_id).unwrap();
+            let metadata = ClusterMetadata { generations: [(0, 2)].into(), ..metadata.clone() };
             get_progress(&metadata, node_id, &plan, &index_replicas(&metadata, &reports)[0])
         });
         assert_eq!(progress, [Progress::Superseded, Progress::Complete]);

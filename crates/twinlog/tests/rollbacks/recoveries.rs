@@ -70,3 +70,17 @@ async fn attestation_for_a_silent_node_that_writes_its_record_is_refused() {
     cluster.undo_fault(client_cut).await.unwrap();
     wait_for_balance(&cluster.get_node(0).address, 100).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn isolated_node_that_answers_the_command_learns_the_new_generation() {
+    let (cluster, peer_kill) = TestCluster::start_with_survivor().await;
+    for target in ["node:0", "witness"] {
+        cluster.inject(&format!("cut --from node:1 --to {target}")).await;
+    }
+    cluster.undo_fault(peer_kill).await.unwrap();
+    let address = &cluster.get_node(1).address;
+    cluster.wait_for_node(address, |status| !status.replicas.is_empty()).await;
+    cluster.run_successfully("cluster recover --group 0 --keep-node 0 --accept-data-loss");
+    let metadata = cluster.create_admin_client().fetch_metadata(std::slice::from_ref(address)).await.unwrap();
+    assert_eq!(metadata.get_generation(0), 2);
+}
