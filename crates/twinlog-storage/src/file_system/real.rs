@@ -105,7 +105,8 @@ impl FileSystem for RealFileSystem {
             // The call is advice, and a failure only costs bandwidth.
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         }
-        Ok(Box::new(RealFile { file, is_cached: mode == OpenMode::CreateCached }))
+        let had_other_link = mode == OpenMode::Write && file.metadata()?.nlink() > 1;
+        Ok(Box::new(RealFile { file, is_cached: mode == OpenMode::CreateCached, had_other_link }))
     }
 
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
@@ -168,6 +169,8 @@ impl FileSystem for RealFileSystem {
 struct RealFile {
     file: fs::File,
     is_cached: bool,
+    /// True if the file had a second link when it was opened. A rename over its name can leave only that one.
+    had_other_link: bool,
 }
 
 impl RealFile {
@@ -237,7 +240,7 @@ impl File for RealFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         // Another link, such as that of a backup, still needs the contents.
-        if self.file.metadata()?.nlink() > 1 { Ok(()) } else { self.file.set_len(size) }
+        if self.had_other_link || self.file.metadata()?.nlink() > 1 { Ok(()) } else { self.file.set_len(size) }
     }
 
     fn get_size(&self) -> io::Result<u64> {

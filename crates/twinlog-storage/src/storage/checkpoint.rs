@@ -215,7 +215,9 @@ impl Storage {
         let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
         let trimmed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
         let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
-        if !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes) {
+        if self.space.prepare_manifest_growth(&self.disk.config, growth_bytes)
+            || !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes)
+        {
             return self.delay_checkpoint(captures, RETRY_DELAY);
         }
         self.checkpoint.first_file_id = Some(self.disk.get_next_file_id());

@@ -15,7 +15,7 @@ const MIN_MERGED_RUN_COUNT: usize = 4;
 pub(super) const MAX_MERGED_RUN_COUNT: usize = 64;
 /// A record and an idempotency key.
 const MAX_ITEMS_PER_OFFSET: u64 = 2;
-/// About the size of a row with the largest inline record.
+/// Above the size of a usual row with a balance. A merge of larger rows that does not fit fails alone.
 const LARGE_ROW_BYTES: u64 = 80;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
 

@@ -1,6 +1,6 @@
 //! The real file system on a kernel that refuses its optional system calls.
 
-use std::{io, os::unix::fs::MetadataExt};
+use std::{fs, io, os::unix::fs::MetadataExt};
 
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tempfile::TempDir;
@@ -71,4 +71,18 @@ fn allocated_space_is_not_a_hole() {
     let metadata = directory.path().join("data/file").metadata().unwrap();
     assert_eq!(metadata.len(), 1 << 20);
     assert!(metadata.blocks() * 512 >= 1 << 20, "the file has only {} blocks of 512 bytes", metadata.blocks());
+}
+
+#[test]
+fn replaced_file_keeps_its_contents_for_another_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let (data_path, backup_path) = (directory.path().join("data"), directory.path().join("backup"));
+    let file_system = RealFileSystem::open(&data_path, &directory.path().join("marker")).unwrap();
+    fs::write(data_path.join("manifest"), "old").unwrap();
+    fs::write(data_path.join("manifest.tmp"), "new").unwrap();
+    fs::hard_link(data_path.join("manifest"), &backup_path).unwrap();
+    let replaced_file = file_system.open_file("manifest", OpenMode::Write).unwrap();
+    file_system.rename_file("manifest.tmp", "manifest").unwrap();
+    replaced_file.truncate(0).unwrap();
+    assert_eq!(fs::read(backup_path).unwrap(), b"old");
 }

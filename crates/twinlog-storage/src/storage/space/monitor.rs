@@ -15,6 +15,8 @@ use crate::{FileSystem, PAGE_BYTES, StorageConfig};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A failed write is repeated with the space of the reserve file before that file takes it back.
 const TRIAL_WRITE_DELAY: Duration = Duration::from_millis(1500);
+/// The reserve file has enough slack for a manifest that grows by less.
+const MIN_LARGE_GROWTH_BYTES: i64 = 512 << 10;
 /// The margin is this fraction of `min_free_disk_bytes`.
 const MARGIN_DIVISOR: u64 = 8;
 
@@ -67,6 +69,8 @@ pub(in crate::storage) struct SpaceMonitor {
     trial_write_at: Option<MonotonicTime>,
     data_bytes: u64,
     manifest_bytes: u64,
+    /// The size to which the latest checkpoint enlarges the manifest, or 0.
+    expected_manifest_bytes: u64,
     /// Set during a measurement: `consumed_bytes` at its start.
     check_start_bytes: Option<u64>,
     is_check_requested: bool,
@@ -105,6 +109,7 @@ impl SpaceMonitor {
             trial_write_at: None,
             data_bytes,
             manifest_bytes,
+            expected_manifest_bytes: 0,
             check_start_bytes: None,
             is_check_requested: true,
             timer: Timer::Stopped,
@@ -172,6 +177,20 @@ impl SpaceMonitor {
         reserve_file::compute_metadata_bytes(config, manifest_bytes.max(2 * PAGE_BYTES as u64))
     }
 
+    /// Lets the reserve file grow ahead of a manifest that grows by `growth_bytes`, and returns whether to wait for that.
+    /// If another program filled the disk in between, no further manifest would fit, and so no trim would free a file.
+    pub fn prepare_manifest_growth(&mut self, config: &StorageConfig, growth_bytes: i64) -> bool {
+        let is_large = growth_bytes >= MIN_LARGE_GROWTH_BYTES;
+        self.expected_manifest_bytes =
+            if is_large { self.manifest_bytes.saturating_add_signed(growth_bytes) } else { 0 };
+        // The file does not grow on a full disk.
+        let needs_wait = is_large
+            && !self.is_full
+            && self.measurement.reserve_bytes < self.get_metadata_bytes_after(config, growth_bytes);
+        self.is_check_requested |= needs_wait;
+        needs_wait
+    }
+
     /// Returns the size of the last manifest.
     pub fn get_manifest_bytes(&self) -> u64 {
         self.manifest_bytes
@@ -200,8 +219,11 @@ impl SpaceMonitor {
 
     /// Sizes the reserve file for the last manifest and `wal_bytes`, whose records may be in no segment yet.
     pub(super) fn update_reserve_target(&mut self, config: &StorageConfig, wal_bytes: u64) {
-        self.target_reserve_bytes =
-            reserve_file::compute_size(config, self.data_bytes + wal_bytes, self.manifest_bytes);
+        self.target_reserve_bytes = reserve_file::compute_size(
+            config,
+            self.data_bytes + wal_bytes,
+            self.manifest_bytes.max(self.expected_manifest_bytes),
+        );
     }
 
     pub fn request_check(&mut self) {
