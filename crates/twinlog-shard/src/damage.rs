@@ -148,7 +148,9 @@ impl Shard {
         context.damage.next_orphan_check_at = now + REPORT_INTERVAL;
         let is_superseded = |group_id| self.groups.get(group_id).is_some_and(|group| group.supersedes_orphans(context));
         let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
-        if !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id)) {
+        if context.storage.has_offered_losses()
+            || !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id))
+        {
             context.damage.orphans_obsolete_since = None;
         } else if now >= *context.damage.orphans_obsolete_since.get_or_insert(now) + ORPHAN_DELETION_DELAY {
             tracing::info!(

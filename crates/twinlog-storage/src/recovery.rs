@@ -30,6 +30,8 @@ pub(crate) struct RecoveredDirectory {
     /// In ascending order of number.
     pub wal_files: Vec<WalFileInfo>,
     pub wal_tail: Option<WalTail>,
+    /// True if only the absence or the size of a WAL file shows that writes may be lost.
+    pub has_defective_wal_file: bool,
     pub last_sequence: WriteSequence,
     /// True if any write was lost to corruption.
     pub has_damage: bool,
@@ -91,7 +93,8 @@ pub(crate) fn recover_directory(
             && reader.find_next_frame_position(file.number).is_none_or(is_cut_off)
     };
     let may_lack_frames = lacks_wal_file(&wal_files, first_number) || wal_files.iter().any(is_truncated);
-    if !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames {
+    let has_defective_wal_file = !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames;
+    if has_defective_wal_file {
         reader.record_missing_file();
     }
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
@@ -131,6 +134,7 @@ pub(crate) fn recover_directory(
         wal_start,
         wal_files,
         wal_tail,
+        has_defective_wal_file,
         last_sequence,
         has_damage,
         has_gap,

@@ -126,6 +126,11 @@ impl Storage {
 fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: BootId) -> Result<WalWriter, OpenError> {
     let disk = &directory.disk;
     let (file_number, position, tail) = match directory.wal_tail.take() {
+        // The existing files must show their defect until a flush has made the status of the replicas durable.
+        _ if directory.has_defective_wal_file => {
+            let last_number = directory.wal_files.last().map_or(0, |file| file.number);
+            (last_number.max(directory.wal_start.file_number) + 1, 0, Vec::new())
+        }
         Some(tail) if tail.is_cut_off => (tail.file_number + 1, 0, Vec::new()),
         Some(tail) => (tail.file_number, tail.position, tail.bytes),
         None => (directory.wal_start.file_number, 0, Vec::new()),

@@ -71,6 +71,8 @@ fn lost_wal_files_make_the_disk_old_also_after_a_reboot() {
         start_node(&disk);
         lose_files(&disk, ".wal", loss);
         disk.lose_power(0);
+        // This process exits before its first flush.
+        TestNode::open(&disk);
         let mut node = TestNode::open(&disk);
         assert_eq!(node.list_disk_statuses(), [DiskStatus::RolledBack], "{loss:?}");
         node.run_jobs();
@@ -151,6 +153,11 @@ fn wal_file_that_is_cut_within_its_frames_makes_the_disk_old_after_a_reboot() {
         let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 44));
         let size = if is_frame_cut { position } else { position + 300 };
         disk.open_file(&name, OpenMode::Write).unwrap().truncate(size as u64).unwrap();
+        // The first process exits before its first flush.
+        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [expected_status]);
+        let mut node = TestNode::open(&disk);
+        assert_eq!(node.list_disk_statuses(), [expected_status]);
+        node.run_for(REPAIR_TIME);
         assert_eq!(TestNode::open(&disk).list_disk_statuses(), [expected_status]);
     }
 }

@@ -58,6 +58,11 @@ impl Storage {
         if losses.get_last_index().max(losses.get_reference_index()) > offer.summary.get_last_index() {
             return Err(DecodeError("a lost range lies beyond its snapshot"));
         }
+        if losses.get_ranges().is_empty() {
+            self.transfers.offered_loss_group_ids.remove(&group_id);
+        } else {
+            self.transfers.offered_loss_group_ids.insert(group_id);
+        }
         let Some(log) = self.get_log(group_id).filter(|log| !has_lost_entries(log, &offer, &losses)) else {
             self.send_message(
                 group_id,
@@ -139,6 +144,7 @@ impl Storage {
         }
         self.transfers.receiver.confirm_when_durable(sequence, group_id, peer, transfer_id, last_index);
         self.cancel_transfer(group_id);
+        self.transfers.offered_loss_group_ids.remove(&group_id);
         self.counters.installed_snapshots += 1;
         self.check_key_runs(group_id);
         self.watch_new_losses(group_id);

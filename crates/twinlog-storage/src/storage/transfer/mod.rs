@@ -9,7 +9,7 @@ mod receiver;
 mod repair;
 mod sender;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, GroupId, NodeId};
@@ -40,6 +40,8 @@ pub(super) struct Transfers {
     admission: admission::Admission,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
+    /// The groups whose latest offer had lost ranges, until a snapshot is installed.
+    offered_loss_group_ids: BTreeSet<GroupId>,
     last_id: u64,
 }
 
@@ -53,6 +55,7 @@ impl Transfers {
             tick_timer: Timer::Stopped,
             admission: Default::default(),
             holds: BTreeMap::new(),
+            offered_loss_group_ids: BTreeSet::new(),
             last_id,
         }
     }
@@ -110,6 +113,11 @@ impl Storage {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a snapshot that this node has not installed had lost ranges, also if its group has moved away.
+    pub fn has_offered_losses(&self) -> bool {
+        !self.transfers.offered_loss_group_ids.is_empty()
     }
 
     pub(super) fn hold_compaction(&mut self, group_id: GroupId) {
