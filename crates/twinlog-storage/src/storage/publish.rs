@@ -144,7 +144,10 @@ impl Storage {
                         storage.space.record_manifest(data_bytes, usage.manifest_bytes);
                         // The manifest of many thousand groups is large, and must not take much of the disk's time.
                         let bytes_per_second = storage.disk.config.compaction_bytes_per_second;
-                        publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
+                        // With the last of the space, each step of a compaction waits for a manifest.
+                        if !storage.space.is_critical() {
+                            publisher.interval_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 2);
+                        }
                         publisher.rewrite_timer.charge_bytes(usage.manifest_bytes, bytes_per_second / 128);
                         (publisher.durable_wal_start, publisher.unused_file_ids) = (wal_start, usage.unused_file_ids);
                         publisher.durable_number = publisher.created_number;
