@@ -116,7 +116,9 @@ impl CasServer {
     /// Lets the operator's attestation replace the restart marker, or end the wait for a log, if the data directory has `state_id`.
     pub fn trust_directory(&mut self, state_id: &str) {
         let actual_state_id = compute_state_id(self.log_store.get_service_id(), self.log_store.get_position());
-        if self.directory == DirectoryState::Unverified && state_id == actual_state_id {
+        if self.directory == DirectoryState::Unverified
+            && state_id == self.log_store.attestation_nonce.append_to(&actual_state_id)
+        {
             self.directory = DirectoryState::Current;
         } else if self.directory != DirectoryState::RolledBack
             && self.log_store.find_waiting_state_id().as_deref() == Some(state_id)
@@ -125,7 +127,9 @@ impl CasServer {
             self.log_store.clear_required_log_id();
         } else {
             tracing::warn!(state_id, directory = ?self.directory, "--trust-directory does not apply to this start");
+            return;
         }
+        self.log_store.attestation_nonce.revoke_ids();
     }
 
     /// Makes [`Self::serve`] answer `/metrics`, `/healthz` and `/readyz` on `listener`.

@@ -155,6 +155,8 @@ struct HardStateV1 {
     initial_pair: Option<Pair>,
     newest_register: Option<(StoreId, RegisterRank)>,
     stop_reason: Option<StopReason>,
+    #[serde(skip)]
+    peer_loss: Option<(Epoch, LogIndex)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The durable state of a replica, apart from its log.
 
-use crate::{Generation, LogIndex, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
+use crate::{Epoch, Generation, LogIndex, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
 
 /// What a replica keeps on disk beside its log. Storage treats the serialized form as opaque.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +14,8 @@ pub struct HardState {
     /// The newest register that the replica has seen (R13).
     pub newest_register: Option<(StoreId, RegisterRank)>,
     pub stop_reason: Option<StopReason>,
+    /// The log's last epoch when the peer was found to have lost entries, and the index up to which it still had them.
+    pub peer_loss: Option<(Epoch, LogIndex)>,
 }
 
 impl HardState {
@@ -39,6 +41,7 @@ impl HardState {
             initial_pair: None,
             newest_register: None,
             stop_reason: None,
+            peer_loss: None,
         }
     }
 }

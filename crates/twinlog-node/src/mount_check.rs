@@ -116,16 +116,19 @@ impl MountCheck {
         !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
     }
 
-    /// Refuses an empty directory if the node has run on another one without recording it, as release 0.2.0 does.
+    /// Refuses an empty directory if the node has had another one. Its record is missing after release 0.2.0, and after a
+    /// rebuild of the store while the node was down.
     async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
         let own_storage_id = self.own_record.storage_id;
         let initial_storage_id = metadata.find_node(self.node_id).map(|node| StorageId(node.initial_storage_id));
-        if initial_storage_id == Some(own_storage_id) {
+        let has_groups =
+            metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).any(|id| id == self.node_id);
+        if initial_storage_id == Some(own_storage_id) || !has_groups {
             return Ok(());
         }
         if let Some(storage_id) = self.find_registered_storage_id(metadata).await.or(initial_storage_id)
+            && ![StorageId(0), own_storage_id].contains(&storage_id)
             && self.abandoned_storage_id != Some(storage_id)
-            && self.read_node_record(store_id, storage_id).await.is_some()
             && self.read_node_record(store_id, own_storage_id).await.is_none()
         {
             return Err(NodeError::Fatal(format!(
@@ -230,7 +233,14 @@ mod tests {
 
     fn create_metadata(cluster_id: u64) -> ClusterMetadata {
         let nodes = vec![NodeDescriptor { initial_storage_id: STORAGE_ID.0, ..NodeDescriptor::default() }];
-        ClusterMetadata { cluster_id, store_id: RECORD_KEY.store_id.0, version: 1, nodes, ..ClusterMetadata::default() }
+        ClusterMetadata {
+            cluster_id,
+            store_id: RECORD_KEY.store_id.0,
+            version: 1,
+            nodes,
+            groups: vec![Default::default()],
+            ..ClusterMetadata::default()
+        }
     }
 
     /// Returns the store of cluster 1, in which node 0 has written its record of R17.
@@ -272,7 +282,8 @@ mod tests {
 
     #[tokio::test]
     async fn empty_directory_of_a_node_without_a_directory_record_needs_the_flag() {
-        let witness = create_store().await;
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        witness.create_metadata(create_metadata(1)).await.unwrap();
         let create_empty_check = || create_check(&witness, StorageId(6), "/data");
         assert!(is_refused(create_empty_check(), 1, RecordStamp::default()).await);
         let check = MountCheck { abandoned_storage_id: Some(STORAGE_ID), ..create_empty_check() };

@@ -194,6 +194,7 @@ impl Shard {
             "another copy of this disk has written the node's record, so its replicas stop leading and voting"
         );
         let context = &mut self.context;
+        context.storage.mark_superseded();
         self.groups.for_each_group(|group| {
             group.step_replica(context, |replica, step_context| replica.invalidate_disk(step_context, verdict));
         });

@@ -126,6 +126,7 @@ pub(crate) fn recover_directory(
         open_files: Default::default(),
         next_file_id,
         written_bytes: 0.into(),
+        is_superseded: false.into(),
     });
     Ok(RecoveredDirectory {
         disk,

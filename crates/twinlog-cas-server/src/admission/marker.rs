@@ -99,7 +99,7 @@ impl RestartMarker {
     }
 }
 
-fn open_file(path: &Path) -> io::Result<File> {
+pub(super) fn open_file(path: &Path) -> io::Result<File> {
     fs::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
     // Every user can create a link in the default directory.
     let flags = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();

@@ -7,10 +7,12 @@
 //! - `monitor` keeps a report of each other process, and identifies the senders of Raft messages.
 //! - `rule` decides from those reports.
 
+mod attestation;
 mod marker;
 mod monitor;
 mod rule;
 
+pub use attestation::AttestationNonce;
 pub use marker::{DirectoryVersion, MarkerContents, RestartMarker};
 pub use monitor::{PeerMonitor, ReportCounts};
 pub use rule::{Admission, BlockedReason};

@@ -204,7 +204,11 @@ impl PeerMonitor {
         if own.get_directory_state() == DirectoryState::Admitted {
             return check_directories(&reports).err();
         }
-        decide_admission(self.index, &own, &reports).err()
+        let mut reason = decide_admission(self.index, &own, &reports).err()?;
+        if let BlockedReason::NoReport { directory: DirectoryState::Unverified, state_id, .. } = &mut reason {
+            *state_id = self.log_store.attestation_nonce.append_to(state_id);
+        }
+        Some(reason)
     }
 
     /// Describes each other process that does not answer or is not admitted.

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     PROCESS_COUNT, ServerConfig,
-    admission::{Admission, DirectoryState, RestartMarker, compute_state_id},
+    admission::{Admission, AttestationNonce, DirectoryState, RestartMarker, compute_state_id},
     format::encode,
     key_value::MAX_REQUEST_BYTES,
 };
@@ -47,6 +47,7 @@ pub struct LogStore {
     /// Held while entries are in `state` but not yet queued for the database.
     append_lock: Arc<tokio::sync::Mutex<()>>,
     service_id: Arc<OnceLock<u64>>,
+    pub attestation_nonce: Arc<AttestationNonce>,
 }
 
 struct State {
@@ -73,7 +74,13 @@ impl LogStore {
         let (marker, marked_state) = RestartMarker::open(config, version, service_id.clone());
         let database = file.start_writer(marker)?;
         let state_machine = StateMachine::new(database.clone(), snapshot)?;
-        let log_store = Self { database, state: Arc::new(Mutex::new(state)), append_lock: Arc::default(), service_id };
+        let log_store = Self {
+            database,
+            state: Arc::new(Mutex::new(state)),
+            append_lock: Arc::default(),
+            service_id,
+            attestation_nonce: Arc::new(AttestationNonce::new(config)),
+        };
         let directory = if log_store.get_position().is_empty() { DirectoryState::Empty } else { marked_state };
         Ok((log_store, state_machine, directory))
     }
@@ -104,7 +111,8 @@ impl LogStore {
     pub fn find_waiting_state_id(&self) -> Option<String> {
         let (position, required_log_id) = (self.get_position(), self.get_required_log_id()?);
         let state_id = compute_state_id(self.get_service_id(), position);
-        (position.last_log_id? < required_log_id).then(|| format!("{state_id}-{}", required_log_id.index))
+        (position.last_log_id? < required_log_id)
+            .then(|| format!("{}-{}", self.attestation_nonce.append_to(&state_id), required_log_id.index))
     }
 
     /// Lasts until the process ends. The first entry of the next leader exceeds the stored value.

@@ -234,7 +234,11 @@ async fn two_rebooted_processes_serve_without_the_third_once_their_directories_a
     }
     test.stop_processes(&indexes).await;
 
-    for is_flag_outdated in [false, true] {
+    let backups = indexes.map(|index| (index, fs::read(test.get_database_path(index)).unwrap()));
+    for (is_flag_outdated, is_restored) in [(false, false), (true, false), (true, true)] {
+        for (index, database) in backups.iter().filter(|_| is_restored) {
+            test.restore_process(*index, database).await;
+        }
         let (stop_token, mut tasks) = (tokio_util::sync::CancellationToken::new(), tokio::task::JoinSet::new());
         for (index, state_id) in indexes.into_iter().zip(&state_ids) {
             test.delete_marker(index);

@@ -135,6 +135,7 @@ impl Replica {
                 } else {
                     replica.peer_index = LogIndex(0);
                 }
+                replica.record_peer_loss(context, LogIndex(0));
             }
             if replica.is_related(remote) {
                 replica.resynchronize(context, remote);

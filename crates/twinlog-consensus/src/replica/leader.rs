@@ -232,6 +232,9 @@ impl Replica {
         if let Some(nonce) = reply.verification_nonce {
             self.send_verification_target(context, sender.replica_id, nonce);
         }
+        if self.get_peer() == Some(sender.replica_id) {
+            self.record_peer_loss(context, common_index);
+        }
         self.advance_leader_commit(context);
         context.outputs.push(Output::StatusChanged);
     }

@@ -42,14 +42,27 @@ impl Replica {
         }
     }
 
-    /// Returns the `peer_index` that the log proves after a restart.
+    /// Returns the `peer_index` that the log and the hard state prove after a restart.
     pub(super) fn read_logged_peer_index(&self) -> LogIndex {
-        match self.get_last_run() {
+        let logged_index = match self.get_last_run() {
             Some(run) if run.is_unfenced() || (!run.start.is_solo && self.commit_index >= run.first_index) => {
                 self.commit_index
             }
             Some(run) => run.start.two_copy_index,
             None => LogIndex(0),
+        };
+        match self.hard_state.peer_loss {
+            // The start of a later epoch has the lowered index.
+            Some((epoch, index)) if epoch == self.log.get_last_position().epoch => logged_index.min(index),
+            _ => logged_index,
+        }
+    }
+
+    /// Saves that the peer holds the log only up to `peer_index`, if a restart would assume more.
+    pub(super) fn record_peer_loss(&mut self, context: &mut Context, peer_index: LogIndex) {
+        if peer_index < self.read_logged_peer_index() {
+            self.hard_state.peer_loss = Some((self.log.get_last_position().epoch, peer_index));
+            self.save_hard_state(context);
         }
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Disk {
     pub next_file_id: AtomicU64,
     /// The bytes that background jobs have written.
     pub written_bytes: AtomicU64,
+    /// Set until a flush has noted in the restart marker's file that another copy of this disk has run.
+    pub is_superseded: std::sync::atomic::AtomicBool,
 }
 
 impl Disk {

@@ -137,6 +137,12 @@ impl Storage {
         Ok(self.write_record(group_id, &WalRecord::HardState(hard_state)))
     }
 
+    /// Reports that another copy of this disk has run (R17). From the next flush on, the restart marker does not take
+    /// that copy for an earlier state of this disk.
+    pub fn mark_superseded(&mut self) {
+        self.disk.is_superseded.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Replaces the state of the node, which is opaque to storage. It needs format version 2.
     pub fn save_node_state(&mut self, state: Bytes) -> WriteSequence {
         self.replicas.node_state = state.clone();

@@ -64,6 +64,15 @@ impl StartHistory {
         writer_boot_id != BootId(0) && writer.is_some_and(|start| start.boot_id != writer_boot_id)
     }
 
+    /// Makes every WAL that ends before the first start count as diverged. The copy that has superseded this disk can
+    /// have a shorter WAL, if a transfer has refilled it.
+    pub fn mark_superseded(&mut self) {
+        if self.starts.first().is_some_and(|start| start.sequence > WriteSequence(0)) {
+            let replaced_count = usize::from(self.starts.len() == MAX_START_COUNT);
+            self.starts.splice(..replaced_count, [Start { boot_id: BootId(u64::MAX), sequence: WriteSequence(0) }]);
+        }
+    }
+
     /// Adds the start of the process `boot_id`, on a WAL that ends at `sequence` in a frame of `writer_boot_id`.
     pub fn record_start(&mut self, boot_id: BootId, writer_boot_id: BootId, sequence: WriteSequence) {
         if self.has_diverged_from(writer_boot_id, sequence) {

@@ -7,6 +7,7 @@ use twinlog_consensus::BootId;
 use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, seal_records};
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
+use super::start_history::StartHistory;
 use crate::codec::compute_checksum;
 use crate::disk::pacing::PacedDisk;
 use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
@@ -164,7 +165,13 @@ impl WalWriter {
             boot_id: self.boot_id,
             sequence: self.last_sequence,
         };
-        disk.file_system.write_restart_marker(&marker.encode()).map_err(FlushError::Fatal)?;
+        let mut marker_bytes = marker.encode();
+        if disk.is_superseded.swap(false, Relaxed) {
+            let mut history = StartHistory::decode(&disk.file_system.read_restart_marker().map_err(FlushError::Fatal)?);
+            history.mark_superseded();
+            marker_bytes = history.encode(&marker_bytes);
+        }
+        disk.file_system.write_restart_marker(&marker_bytes).map_err(FlushError::Fatal)?;
         Ok(byte_count)
     }
 }

@@ -45,3 +45,22 @@ fn damage_to_one_copy_of_the_state_costs_nothing() {
         assert_eq!((node.recovery.disk_status, statuses), (DiskStatus::Intact, vec![DiskStatus::Intact]));
     }
 }
+
+#[test]
+fn marker_of_a_superseded_disk_does_not_make_a_shorter_wal_old() {
+    for (is_superseded, expected_status) in [(false, DiskStatus::RolledBack), (true, DiskStatus::Unverified)] {
+        let disk = SimulatedFileSystem::default();
+        let mut node = TestNode::open(&disk);
+        let mut log = node.create_group(GROUP);
+        let shorter_image = disk.save_image();
+        node.put_keys(GROUP, &mut log, 0..10);
+        disk.lose_power(0);
+        let mut node = TestNode::open(&disk);
+        if is_superseded {
+            node.storage.mark_superseded();
+        }
+        node.put_keys(GROUP, &mut log, 0..1);
+        disk.restore_image(shorter_image);
+        assert_eq!(TestNode::open(&disk).recovery.disk_status, expected_status);
+    }
+}

@@ -65,3 +65,24 @@ fn move_stops_waiting_for_the_register_when_a_call_fails() {
     group.time_out_call(A);
     assert_eq!(group.get_replica(A).get_two_copy_status(), TwoCopyStatus::AwaitingRegister { is_move: false });
 }
+
+#[test]
+fn restarted_leader_remembers_that_its_peer_has_lost_entries() {
+    let old_disk = Action::Restart { node: B, kind: RestartKind::DetectedOldDisk, kept_write_count: 0 };
+    for (loss, expected_index) in [(Action::Wipe(B), 0), (old_disk, 1)] {
+        let mut group = TestGroup::start();
+        group.run(Action::Campaign(A, PeerHealth::Healthy));
+        group.run(Action::BackUpDisk(B));
+        assert_eq!(commit_entry(&mut group, A), 2);
+        group.cut_and_fence(A, B);
+        group.run(loss);
+        group.hold(Hold::AppendsFrom(A));
+        group.run(Action::Connect(A, B));
+        for _ in 0..2 {
+            group.restart(A, RestartKind::Crash);
+            group.campaign_alone(A);
+            group.assert_solo(A);
+            assert_eq!(group.get_replica(A).get_two_copy_index().0, expected_index);
+        }
+    }
+}
