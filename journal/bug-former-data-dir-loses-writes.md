@@ -9,4 +9,4 @@
 - **Test.** `old_disk_with_its_own_restart_marker_does_not_elect_the_fenced_peer` in the simulator, and
   `replica_that_has_read_its_fence_neither_uses_nor_grants_a_vote_for_an_earlier_log`.
 - **Cost.** A restart takes about two store round trips longer, and 3 s in a witness outage.
-- **Limit.** If the store does not answer within 3 s and the peer has never read its fence, the two cannot tell this from a restart of a healthy pair.
+- **Limit.** If the store does not answer within 3 s and the peer has read no fence of a later epoch, the two cannot tell this from a restart of a healthy pair.

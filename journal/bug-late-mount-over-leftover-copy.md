@@ -7,3 +7,4 @@
   `--old-disk` or `--abandon-storage`.
 - **Test.** `only_the_newest_copy_of_a_directory_may_change_its_mount`.
 - **Cost.** A backup that is restored onto a differently mounted disk needs one of these flags.
+- **Regression.** The first version also refused the newest disk on a restored store (`restored_store_refuses_current_disk`, by a model tester). It now ignores an earlier record.

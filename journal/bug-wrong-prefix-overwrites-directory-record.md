@@ -5,3 +5,4 @@
 - **Cause.** The mount check did not check which cluster the store holds.
 - **Fix.** It compares and writes the record only in a store with this cluster's metadata, and writes it only after the node has adopted that version.
 - **Test.** `node_of_another_cluster_ignores_the_directory_record`.
+- **Regression.** The first version retried invalid metadata for ever, which blocked failovers (`invalid_metadata_blocks_failover`, by a model tester). That now counts as missing.

@@ -21,6 +21,16 @@ upgrade a group's first leader reads the register before it reports two copies.
 Release 0.3.0 takes the value for an index. After a rollback to it, a replica that restarts with such an entry uncommitted can
 count the uncommitted entries before it as two copies, until it hears from its peer.
 
+## Mistakes of the first version
+
+A model tester of pass 1 found these.
+
+- A move held its replies only while no register call had failed, so a stall of 0.8 s gave replies with one copy. It now holds them for 3 s plus four round trips.
+- A move that became ready in a witness outage sent its fence, so a healthy pair refused `min_copies = 2`. It now starts within 200 ms after a register reply.
+- A solo leader whose peer had caught up needed no probe, but now reported one copy. It needs the probe.
+
+The scripts `move_acknowledges_one_copy` and `move_in_witness_outage_refuses_payments` show the first two.
+
 ## Cost
 
 - Two copies start one witness round trip later after a rejoin, and a move holds its replies for one more.

@@ -13,18 +13,16 @@ use std::{
 
 use tokio::sync::{SetOnce, watch};
 use twinlog_consensus::{
-    CounterWriter, DiskCheckResult, GroupId, NodeId, NodeRecord, RecordKey, RecordRequest, ReplicaId, ReplicationSet,
-    StorageId, StoreId,
+    CounterWriter, DiskCheckResult, NodeId, NodeRecord, RecordKey, RecordRequest, ReplicaId, StorageId, StoreId,
 };
 use twinlog_proto::v1::ClusterMetadata;
-use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness};
+use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness, WitnessError};
 
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
 const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const FOREIGN_STORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_READ_REGISTER_COUNT: usize = 16;
 
 /// Compares the node's data directory with the one that the store records, and then records it.
 pub(crate) struct MountCheck {
@@ -113,45 +111,31 @@ impl MountCheck {
     /// Returns whether a newer copy of the directory has run (R17), although the operator has not declared it old.
     async fn is_outdated_copy(&self, store_id: StoreId, writer: &CounterWriter) -> bool {
         let record = self.read_node_record(store_id, self.own_record.storage_id).await;
+        // An earlier record shows a restored store, which the node must run to revoke.
+        let record = record.filter(|record| record.stamp.counter >= writer.get_confirmed_counter());
         !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
     }
 
     /// Refuses an empty directory if the node has had another one. Its record is missing after release 0.2.0, and after a
     /// rebuild of the store while the node was down.
     async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
-        let own_storage_id = self.own_record.storage_id;
-        let initial_storage_id = metadata.find_node(self.node_id).map(|node| StorageId(node.initial_storage_id));
-        let has_groups =
-            metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).any(|id| id == self.node_id);
-        if initial_storage_id == Some(own_storage_id) || !has_groups {
+        let storage_id = self.own_record.storage_id;
+        let is_initial = metadata.find_node(self.node_id).is_some_and(|node| node.initial_storage_id == storage_id.0);
+        // Every group of a node that has just been added is still moving to it.
+        let mut settled_groups = metadata.groups.iter().filter(|placement| placement.leaving_node_id.is_none());
+        if is_initial
+            || !settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id))
+            || self.abandoned_storage_id == Some(storage_id)
+            || self.read_node_record(store_id, storage_id).await.is_some()
+        {
             return Ok(());
         }
-        if let Some(storage_id) = self.find_registered_storage_id(metadata).await.or(initial_storage_id)
-            && ![StorageId(0), own_storage_id].contains(&storage_id)
-            && self.abandoned_storage_id != Some(storage_id)
-            && self.read_node_record(store_id, own_storage_id).await.is_none()
-        {
-            return Err(NodeError::Fatal(format!(
-                "data_dir {} is empty, and the store has no record of the directory on which this node has run, so the \
-                 node cannot tell whether a mount has changed. Mount the disk that has the data. To give up that data \
-                 instead, start with --abandon-storage {:016x}",
-                self.own_record.configured_path, storage_id.0
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns the storage ID by which a register of one of this node's first groups names it.
-    async fn find_registered_storage_id(&self, metadata: &ClusterMetadata) -> Option<StorageId> {
-        let placements = metadata.groups.iter().zip((0..).map(GroupId));
-        let own_placements = placements.filter(|(placement, _)| placement.list_node_ids().any(|id| id == self.node_id));
-        let group_ids: Vec<_> = own_placements.map(|(_, group_id)| group_id).take(MAX_READ_REGISTER_COUNT).collect();
-        let registers = retry_request(|| self.witness.read_registers(&group_ids)).await;
-        let mut members = registers.into_iter().flatten().flat_map(|stored| match stored.register.replication_set {
-            ReplicationSet::Both(pair) => pair.get_members(),
-            ReplicationSet::Alone(replica_id) => [replica_id; 2],
-        });
-        members.find(|member| member.node_id.0 == self.node_id).map(|member| member.storage_id)
+        Err(NodeError::Fatal(format!(
+            "data_dir {} is empty, and the store has no record of the directory on which this node has run, so the node \
+             cannot tell whether a mount has changed. Mount the disk that has the data. To give up that data instead, \
+             start with --abandon-storage {:016x}",
+            self.own_record.configured_path, storage_id.0
+        )))
     }
 
     async fn read_node_record(&self, store_id: StoreId, storage_id: StorageId) -> Option<NodeRecord> {
@@ -176,7 +160,14 @@ pub(crate) async fn read_own_summary(
     witness: &Witness,
     metadata: &watch::Receiver<Arc<ClusterMetadata>>,
 ) -> Option<MetadataSummary> {
-    let summary = retry_request(|| witness.get_metadata_summary()).await;
+    let read_summary = || async {
+        match witness.get_metadata_summary().await {
+            Err(WitnessError::Store(error)) => Err(error),
+            // An invalid value stays so, and must not block the register calls.
+            result => Ok(result.ok().flatten()),
+        }
+    };
+    let summary = retry_request(read_summary).await;
     summary.filter(|summary| summary.cluster_id == metadata.borrow().cluster_id)
 }
 
@@ -278,6 +269,8 @@ mod tests {
         let old_stamp = RecordStamp { counter: 8, nonce: 1 };
         assert!(is_refused(create_check(&witness, STORAGE_ID, "/data"), 1, old_stamp).await);
         assert!(!is_refused(create_check(&witness, STORAGE_ID, "/data"), 1, CURRENT_STAMP).await);
+        let stamp_after_store_backup = RecordStamp { counter: 10, nonce: 1 };
+        assert!(!is_refused(create_check(&witness, STORAGE_ID, "/"), 1, stamp_after_store_backup).await);
     }
 
     #[tokio::test]
@@ -286,7 +279,7 @@ mod tests {
         witness.create_metadata(create_metadata(1)).await.unwrap();
         let create_empty_check = || create_check(&witness, StorageId(6), "/data");
         assert!(is_refused(create_empty_check(), 1, RecordStamp::default()).await);
-        let check = MountCheck { abandoned_storage_id: Some(STORAGE_ID), ..create_empty_check() };
+        let check = MountCheck { abandoned_storage_id: Some(StorageId(6)), ..create_empty_check() };
         assert!(!is_refused(check, 1, RecordStamp::default()).await);
     }
 

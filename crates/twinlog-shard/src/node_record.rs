@@ -84,7 +84,7 @@ impl NodeRecordDriver {
     pub fn handle_pause(&mut self, context: &mut ShardContext, pause: Duration) {
         self.writer.handle_pause(context.now.monotonic, pause);
         if !self.writer.is_probe_sufficient() {
-            context.probes.end_grace_period();
+            context.probes.discard_proofs();
         }
     }
 

@@ -110,12 +110,13 @@ impl ProbeScheduler {
         self.requested_sequence = ProbeSequence(0);
     }
 
-    /// Ends the grace period of the last reply, so that later writes need a new probe.
-    pub fn end_grace_period(&mut self) {
+    /// Discards every reply so far, so that waiting and later writes need a new one.
+    pub fn discard_proofs(&mut self) {
+        self.proven_sequence = ProbeSequence(0);
         self.last_reply = None;
     }
 
-    /// Returns the newest sequence for which contact is proven. The result never decreases.
+    /// Returns the newest sequence for which contact is proven. Only [`Self::discard_proofs`] lowers it.
     pub fn get_proven_sequence(&mut self, now: MonotonicTime) -> ProbeSequence {
         if self.is_write_waiting()
             && let Some(reply_age) = self.last_reply.map(|(reply_time, _)| now.duration_since(reply_time))

@@ -6,8 +6,8 @@ use smallvec::smallvec;
 use super::{Replica, reads::ReadRounds, transfer::TransferPhase};
 use crate::{
     Acknowledgement, Append, BootId, CommitMode, Context, Defect, Entries, Entry, EntryPayload, Epoch,
-    FollowerProgress, LogIndex, LogPosition, Message, MessageBody, NodeId, Output, ProcessId, ReplicaId, RequestError,
-    StopReason, StoreId, SynchronizeReply,
+    FollowerProgress, LogIndex, LogPosition, Message, MessageBody, MonotonicTime, NodeId, Output, ProcessId, ReplicaId,
+    RequestError, StopReason, StoreId, SynchronizeReply,
 };
 
 /// The state of a leader, which lasts for one term.
@@ -22,8 +22,8 @@ pub(super) struct Leadership {
     pub is_register_paired: bool,
     /// Bounds the two-copy index while the register can name one replica alone (R7).
     pub two_copy_limit: Option<LogIndex>,
-    /// The current subterm completes a planned move, and no register call has failed since (R11).
-    pub is_completing_move: bool,
+    /// When the current subterm has completed or cancelled a planned move (R11).
+    pub move_ended_at: Option<MonotonicTime>,
     /// Absent after a forced recovery.
     pub peer: Option<Follower>,
     pub learner: Option<Follower>,
@@ -77,7 +77,7 @@ impl Leadership {
             pair_change_index: LogIndex(0),
             is_register_paired: false,
             two_copy_limit,
-            is_completing_move: false,
+            move_ended_at: None,
             peer: peer.map(Follower::new),
             learner: None,
             reads: ReadRounds::default(),

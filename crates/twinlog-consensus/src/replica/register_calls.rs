@@ -7,8 +7,8 @@ use std::{
 
 use super::Replica;
 use crate::{
-    CommitMode, Context, Output, Register, RegisterCallTag, RegisterError, RegisterReply, RegisterRequest, ReplicaId,
-    StaleInput, StopReason, Term, VersionedRegister,
+    CommitMode, Context, MonotonicTime, Output, Register, RegisterCallTag, RegisterError, RegisterReply,
+    RegisterRequest, ReplicaId, StaleInput, StopReason, Term, VersionedRegister,
 };
 
 /// The back-off after the second consecutive failed call. It doubles with each further failure.
@@ -22,6 +22,7 @@ const INVALID_REGISTER_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct WitnessState {
     /// The last value that the store returned or accepted.
     observed: Option<VersionedRegister>,
+    pub observed_at: MonotonicTime,
     /// Why `observed` must not be acted on (R13).
     pub error: Option<RegisterError>,
     /// False if the register must be read before the next decision.
@@ -164,6 +165,7 @@ impl Replica {
         let had_valid_register = self.witness.get_last_register().is_some();
         self.witness.error = register.as_ref().map_or(Some(RegisterError::Missing), |value| self.check_register(value));
         self.witness.observed = value;
+        self.witness.observed_at = context.now;
         self.witness.is_observation_current = true;
         self.witness.failure_count = 0;
         if self.is_suspended() {
@@ -182,6 +184,10 @@ impl Replica {
                 self.record_newest_register(context, &register);
                 self.apply_restart_rules(context, &register, had_valid_register);
                 self.back_off_for_competitor(context, &register);
+                if self.get_learner().is_some() {
+                    // A planned move may start now.
+                    context.outputs.push(Output::StatusChanged);
+                }
             }
         }
     }

@@ -1,9 +1,13 @@
 //! Learners, and the replacement of the peer (R11).
 
+use std::time::Duration;
+
 use super::{Replica, leader::Follower};
 use crate::{
     CommitMode, Context, Generation, HardState, LogSummary, ReplicaConfig, ReplicaId, RequestError, Verification,
 };
+
+const MAX_READING_AGE_FOR_MOVE: Duration = Duration::from_millis(200);
 
 impl Replica {
     /// Creates an empty replica of an existing group, on a `Synchronize` message of `generation` (pass that message
@@ -49,7 +53,7 @@ impl Replica {
         let leadership = self.get_leadership()?;
         match leadership.mode {
             CommitMode::Solo => self.promote_learner(context),
-            CommitMode::Paired if leadership.is_register_paired => self.start_subterm(context, CommitMode::Moving),
+            CommitMode::Paired if leadership.is_register_paired => self.start_move(context),
             // After a failed attempt, R7's write shows that the witness is back before commits are held again.
             CommitMode::Paired => return Err(RequestError::NotPaired { group_state: self.get_group_state() }),
             CommitMode::Moving => {}
@@ -60,22 +64,24 @@ impl Replica {
 
     /// Ends the `Moving` mode after its fence has succeeded.
     pub(super) fn complete_move(&mut self, context: &mut Context) {
-        if !self.is_learner_ready() {
-            return self.cancel_move(context);
-        }
-        self.promote_learner(context);
-        if let Some(leadership) = &mut self.leadership {
-            leadership.is_completing_move = true;
+        if self.is_learner_ready() { self.promote_learner(context) } else { self.cancel_move(context) }
+    }
+
+    /// Returns from the `Moving` mode to the old peer, which has kept receiving the log.
+    pub(super) fn cancel_move(&mut self, context: &mut Context) {
+        if self.get_commit_mode() == Some(CommitMode::Moving) {
+            self.start_subterm(context, CommitMode::Paired);
         }
     }
 
-    /// Returns from the `Moving` mode to the old peer, which has kept receiving the log. After the change of the
-    /// pair, it only ends the wait for R7's write.
-    pub(super) fn cancel_move(&mut self, context: &mut Context) {
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.is_completing_move = false;
-        if leadership.mode == CommitMode::Moving {
-            self.start_subterm(context, CommitMode::Paired);
+    /// Starts the fence of a planned move if the store has just answered, and otherwise reads the register. A fence that
+    /// stays unanswered would cost the healthy pair its two copies (R7).
+    fn start_move(&mut self, context: &mut Context) {
+        let is_recent = context.now.duration_since(self.witness.observed_at) <= MAX_READING_AGE_FOR_MOVE;
+        if is_recent && self.witness.get_last_register().is_some() {
+            self.start_subterm(context, CommitMode::Moving);
+        } else {
+            self.read_register(context, true);
         }
     }
 

@@ -18,8 +18,8 @@ impl Replica {
     /// Starts a paired subterm with `follower`, which the caller has found nearly caught up. Idempotent.
     ///
     /// For the peer this is R7. It works in `Fencing` mode too, and cancels a move. For the learner this is R11: in
-    /// `Solo` mode the learner replaces the peer at once. In `Paired` mode the leader goes through `Moving`, and
-    /// returns to its old peer if the witness fails. It is refused in `Fencing` mode, and while R7's write is due.
+    /// `Solo` mode the learner replaces the peer at once. In `Paired` mode the leader first reads the register, unless
+    /// it has just done so. It then goes through `Moving`, and returns to its old peer if the witness fails. It is refused in `Fencing` mode, and while R7's write is due.
     pub fn pair_with(&mut self, context: &mut Context, follower: ReplicaId) -> Result<(), RequestError> {
         let leadership = self.get_leadership()?;
         let is_peer = leadership.is_peer(follower);
@@ -70,10 +70,10 @@ impl Replica {
         let last = self.log.get_last_position();
         let subterm = if last.epoch.term == term { Subterm(last.epoch.subterm.0 + 1) } else { Subterm(0) };
         let index = last.index.get_next();
+        leadership.move_ended_at = (leadership.mode == CommitMode::Moving).then_some(context.now);
         leadership.mode = mode;
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;
-        leadership.is_completing_move = false;
         leadership.transfer = None;
         if mode != CommitMode::Paired {
             leadership.two_copy_limit.get_or_insert(index);
@@ -134,9 +134,9 @@ impl Replica {
 
     /// The last step of R7. Its first read also caches the version that a later fence needs.
     fn advance_rejoin(&mut self, context: &mut Context) {
-        let Some(&Leadership { two_copy_limit, is_completing_move, .. }) = self.leadership.as_deref() else { return };
+        let Some(&Leadership { two_copy_limit, move_ended_at, .. }) = self.leadership.as_deref() else { return };
         if !self.witness.is_observation_current {
-            return self.read_register(context, !is_completing_move);
+            return self.read_register(context, move_ended_at.is_none());
         }
         let Some(register) = self.witness.get_current_register() else { return };
         let Some(both) = self.get_pair().map(ReplicationSet::Both).filter(|_| self.is_epoch_committed()) else {
@@ -144,7 +144,7 @@ impl Replica {
         };
         // The fence of a later solo epoch may still be in flight, and only a write invalidates its expected version.
         if register.replication_set != both || self.log.may_have_solo_epoch_after(register.last_epoch) {
-            self.write_replication_set(context, both, !is_completing_move);
+            self.write_replication_set(context, both, move_ended_at.is_none());
         } else if two_copy_limit.is_some() {
             // The new subterm tells every later leader that the register names the pair.
             self.set_two_copy_limit(context, None);

@@ -5,7 +5,7 @@
 //! can name one replica alone.
 
 use super::Replica;
-use crate::{CommitMode, Context, EpochRun, LogIndex, Output};
+use crate::{CommitMode, Context, EpochRun, LogIndex, MonotonicTime, Output};
 
 /// Whether a leader reports new entries with two copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -13,8 +13,8 @@ pub enum TwoCopyStatus {
     Available,
     /// Entries commit on both replicas, and have two copies once R7's write has succeeded.
     AwaitingRegister {
-        /// The subterm completes a planned move, and no register call has failed since.
-        is_move: bool,
+        /// When the subterm has completed or cancelled a planned move.
+        move_ended_at: Option<MonotonicTime>,
     },
     /// The replica does not lead a paired subterm.
     Unavailable,
@@ -38,7 +38,7 @@ impl Replica {
         match self.leadership.as_ref().filter(|leadership| leadership.mode == CommitMode::Paired) {
             None => TwoCopyStatus::Unavailable,
             Some(leadership) if leadership.two_copy_limit.is_none() => TwoCopyStatus::Available,
-            Some(leadership) => TwoCopyStatus::AwaitingRegister { is_move: leadership.is_completing_move },
+            Some(leadership) => TwoCopyStatus::AwaitingRegister { move_ended_at: leadership.move_ended_at },
         }
     }
 

@@ -2,6 +2,7 @@
 //! request asked for one, and a proof of leadership if nothing new was logged (R16).
 
 use std::mem;
+use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus, TwoCopyStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
@@ -11,6 +12,9 @@ use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::stages::WriteTimes;
+
+/// How long the replies of a move wait for R7's write, beyond four round trips. It outlasts an election in the store.
+const MOVE_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a reply is derived from.
 pub(super) enum ReplyBasis {
@@ -98,6 +102,7 @@ impl Group {
     pub(super) fn expects_two_copies(&self, context: &ShardContext) -> bool {
         match self.replica.get_two_copy_status() {
             TwoCopyStatus::Available => true,
+            TwoCopyStatus::AwaitingRegister { .. } if self.is_completing_move(context) => true,
             TwoCopyStatus::AwaitingRegister { .. } => {
                 let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
                 context.registers.is_store_answering(context.now.monotonic, timeout)
@@ -105,6 +110,14 @@ impl Group {
             }
             TwoCopyStatus::Unavailable => false,
         }
+    }
+
+    fn is_completing_move(&self, context: &ShardContext) -> bool {
+        let timeout = MOVE_REPLY_TIMEOUT + context.registers.get_round_trip() * 4;
+        matches!(
+            self.replica.get_two_copy_status(),
+            TwoCopyStatus::AwaitingRegister { move_ended_at: Some(time) } if context.now.monotonic < time + timeout
+        )
     }
 
     fn get_copy_indexes(&self) -> CopyIndexes {
@@ -180,14 +193,12 @@ impl Group {
 
     fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, copy_indexes: CopyIndexes) {
         let has_two_copies = pending.own_index <= copy_indexes.two_copy_index;
-        let is_completing_move = || {
-            self.replica.get_two_copy_status() == TwoCopyStatus::AwaitingRegister { is_move: true }
-                && self.expects_two_copies(context)
-        };
-        let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || is_completing_move());
+        let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || self.is_completing_move(context));
         // The peer's answer to a new entry, or to a read round, was sent after the write arrived.
-        let has_peer_contact = pending.required_index <= copy_indexes.replicated_index
-            && (pending.read_round.is_none() || self.replica.get_commit_mode() == Some(CommitMode::Paired));
+        let has_peer_contact = match self.replica.get_commit_mode() {
+            Some(CommitMode::Paired) => pending.required_index <= copy_indexes.replicated_index,
+            _ => pending.required_index <= copy_indexes.two_copy_index && pending.read_round.is_none(),
+        };
         let has_contact = has_peer_contact
             || context.probes.get_proven_sequence(context.now.monotonic) >= pending.caller.probe_sequence;
         let is_leadership_proven = pending
@@ -228,7 +239,7 @@ impl Group {
             && !self.calls.awaiting_proof.is_empty()
         {
             context.registers.raise_priority(self.id, self.get_register_priority());
-            // The replies of a move stop waiting when the store stops answering.
+            // The replies of a move stop waiting at their timeout.
             self.release_proven_replies(context);
         }
         let is_expired = |pending: &PendingReply| expiry.ends_call(&pending.caller);

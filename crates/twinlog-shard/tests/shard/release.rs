@@ -50,3 +50,15 @@ fn pause_of_a_record_period_ends_the_contact_grace() {
     let call_id = pair.start_call(LEADER, create_payment("b", 5));
     assert_eq!(pair.find_reply(call_id), None);
 }
+
+#[test]
+fn probe_from_before_a_pause_releases_no_write() {
+    let mut pair = ShardPair::start(1);
+    pair.fail_over_to(LEADER);
+    pair.nodes[LEADER].is_wal_stalled = true;
+    let call_id = pair.start_call(LEADER, create_payment("a", 5));
+    pair.advance_time(Duration::from_millis(1100));
+    (pair.nodes[LEADER].is_wal_stalled, pair.nodes[LEADER].reaches_witness) = (false, false);
+    pair.run_for(COMMIT_TIME);
+    assert_eq!(pair.find_reply(call_id), None);
+}

@@ -1,6 +1,8 @@
 //! When a leader reports two copies (R7).
 
-use twinlog_consensus::{PeerHealth, TwoCopyStatus};
+use std::time::Duration;
+
+use twinlog_consensus::{MonotonicTime, PeerHealth, TwoCopyStatus};
 use twinlog_model::{Action, NodeIndex, RestartKind};
 
 use crate::test_group::*;
@@ -54,16 +56,21 @@ fn successor_of_a_recorded_rejoin_has_two_copies_without_the_store() {
 }
 
 #[test]
-fn move_stops_waiting_for_the_register_when_a_call_fails() {
-    let mut group = TestGroup::start_paired();
-    group.run(Action::SetLearner { leader: A, learner: Some(C) });
+fn move_fences_only_directly_after_a_reply_of_the_store() {
+    let mut group = TestGroup::start();
+    group.world.now = MonotonicTime(0);
+    group.run(Action::Campaign(A, PeerHealth::Healthy));
+    let now = MonotonicTime(0) + Duration::from_secs(1);
+    group.world.now = now;
+    group.hold(Hold::Requests(A));
+    group.replace_peer(A, C);
+    assert_eq!(commit_entry(&mut group, A), 2);
+
+    group.release(Hold::Requests(A));
     group.hold(Hold::AcknowledgementsFrom(C));
     group.run(Action::PairWith { leader: A, follower: C });
-    group.hold(Hold::Requests(A));
-    group.release(Hold::AcknowledgementsFrom(C));
-    assert_eq!(group.get_replica(A).get_two_copy_status(), TwoCopyStatus::AwaitingRegister { is_move: true });
-    group.time_out_call(A);
-    assert_eq!(group.get_replica(A).get_two_copy_status(), TwoCopyStatus::AwaitingRegister { is_move: false });
+    let expected_status = TwoCopyStatus::AwaitingRegister { move_ended_at: Some(now) };
+    assert_eq!(group.get_replica(A).get_two_copy_status(), expected_status);
 }
 
 #[test]
