@@ -4,6 +4,7 @@
 //! path of a write is `grpc::call`, `shard_queue`, `event_loop` and the shard, then `peer::link` and `storage_workers`
 //! in parallel, and back.
 
+mod address_check;
 mod arguments;
 mod budget;
 mod client_threads;

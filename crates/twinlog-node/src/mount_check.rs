@@ -15,7 +15,7 @@ use tokio::sync::{SetOnce, watch};
 use twinlog_consensus::{
     CounterWriter, DiskCheckResult, NodeId, NodeRecord, RecordKey, RecordRequest, ReplicaId, StorageId, StoreId,
 };
-use twinlog_proto::v1::ClusterMetadata;
+use twinlog_proto::{format::FormatVersion, v1::ClusterMetadata};
 use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness, WitnessError};
 
 use crate::{NodeConfig, NodeError, disk::resolve_path};
@@ -116,14 +116,14 @@ impl MountCheck {
         !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
     }
 
-    /// Refuses an empty directory if the node has had another one. Its record is missing after release 0.2.0, and after a
-    /// rebuild of the store while the node was down.
+    /// Refuses an empty directory if the node may have run release 0.2.0 on another one. That release records none.
     async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
         let storage_id = self.own_record.storage_id;
         let is_initial = metadata.find_node(self.node_id).is_some_and(|node| node.initial_storage_id == storage_id.0);
         // Every group of a node that has just been added is still moving to it.
         let mut settled_groups = metadata.groups.iter().filter(|placement| placement.leaving_node_id.is_none());
         if is_initial
+            || metadata.format_version != FormatVersion::V2.get_number()
             || !settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id))
             || self.abandoned_storage_id == Some(storage_id)
             || self.read_node_record(store_id, storage_id).await.is_some()
@@ -228,6 +228,7 @@ mod tests {
             cluster_id,
             store_id: RECORD_KEY.store_id.0,
             version: 1,
+            format_version: 2,
             nodes,
             groups: vec![Default::default()],
             ..ClusterMetadata::default()

@@ -18,6 +18,7 @@ use twinlog_witness::Witness;
 
 use crate::{
     NodeConfig, NodeError,
+    address_check::check_own_address,
     budget::ClientBudgets,
     client_threads::{ClientSpawner, ClientThreads},
     context::NodeContext,
@@ -32,8 +33,8 @@ use crate::{
     metadata::MetadataCache,
     metrics::NodeMetrics,
     monitoring::serve_monitoring,
-    mount_check::{MountCheck, find_path_in_file_system, read_own_summary},
-    peer::{PeerEvent, PeerIdentity, PeerTransport},
+    mount_check::{MountCheck, find_path_in_file_system},
+    peer::{PeerIdentity, PeerTransport},
     shard_queue::ShardQueue,
     time_file::TimeFile,
     watched_file_system::DiskActivity,
@@ -249,21 +250,6 @@ fn convert_task_result<T>(result: Result<Result<T, NodeError>, JoinError>) -> Re
     result.map_err(|error| NodeError::Fatal(error.to_string()))?
 }
 
-/// Lets the peer transport open its links once the node runs on the store's metadata, or after a timeout. The cached
-/// metadata of a node's former machine still lists that machine's address.
-async fn check_own_address(context: Arc<NodeContext>, mut metadata: watch::Receiver<Arc<ClusterMetadata>>) {
-    let check = async {
-        if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
-            context.metadata.request_refresh();
-            metadata.wait_for(|metadata| metadata.version >= summary.version).await.ok()?;
-        }
-        Some(())
-    };
-    if timeout(Shard::STARTUP_CHECK_TIMEOUT, check).await != Ok(None) {
-        context.events.send_event(Event::Peer(PeerEvent::OwnAddressChecked));
-    }
-}
-
 /// What the shard needs apart from the cluster metadata.
 struct ShardLauncher {
     config: NodeConfig,
@@ -298,8 +284,11 @@ impl ShardLauncher {
         let (controller_metadata, metadata_receiver) = watch::channel(metadata.clone());
         let witness = self.mount_check.create_checked_witness();
         let mount_metadata = metadata_receiver.clone();
-        let _address_task =
-            AbortOnDropHandle::new(tokio::spawn(check_own_address(self.context.clone(), metadata_receiver.clone())));
+        let address_task = AbortOnDropHandle::new(tokio::spawn(check_own_address(
+            self.context.clone(),
+            self.network.clone(),
+            metadata_receiver.clone(),
+        )));
         let context = self.context.clone();
         let report_slow_nodes = move |node_count| context.metrics.set_slow_node_count(node_count);
         let _controller =
@@ -348,6 +337,7 @@ impl ShardLauncher {
             result = run_event_loop(create_event_loop, events, event_receiver) => result,
             result = metadata_task => convert_task_result(result),
             result = mount_task => convert_task_result(result),
+            Ok(Err(error)) = address_task => Err(error),
         }
     }
 }

@@ -1,0 +1,67 @@
+//! Finds out whether this process runs on a node's former machine, whose cached metadata still lists its address.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::seq::IteratorRandom;
+use tokio::{sync::watch, time::sleep};
+use twinlog_cluster::AdminClient;
+use twinlog_net::Network;
+use twinlog_proto::v1::ClusterMetadata;
+use twinlog_shard::Shard;
+
+use crate::{NodeError, context::NodeContext, event::Event, mount_check::read_own_summary, peer::PeerEvent};
+
+/// How often a starting node asks another one for the metadata, while the store does not answer.
+const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Lets the peer transport open its links once the node runs on the store's metadata, or after a timeout. Fails if
+/// another node lists this one at another address before the store has answered.
+pub(crate) async fn check_own_address(
+    context: Arc<NodeContext>,
+    network: Network,
+    mut metadata: watch::Receiver<Arc<ClusterMetadata>>,
+) -> Result<(), NodeError> {
+    let allow_links = || context.events.send_event(Event::Peer(PeerEvent::OwnAddressChecked));
+    let ask_nodes = poll_other_nodes(&context, network, metadata.clone());
+    let ask_store = async {
+        if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
+            context.metadata.request_refresh();
+            if metadata.wait_for(|metadata| metadata.version >= summary.version).await.is_err() {
+                return;
+            }
+        }
+        allow_links();
+    };
+    let allow_links_at_timeout = async {
+        sleep(Shard::STARTUP_CHECK_TIMEOUT).await;
+        allow_links();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = ask_store => Ok(()),
+        () = allow_links_at_timeout => Ok(()),
+        cause = ask_nodes => Err(NodeError::Fatal(cause)),
+    }
+}
+
+/// Returns the error of the first newer metadata that lists this node at another address.
+async fn poll_other_nodes(
+    context: &NodeContext,
+    network: Network,
+    metadata: watch::Receiver<Arc<ClusterMetadata>>,
+) -> String {
+    let admin = AdminClient::new(network);
+    loop {
+        sleep(NODE_POLL_INTERVAL).await;
+        let cached = metadata.borrow().clone();
+        let other_nodes = cached.nodes.iter().filter(|node| node.node_id != context.info.node_id);
+        let Some(node) = other_nodes.choose(&mut rand::rng()) else { continue };
+        if let Ok(fetched) = admin.fetch_metadata(std::slice::from_ref(&node.client_address)).await
+            && fetched.cluster_id == cached.cluster_id
+            && fetched.version > metadata.borrow().version
+            && let Err(cause) = context.metadata.check_address(&fetched)
+        {
+            return cause;
+        }
+    }
+}
