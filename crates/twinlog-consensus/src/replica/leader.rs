@@ -232,7 +232,8 @@ impl Replica {
         if let Some(nonce) = reply.verification_nonce {
             self.send_verification_target(context, sender.replica_id, nonce);
         }
-        if self.get_peer() == Some(sender.replica_id) {
+        // A verified peer has lost nothing. Its common index can be lower only because this log is compacted.
+        if reply.verification_nonce.is_some() && self.get_peer() == Some(sender.replica_id) {
             self.record_peer_loss(context, common_index);
         }
         self.advance_leader_commit(context);
