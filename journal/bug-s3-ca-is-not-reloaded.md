@@ -5,5 +5,5 @@
 - **Cause:** The backend read `tls.ca` and `password_file` once.
 - **Fix:** It reads both again before a request, at most once per second, and keeps the last valid contents. A new CA file
   replaces the HTTP client and its connections.
-- **Tests:** `s3::running_client_reloads_its_ca_file_and_its_password_file`, and the reproduction `s3_ca_is_not_reloaded`.
+- **Tests:** `s3::running_client_reloads_its_ca_file`, and the reproduction `s3_ca_is_not_reloaded`.
 - **Cost:** None.

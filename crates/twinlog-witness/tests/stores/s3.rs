@@ -145,6 +145,8 @@ async fn status_404_of_a_proxy_is_neither_an_absent_key_nor_contact() {
     assert!(witness.probe().await.unwrap_err().to_string().contains("404"));
 }
 
+/// Longer than the interval at which the client reads its files.
+const RELOAD_DELAY: Duration = Duration::from_millis(1100);
 const PAGE: &str = "<html>maintenance</html>";
 const LAST_MODIFIED: &str = "Last-Modified: Fri, 01 Jan 2027 00:00:00 GMT";
 
@@ -258,29 +260,51 @@ async fn conflict_of_a_resent_write_does_not_pass_the_test_of_absent_keys() {
 
 #[tokio::test]
 #[ignore = "needs minio"]
-async fn running_client_reloads_its_ca_file_and_its_password_file() {
+async fn running_client_reloads_its_ca_file() {
     let directory = TempDir::new().unwrap();
     let authorities = ["a", "b"].map(|name| CertificateAuthority::create(&directory.path().join(name), 1).unwrap());
     let [tls, other_tls] = authorities.map(|authority| issue_certificate(&authority, "minio", Role::Node));
     let server = MinioServer::start(Some(tls)).await;
     let witness = connect(&server.config);
     let other_ca = std::fs::read(other_tls.ca.unwrap()).unwrap();
-    for (path, wrong_contents, expected_text) in [
-        (&server.config.tls.ca, other_ca, "invalid peer certificate"),
-        (&server.config.password_file, "wrong-secret".into(), "SignatureDoesNotMatch"),
-    ] {
-        let path = path.as_ref().unwrap();
-        let contents = std::fs::read(path).unwrap();
-        std::fs::write(path, "").unwrap();
-        sleep(Duration::from_millis(1100)).await;
-        assert_eq!(witness.probe().await, Ok(()), "the empty file {path:?} replaced valid contents");
-        std::fs::write(path, wrong_contents).unwrap();
-        let has_expected_error =
-            async || witness.probe().await.is_err_and(|error| error.to_string().contains(expected_text));
-        wait_until(expected_text, has_expected_error).await;
-        std::fs::write(path, contents).unwrap();
-        wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
-    }
+    let path = server.config.tls.ca.as_ref().unwrap();
+    let contents = std::fs::read(path).unwrap();
+    std::fs::write(path, "").unwrap();
+    sleep(RELOAD_DELAY).await;
+    assert_eq!(witness.probe().await, Ok(()), "the empty file replaced valid contents");
+    std::fs::write(path, other_ca).unwrap();
+    let is_rejected =
+        async || witness.probe().await.is_err_and(|error| error.to_string().contains("invalid peer certificate"));
+    wait_until("the certificate is rejected", is_rejected).await;
+    std::fs::write(path, contents).unwrap();
+    wait_until("a probe succeeds", async || witness.probe().await.is_ok()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn changed_password_file_replaces_only_a_refused_secret() {
+    let server = MinioServer::start(None).await;
+    let address = server.config.endpoints[0].trim_start_matches("http://").to_owned();
+    let has_responded = AtomicBool::new(false);
+    let proxy = Proxy::start(&server.config, move |_| {
+        if has_responded.swap(true, Ordering::Relaxed) {
+            return ProxyAction::Forward(address.clone());
+        }
+        create_error_response("403 Forbidden", "SignatureDoesNotMatch")
+    })
+    .await;
+    let (accepted_witness, once_refused_witness) = (connect(&server.config), connect(&proxy.config));
+    let path = server.config.password_file.as_ref().unwrap();
+    let contents = std::fs::read(path).unwrap();
+    std::fs::write(path, "secret-of-another-key").unwrap();
+    sleep(RELOAD_DELAY).await;
+    assert_eq!(accepted_witness.probe().await, Ok(()));
+    wait_until("the first secret is used again", async || once_refused_witness.probe().await.is_ok()).await;
+
+    let refused_witness = connect(&server.config);
+    assert_refused(&refused_witness, "SignatureDoesNotMatch").await;
+    std::fs::write(path, contents).unwrap();
+    wait_until("the new secret is used", async || refused_witness.probe().await.is_ok()).await;
 }
 
 /// The proxy makes the client adopt a time that MinIO refuses. The client then has to correct it.

@@ -7,9 +7,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use async_trait::async_trait;
-use object_store::{CredentialProvider, aws::AwsCredential};
-
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type Parser<T> = Box<dyn Fn(&[u8]) -> Result<T, String> + Send + Sync>;
@@ -72,14 +69,5 @@ impl<T> ReloadingFile<T> {
 impl<T> fmt::Debug for ReloadingFile<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.path.fmt(formatter)
-    }
-}
-
-#[async_trait]
-impl CredentialProvider for ReloadingFile<AwsCredential> {
-    type Credential = AwsCredential;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        Ok(self.get_value())
     }
 }

@@ -6,6 +6,7 @@
 mod files;
 mod http_client;
 mod resolver;
+mod secret;
 mod transport;
 
 use std::{sync::Arc, time::Duration};
@@ -16,7 +17,7 @@ use futures::{StreamExt, stream};
 use md5::{Digest, Md5};
 use object_store::{
     ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, UpdateVersion,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, S3ConditionalPut},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut},
     path::Path,
 };
 use tokio::sync::OnceCell;
@@ -27,6 +28,7 @@ use self::{
     files::ReloadingFile,
     http_client::{HttpSettings, parse_certificates},
     resolver::Resolver,
+    secret::SecretProvider,
     transport::Transport,
 };
 use super::describe_error;
@@ -62,6 +64,8 @@ impl ContentDigest {
 
 pub(crate) struct S3Store {
     client: AmazonS3,
+    /// `None` if the credentials come from the environment.
+    secret_provider: Option<Arc<SecretProvider>>,
     prefix: String,
     faults: FaultInjector,
     /// `HOST:PORT` of the endpoint, which the rules of a fault file name.
@@ -92,7 +96,8 @@ impl S3Store {
             // Loading the system's certificates takes time, and fails on a host without any.
             options = options.with_allow_http(true).with_no_system_certificates(true);
         }
-        let mut builder = create_builder(environment, credentials, config.use_instance_credentials)?;
+        let secret_provider = credentials.map(SecretProvider::new).transpose()?.map(Arc::new);
+        let mut builder = create_builder(environment, secret_provider.clone(), config.use_instance_credentials)?;
         if let Some(endpoint) = config.endpoints.first() {
             builder = builder.with_endpoint(endpoint.trim_end_matches('/'));
         }
@@ -116,17 +121,31 @@ impl S3Store {
             .build()
             .map_err(|error| describe_error(&error))?;
         transport.set_credentials(client.credentials());
-        Ok(Self { client, prefix: config.prefix.clone(), faults, address, refuses_cas_on_absent_key: OnceCell::new() })
+        Ok(Self {
+            client,
+            secret_provider,
+            prefix: config.prefix.clone(),
+            faults,
+            address,
+            refuses_cas_on_absent_key: OnceCell::new(),
+        })
     }
 
     fn get_path(&self, key: &Key) -> Path {
         Path::from(key.get_path(&self.prefix))
     }
 
-    /// Applies injected link faults to a request, because the HTTP client opens its own sockets.
-    async fn send_request<T>(&self, request: impl Future<Output = T>) -> T {
+    /// Applies injected link faults to a request, because the HTTP client opens its own sockets. Replaces a
+    /// secret that the store refuses.
+    async fn send_request<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         self.faults.traverse_outbound(&self.address).await;
+        let secret = self.secret_provider.as_ref().map(|provider| (provider, provider.get_active_secret()));
         let response = request.await;
+        if let (Some((provider, secret)), Err(error)) = (secret, &response)
+            && error.to_string().contains("<Code>SignatureDoesNotMatch</Code>")
+        {
+            provider.replace_secret(&secret);
+        }
         self.faults.traverse_inbound(&self.address).await;
         response
     }
@@ -261,16 +280,11 @@ impl Store for S3Store {
 /// Selects the credentials. The instance metadata service is contacted only on request.
 fn create_builder(
     environment: AmazonS3Builder,
-    credentials: Option<Credentials>,
+    secret_provider: Option<Arc<SecretProvider>>,
     use_instance_credentials: bool,
 ) -> Result<AmazonS3Builder, String> {
-    if let Some(credentials) = credentials {
-        let path = credentials.password_file.clone();
-        let provider = ReloadingFile::load_file(&path, move |contents| {
-            let secret_key = credentials.parse_password(contents)?;
-            Ok(AwsCredential { key_id: credentials.username.clone(), secret_key, token: None })
-        })?;
-        return Ok(AmazonS3Builder::new().with_credentials(Arc::new(provider)));
+    if let Some(provider) = secret_provider {
+        return Ok(AmazonS3Builder::new().with_credentials(provider));
     }
     let sources: [&[AmazonS3ConfigKey]; 4] = [
         &[AmazonS3ConfigKey::AccessKeyId],
