@@ -4,7 +4,8 @@
 - **Symptom:** A node without its manifest was refilled by a leader with a corrupt block. It deleted its former files 8 s after
   the status had listed the lost offsets.
 - **Cause:** The deletion required only that each group has a leader.
-- **Fix:** Each placed replica must be refilled, and have no damage and no lost range. If the disk has no space for the refill,
+- **Fix:** Each placed replica must be refilled, and have no damage. [Files with lost entries](bug-old-lost-range-keeps-orphans.md) stay.
+  If the disk has no space for the refill,
   a leader without known damage still suffices, since the files would otherwise keep the groups on one copy for good. Groups
   that have moved away are not checked.
 - **Tests:** The reproduction `orphans_deleted_beside_lost_range`.

@@ -5,6 +5,5 @@
   range.
 - **Cause:** [The first fix](bug-orphans-deleted-beside-lost-range.md) checked the lost ranges of the node's own replica, which
   was still empty.
-- **Fix:** The node also remembers the groups whose latest offer had lost ranges, until it installs a snapshot or restarts.
-- **Tests:** The reproduction `orphans_deleted_on_half_full_disk`.
-- **Cost:** Such a group stays on one copy until it moves, or the operator restores or deletes the files.
+- **Fix:** The node also remembers the lost ranges of each latest offer, until it installs a snapshot or restarts.
+- **Tests:** `orphaned_file_stays_only_if_it_has_a_lost_entry`, and the reproduction `orphans_deleted_on_half_full_disk`.

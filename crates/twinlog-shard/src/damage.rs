@@ -138,7 +138,7 @@ impl Shard {
         }
     }
 
-    /// Deletes the orphaned files once they cannot hold the only intact copy of a record of this node's groups.
+    /// Deletes the orphaned files once this node knows which records its groups have lost. Storage keeps those.
     fn delete_obsolete_orphans(&mut self) {
         let context = &mut self.context;
         let now = context.now.monotonic;
@@ -148,14 +148,9 @@ impl Shard {
         context.damage.next_orphan_check_at = now + REPORT_INTERVAL;
         let is_superseded = |group_id| self.groups.get(group_id).is_some_and(|group| group.supersedes_orphans(context));
         let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
-        if context.storage.has_offered_losses()
-            || !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id))
-        {
+        if !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id)) {
             context.damage.orphans_obsolete_since = None;
         } else if now >= *context.damage.orphans_obsolete_since.get_or_insert(now) + ORPHAN_DELETION_DELAY {
-            tracing::info!(
-                "deleting the orphaned files of the data directory, because no group is known to lack records"
-            );
             context.damage.orphans_obsolete_since = None;
             context.storage.delete_orphaned_files();
         }
@@ -163,7 +158,7 @@ impl Shard {
 }
 
 impl Group {
-    /// Returns whether this replica is complete. If the orphaned files leave no space for that, a leader without known
+    /// Returns whether this replica is refilled. If the orphaned files leave no space for that, a leader without known
     /// damage suffices.
     fn supersedes_orphans(&self, context: &ShardContext) -> bool {
         let storage = &context.storage;
@@ -172,7 +167,6 @@ impl Group {
         (is_refilled || lacks_space)
             && self.replica.get_leader().is_some()
             && self.find_first_damaged_offset(context).is_none()
-            && storage.list_lost_offsets(self.id).is_empty()
     }
 
     /// Returns the lowest offset that this replica or its peer is known to be unable to read.

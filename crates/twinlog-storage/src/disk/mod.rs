@@ -2,6 +2,7 @@
 
 pub(crate) mod atomic_file;
 pub(crate) mod data_file;
+pub(crate) mod entry_search;
 pub(crate) mod key_run;
 pub(crate) mod layout;
 pub(crate) mod losses;

@@ -8,6 +8,7 @@ use std::io;
 use twinlog_consensus::BootId;
 
 use super::atomic_file::{self, FileCondition, TEMPORARY_SUFFIX};
+use super::entry_search::{LostEntries, may_have_entries};
 use super::node_file::{self, NodeFile};
 use super::pacing::PacedDisk;
 use super::{data_file, manifest, parse_file_number, reserve_file};
@@ -91,8 +92,26 @@ fn find_lost_file(
     Ok(is_manifest_lost.then_some(manifest::FILE_NAME))
 }
 
-pub(crate) async fn delete_orphans(disk: PacedDisk) -> io::Result<()> {
+/// Deletes the orphaned files unless one may have `lost_entries`. If space is short, the other data files go even then.
+pub(crate) async fn delete_orphans(
+    disk: PacedDisk,
+    lost_entries: Vec<LostEntries>,
+    lacks_space: bool,
+) -> io::Result<()> {
+    let (mut names, mut has_needed_file) = (Vec::new(), false);
     for (name, _) in disk.file_system.list_files()?.into_iter().filter(|(name, _)| is_orphan(name)) {
+        // A file that cannot be read may have them.
+        if !lost_entries.is_empty() && may_have_entries(&disk, &name, &lost_entries).await.unwrap_or(true) {
+            tracing::warn!(name, "keeping an orphaned file that may hold the only copy of lost records");
+            has_needed_file = true;
+        } else {
+            names.push(name);
+        }
+    }
+    if has_needed_file {
+        names.retain(|name| lacks_space && name.split('.').nth(1) == Some(data_file::FILE_EXTENSION));
+    }
+    for name in names {
         match disk.remove_file(&name).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result?,

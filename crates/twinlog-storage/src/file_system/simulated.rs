@@ -38,7 +38,7 @@ struct Disk {
     capacity_bytes: Option<u64>,
     fails_next_flush: bool,
     /// The end of the names of the files whose reads fail, and the bytes that those reads touch.
-    unreadable_bytes: Option<(String, Range<u64>)>,
+    unreadable_bytes: Vec<(String, Range<u64>)>,
     undeletable_name: Option<String>,
     read_count: u64,
     /// The number of further changes that succeed.
@@ -162,9 +162,14 @@ impl SimulatedFileSystem {
         lock(&self.disk).fails_next_flush = true;
     }
 
-    /// Fails each read of `bytes` with EIO, in the files whose names end with `suffix`. An empty range ends that.
+    /// Fails each read of `bytes` with EIO, in the files whose names end with `suffix`.
     pub fn fail_reads(&self, suffix: &str, bytes: Range<u64>) {
-        lock(&self.disk).unreadable_bytes = Some((suffix.to_owned(), bytes));
+        lock(&self.disk).unreadable_bytes.push((suffix.to_owned(), bytes));
+    }
+
+    /// Undoes every [`Self::fail_reads`].
+    pub fn end_read_errors(&self) {
+        lock(&self.disk).unreadable_bytes.clear();
     }
 
     /// Fails each removal of the file `name` with EIO. `None` ends that.
@@ -277,10 +282,8 @@ impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.read_count += 1;
-        if let Some((suffix, bytes)) = &disk.unreadable_bytes
-            && self.name.ends_with(suffix)
-            && bytes.start.max(position) < bytes.end.min(position + buffer.len() as u64)
-        {
+        let overlaps = |bytes: &Range<u64>| bytes.start.max(position) < bytes.end.min(position + buffer.len() as u64);
+        if disk.unreadable_bytes.iter().any(|(suffix, bytes)| self.name.ends_with(suffix) && overlaps(bytes)) {
             return Err(rustix::io::Errno::IO.into());
         }
         let inode = lock(&self.inode);

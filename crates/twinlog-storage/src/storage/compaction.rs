@@ -315,6 +315,9 @@ impl Storage {
                     && let Some(damage) = self.damage.get_mut(group_id)
                 {
                     damage.repair.record_failed_salvage(*policy);
+                    if !std::mem::replace(&mut damage.repair.has_searched_segments, true) {
+                        self.find_bad_sectors(group_id, planned.layout.clone());
+                    }
                 }
                 return self.report_read_error(group_id, &error);
             }

@@ -9,6 +9,7 @@ use twinlog_consensus::GroupId;
 use super::Storage;
 use super::scheduler::IoClass;
 use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
+use crate::disk::{entry_search::LostEntries, losses::LostRange};
 use crate::timer::Timer;
 use crate::wal::{self, writer::WalFileInfo};
 use crate::{DecodeError, JobClass};
@@ -22,6 +23,9 @@ pub(super) struct FileCheck {
     /// Stopped while a check runs.
     timer: Timer,
     has_orphans: bool,
+    /// The lost ranges and the lack of space at the last deletion of orphaned files. A repeat would delete no more.
+    last_deletion_inputs: Option<(Vec<LostRange>, bool)>,
+    is_deleting_orphans: bool,
     /// Set if a WAL file that the running check expects is being created anew.
     has_outdated_wal_files: bool,
 }
@@ -85,12 +89,27 @@ impl Storage {
         self.file_check.has_orphans
     }
 
-    /// Deletes those files. After a failure, the next check finds them again.
+    /// Deletes those files, unless they hold entries that a group has lost. After a failure, the next check finds them.
     pub fn delete_orphaned_files(&mut self) {
+        let own_losses = self.replicas.get_logs().filter_map(|log| {
+            let ranges = log.stored.layout.losses.get_ranges().to_vec();
+            (!ranges.is_empty()).then(|| LostEntries { ranges, summary: log.get_summary().clone() })
+        });
+        let lost_entries: Vec<_> = own_losses.chain(self.transfers.offered_losses.values().cloned()).collect();
+        let lacks_space = self.space.is_full() || self.count_replicas_without_space() > 0;
+        let inputs = Some((lost_entries.iter().flat_map(|entries| entries.ranges.clone()).collect(), lacks_space));
+        if self.file_check.is_deleting_orphans || self.file_check.last_deletion_inputs == inputs {
+            return;
+        }
+        tracing::info!("deleting the orphaned files of the data directory, unless they hold lost records");
+        (self.file_check.last_deletion_inputs, self.file_check.is_deleting_orphans) = (inputs, true);
         self.file_check.has_orphans = false;
         self.needs_poll = true;
-        self.start_paced_job(IoClass::Transfer, "delete orphaned files", orphans::delete_orphans, |storage, result| {
+        let delete = move |disk| orphans::delete_orphans(disk, lost_entries, lacks_space);
+        self.start_paced_job(IoClass::Transfer, "delete orphaned files", delete, |storage, result| {
+            storage.file_check.is_deleting_orphans = false;
             if let Err(error) = result {
+                storage.file_check.last_deletion_inputs = None;
                 storage.report_write_error("the deletion of orphaned files", &error);
             }
         });

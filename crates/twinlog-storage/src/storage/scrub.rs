@@ -9,7 +9,7 @@ use super::scheduler::IoClass;
 use crate::StorageConfig;
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
-use crate::disk::{ReadError, layout::Layout, segment::scan_paced};
+use crate::disk::{ReadError, layout::Layout, read_retry::LossPolicy, segment::scan_paced};
 use crate::timer::Timer;
 
 pub(super) struct ScrubState {
@@ -61,6 +61,25 @@ impl Storage {
             }
             storage.counters.scrubbed_bytes += step.byte_count;
             step.errors.iter().for_each(|error| storage.report_read_error(group_id, error));
+        });
+    }
+
+    /// Verifies all segments of a group now. Otherwise each bad sector would start its own delay before a salvage.
+    pub(super) fn find_bad_sectors(&mut self, group_id: GroupId, layout: Arc<Layout>) {
+        let verify = move |disk: PacedDisk| async move {
+            let mut errors = Vec::new();
+            for (position, segment) in layout.segments.iter().enumerate() {
+                // An outage must not mark every segment.
+                if let Err(error) = verify_extent(&disk, &layout, position, segment.extent).await
+                    && LossPolicy::CorruptOrPersistent.confirm_loss(&disk, error.clone()).await.is_ok()
+                {
+                    errors.push(error);
+                }
+            }
+            errors
+        };
+        self.start_paced_job(IoClass::Transfer, "find bad sectors", verify, move |storage, errors| {
+            errors.iter().for_each(|error| storage.report_read_error(group_id, error));
         });
     }
 }

@@ -636,3 +636,36 @@ fn uncommitted_entries_of_a_former_leader_do_not_block_its_salvage() {
     assert_eq!(pair.nodes[1].get_metric("salvages"), 1);
     pair.transfer_snapshot();
 }
+
+#[test]
+fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
+    for (is_orphan_intact, is_disk_full) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut pair = create_pair(300);
+        pair.transfer_snapshot();
+        pair.nodes[1].run_checkpoint();
+        pair.damage_record(0, 50);
+        if !is_orphan_intact {
+            (47..54).for_each(|offset| pair.damage_record(1, offset));
+        }
+        pair.disks[1].remove_file("manifest").unwrap();
+        pair.disks[1].sync_directory().unwrap();
+        pair.restart_receiver();
+        pair.nodes[1].storage.create_replica(GROUP, Bytes::new()).unwrap();
+        pair.run_rounds(SALVAGE_ROUND_COUNT);
+        pair.disks[1].set_capacity(is_disk_full.then(|| pair.disks[1].get_used_bytes()));
+        pair.start_transfer();
+        pair.run_rounds(300);
+
+        let disk = pair.disks[1].clone();
+        let count_orphans = || disk.save_image().0.keys().filter(|name| name.contains(".data.")).count();
+        let initial_count = count_orphans();
+        pair.nodes[1].storage.delete_orphaned_files();
+        pair.run_rounds(300);
+        let expected_count = if is_disk_full { 1 } else { initial_count };
+        assert!(initial_count > 2);
+        assert_eq!(count_orphans(), if is_orphan_intact { expected_count } else { 0 }, "is_disk_full {is_disk_full}");
+        if is_orphan_intact {
+            find_bytes(&disk, "orphan", &format_value(GROUP, 50));
+        }
+    }
+}

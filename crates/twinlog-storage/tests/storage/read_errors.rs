@@ -11,10 +11,6 @@ use crate::node_pair::NodePair;
 const ALL_BYTES: Range<u64> = 0..u64::MAX;
 const ROUNDS_PER_MINUTE: usize = 6000;
 
-fn end_read_errors(disk: &SimulatedFileSystem) {
-    disk.fail_reads("", 0..0);
-}
-
 fn fail_reads_of_record(disk: &SimulatedFileSystem, extension: &str, offset: u64) {
     let (name, position) = find_bytes(disk, extension, &format_value(GROUP, offset));
     disk.fail_reads(&name, position as u64..position as u64 + 1);
@@ -35,7 +31,7 @@ fn only_copy_survives_read_errors_of_one_file_for_minutes_and_of_all_files_for_l
         pair.disks[0].fail_reads(if is_whole_disk { ".data" } else { &name }, ALL_BYTES);
         pair.run_rounds(minute_count * ROUNDS_PER_MINUTE);
         assert!(pair.nodes[0].storage.is_damaged(GROUP));
-        end_read_errors(&pair.disks[0]);
+        pair.disks[0].end_read_errors();
         pair.run_until(|pair| !pair.nodes[0].storage.is_damaged(GROUP));
         pair.transfer_snapshot();
     }
@@ -47,19 +43,25 @@ fn replica_without_a_peer_serves_as_soon_as_read_errors_end() {
     let mut node = TestNode::open(&disk);
     disk.fail_reads(".data", ALL_BYTES);
     assert!(node.read_keys(GROUP, &[format_key(7)], ALL_VALUES).is_err());
-    end_read_errors(&disk);
+    disk.end_read_errors();
     node.verify_group(GROUP, &log);
     node.run_for(Duration::from_secs(11));
     assert!(!node.storage.is_damaged(GROUP));
 }
 
 #[test]
-fn bad_sector_of_the_only_copy_costs_only_its_block() {
-    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-    fail_reads_of_record(&pair.disks[0], "data", 50);
+fn bad_sectors_of_the_only_copy_cost_only_their_blocks_and_one_delay() {
+    const OFFSETS: [u64; 3] = [50, 150, 250];
+    let config = StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(300, config);
+    OFFSETS.into_iter().for_each(|offset| fail_reads_of_record(&pair.disks[0], "data", offset));
+    pair.start_transfer();
     pair.run_rounds(6 * ROUNDS_PER_MINUTE);
-    let [lost] = &pair.nodes[0].storage.list_lost_offsets(GROUP)[..] else { panic!("expected one lost range") };
-    assert!(lost.contains(&50) && lost.end - lost.start <= 3, "{lost:?}");
+    let lost_ranges = pair.nodes[0].storage.list_lost_offsets(GROUP);
+    assert_eq!(lost_ranges.len(), OFFSETS.len());
+    for (lost, offset) in lost_ranges.iter().zip(OFFSETS) {
+        assert!(lost.contains(&offset) && lost.end - lost.start <= 3, "{lost:?}");
+    }
     assert!(!pair.nodes[0].storage.is_damaged(GROUP));
 }
 
@@ -106,7 +108,7 @@ fn unreadable_wal_page_with_writes_fails_the_start_and_changes_nothing() {
         let result = TestNode::try_open(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), 0, u64::MAX);
         let message = result.err().expect("opening fails").to_string();
         assert!(message.contains(".wal: ") && message.contains("may hold acknowledged writes"), "{message}");
-        end_read_errors(&disk);
+        disk.end_read_errors();
         let node = TestNode::open(&disk);
         assert_eq!(node.list_disk_statuses(), [DiskStatus::Unverified]);
         assert_eq!(node.get_last_index(GROUP), log.get_last_index());

@@ -140,16 +140,20 @@ fn released_reserve_does_not_grow_back_before_the_failed_job_is_repeated() {
 
 #[test]
 fn reserve_file_grows_before_unapplied_entries_enlarge_the_manifest() {
-    let disk = SimulatedFileSystem::default();
-    let mut node = open_node(&disk);
-    let mut log = node.create_group(GROUP);
-    node.run_for(Duration::from_secs(2));
-    let entry = log.push_records(&[(format_key(0), Some(vec![0; 1 << 20]))], None);
-    node.storage.append_entries(GROUP, &[entry]).unwrap();
-    node.storage.request_checkpoint();
-    for _ in 0..5000 {
-        node.run_for(Duration::from_millis(1));
-        assert!(get_file_bytes(&disk, "reserve") >= get_file_bytes(&disk, "manifest"));
+    for min_free_disk_bytes in [MIN_FREE_BYTES, 1 << 30] {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig { min_free_disk_bytes, ..StorageConfig::new_for_simulation() };
+        let mut node = TestNode::open_with_config(&disk, config, 0);
+        let mut log = node.create_group(GROUP);
+        set_free_bytes(&disk, 100 << 20);
+        node.run_for(Duration::from_secs(2));
+        let entry = log.push_records(&[(format_key(0), Some(vec![0; 1 << 20]))], None);
+        node.storage.append_entries(GROUP, &[entry]).unwrap();
+        node.storage.request_checkpoint();
+        for _ in 0..5000 {
+            node.run_for(Duration::from_millis(1));
+            assert!(get_file_bytes(&disk, "reserve") >= get_file_bytes(&disk, "manifest"));
+        }
+        assert!(get_file_bytes(&disk, "manifest") > 2 << 20);
     }
-    assert!(get_file_bytes(&disk, "manifest") > 2 << 20);
 }

@@ -71,6 +71,8 @@ pub(in crate::storage) struct SpaceMonitor {
     manifest_bytes: u64,
     /// The size to which the latest checkpoint enlarges the manifest, or 0.
     expected_manifest_bytes: u64,
+    /// True while that checkpoint waits for the reserve file, which then grows even if the disk counts as full.
+    is_reserve_awaited: bool,
     /// Set during a measurement: `consumed_bytes` at its start.
     check_start_bytes: Option<u64>,
     is_check_requested: bool,
@@ -110,6 +112,7 @@ impl SpaceMonitor {
             data_bytes,
             manifest_bytes,
             expected_manifest_bytes: 0,
+            is_reserve_awaited: false,
             check_start_bytes: None,
             is_check_requested: true,
             timer: Timer::Stopped,
@@ -183,12 +186,13 @@ impl SpaceMonitor {
         let is_large = growth_bytes >= MIN_LARGE_GROWTH_BYTES;
         self.expected_manifest_bytes =
             if is_large { self.manifest_bytes.saturating_add_signed(growth_bytes) } else { 0 };
-        // The file does not grow on a full disk.
-        let needs_wait = is_large
-            && !self.is_full
-            && self.measurement.reserve_bytes < self.get_metadata_bytes_after(config, growth_bytes);
-        self.is_check_requested |= needs_wait;
-        needs_wait
+        let needed_bytes = self.get_metadata_bytes_after(config, growth_bytes);
+        let can_grow = !self.is_full
+            || (self.trial_write_at.is_none()
+                && self.measurement.available_bytes >= needed_bytes + self.target_reserve_bytes);
+        self.is_reserve_awaited = is_large && can_grow && self.measurement.reserve_bytes < needed_bytes;
+        self.is_check_requested |= self.is_reserve_awaited;
+        self.is_reserve_awaited
     }
 
     /// Returns the size of the last manifest.
@@ -290,7 +294,7 @@ impl SpaceMonitor {
             self.trial_write_at = None;
         }
         let size = self.target_reserve_bytes;
-        let may_grow = !self.is_full && self.reserve_growth_at <= now;
+        let may_grow = (!self.is_full || self.is_reserve_awaited) && self.reserve_growth_at <= now;
         let accepted_sizes = if may_grow { size..=2 * size } else { 0..=size };
         let is_trial_due = self.trial_write_at.is_some_and(|time| time <= now);
         if !self.is_changing_reserve && (is_trial_due || !accepted_sizes.contains(&self.measurement.reserve_bytes)) {

@@ -9,6 +9,7 @@ use super::loss_search::narrow_request;
 use super::message::{ChunkRequest, Message, Offer};
 use super::receiver::{Download, Goal};
 use super::sender::get_generation;
+use crate::disk::entry_search::LostEntries;
 use crate::disk::layout::Layout;
 use crate::disk::losses::Losses;
 use crate::disk::manifest::{Checkpoint, StagedData, StoredReplica};
@@ -59,9 +60,10 @@ impl Storage {
             return Err(DecodeError("a lost range lies beyond its snapshot"));
         }
         if losses.get_ranges().is_empty() {
-            self.transfers.offered_loss_group_ids.remove(&group_id);
+            self.transfers.offered_losses.remove(&group_id);
         } else {
-            self.transfers.offered_loss_group_ids.insert(group_id);
+            let entries = LostEntries { ranges: losses.get_ranges().to_vec(), summary: offer.summary.clone() };
+            self.transfers.offered_losses.insert(group_id, entries);
         }
         let Some(log) = self.get_log(group_id).filter(|log| !has_lost_entries(log, &offer, &losses)) else {
             self.send_message(
@@ -144,7 +146,7 @@ impl Storage {
         }
         self.transfers.receiver.confirm_when_durable(sequence, group_id, peer, transfer_id, last_index);
         self.cancel_transfer(group_id);
-        self.transfers.offered_loss_group_ids.remove(&group_id);
+        self.transfers.offered_losses.remove(&group_id);
         self.counters.installed_snapshots += 1;
         self.check_key_runs(group_id);
         self.watch_new_losses(group_id);

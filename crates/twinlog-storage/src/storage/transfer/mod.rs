@@ -9,13 +9,13 @@ mod receiver;
 mod repair;
 mod sender;
 
-use std::{collections::BTreeMap, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, GroupId, NodeId};
 
 use super::Storage;
-use crate::disk::losses::Losses;
+use crate::disk::{entry_search::LostEntries, losses::Losses};
 use crate::timer::Timer;
 use crate::{DecodeError, Event};
 pub(super) use admission::count_exclusive_bytes;
@@ -40,8 +40,8 @@ pub(super) struct Transfers {
     admission: admission::Admission,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
-    /// The groups whose latest offer had lost ranges, until a snapshot is installed.
-    offered_loss_group_ids: BTreeSet<GroupId>,
+    /// The lost ranges of each group's latest offer, until a snapshot is installed, also if the group has moved away.
+    pub offered_losses: BTreeMap<GroupId, LostEntries>,
     last_id: u64,
 }
 
@@ -55,7 +55,7 @@ impl Transfers {
             tick_timer: Timer::Stopped,
             admission: Default::default(),
             holds: BTreeMap::new(),
-            offered_loss_group_ids: BTreeSet::new(),
+            offered_losses: BTreeMap::new(),
             last_id,
         }
     }
@@ -113,11 +113,6 @@ impl Storage {
             }
         }
         Ok(())
-    }
-
-    /// Returns whether a snapshot that this node has not installed had lost ranges, also if its group has moved away.
-    pub fn has_offered_losses(&self) -> bool {
-        !self.transfers.offered_loss_group_ids.is_empty()
     }
 
     pub(super) fn hold_compaction(&mut self, group_id: GroupId) {

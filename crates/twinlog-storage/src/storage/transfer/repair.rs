@@ -44,6 +44,8 @@ pub(in crate::storage) struct SegmentRepair {
     salvage_pause_tick_count: u32,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
+    /// Set once all segments have been searched for further bad sectors.
+    pub has_searched_segments: bool,
     /// Set once the disk had no space for a second compacted prefix.
     lacks_space_for_prefix: bool,
 }

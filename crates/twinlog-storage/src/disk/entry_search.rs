@@ -1,0 +1,71 @@
+//! Finds lost entries in files whose manifest is missing, so that nothing says where their segments are.
+
+use std::io;
+
+use twinlog_consensus::{Epoch, LogIndex, LogSummary, Subterm, Term};
+use twinlog_state_machine::verify_entry;
+
+use super::{losses::LostRange, pacing::PacedDisk};
+use crate::codec::{Decoder, decode_entries};
+use crate::{OpenMode, PAGE_BYTES};
+
+/// The four varints before the command of an entry.
+const MAX_HEADER_BYTES: u64 = 40;
+/// Values can imitate headers, so the reads of candidates are limited to this multiple of the file's size.
+const MAX_READ_FACTOR: u64 = 16;
+
+/// The lost entries of one group.
+#[derive(Clone)]
+pub(crate) struct LostEntries {
+    pub ranges: Vec<LostRange>,
+    pub summary: LogSummary,
+}
+
+impl LostEntries {
+    /// Returns the size of the entry at the start of `bytes`, if its header can be that of a lost command.
+    fn match_header(&self, bytes: &[u8]) -> Option<u64> {
+        let mut decoder = Decoder::new(bytes);
+        let index = LogIndex(decoder.read_varint().ok()?);
+        let range = self.ranges.get(self.ranges.partition_point(|range| range.last_index < index));
+        range.filter(|range| range.first_index <= index)?;
+        let epoch = Epoch { term: Term(decoder.read_varint().ok()?), subterm: Subterm(decoder.read_varint().ok()?) };
+        let length_field = decoder.read_varint().ok()?;
+        let has_epoch = match self.summary.get_epoch(index) {
+            Some(expected_epoch) => epoch == expected_epoch,
+            None => epoch <= self.summary.get_last_position().epoch,
+        };
+        let header_bytes = (bytes.len() - decoder.remaining.len()) as u64;
+        (has_epoch && length_field & 1 == 0).then_some(header_bytes + (length_field >> 1))
+    }
+}
+
+/// Returns false if the file `name` has no intact command with the index and the epoch of one of `lost_entries`.
+pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries: &[LostEntries]) -> io::Result<bool> {
+    let file = disk.file_system.open_file(name, OpenMode::Read)?;
+    let (size, step_bytes) = (file.get_size()?, disk.config.step_bytes);
+    let read_bytes = |position: u64, length: u64| {
+        let mut bytes = vec![0; length.min(size - position) as usize];
+        disk.charge_bytes(bytes.len() as u64);
+        file.read_at(&mut bytes, position).map(|()| bytes)
+    };
+    let mut candidate_bytes = 0;
+    for start in (0..size).step_by(step_bytes as usize) {
+        disk.yield_if_due().await;
+        let bytes = read_bytes(start, step_bytes + MAX_HEADER_BYTES)?;
+        for position in start..size.min(start + step_bytes) {
+            let header = &bytes[(position - start) as usize..];
+            let length = lost_entries.iter().find_map(|entries| entries.match_header(header));
+            let Some(length) = length.filter(|length| *length <= size - position) else { continue };
+            candidate_bytes += length.max(PAGE_BYTES as u64 / MAX_READ_FACTOR);
+            if candidate_bytes > MAX_READ_FACTOR * size || length > disk.config.memory_budget_bytes / 8 {
+                return Ok(true);
+            }
+            let candidate = read_bytes(position, length)?.into();
+            if decode_entries(&candidate).next().is_some_and(|entry| entry.and_then(|e| verify_entry(&e)).is_ok()) {
+                return Ok(true);
+            }
+            disk.yield_if_due().await;
+        }
+    }
+    Ok(false)
+}
