@@ -9,5 +9,6 @@
 - **Cost:** These refusals take one round trip to the peer or the witness.
 - **Changed tests:** The new timing exposed two simulator tests that also fail without this fix, for 3 and 5 of 150 seeds. In
   `idle_group_stays_paired_beside_a_full_disk` the node freed enough space, so the fault is now applied twice.
-  `relay_without_the_store_lets_no_write_be_acknowledged` now requires a successful write after the cut, and waits for the
-  backed-off node record before it counts relayed probes. Both pass 150 seeds.
+  `relay_without_the_store_lets_no_write_be_acknowledged` is unchanged. It showed that after a store outage, the back-off of the
+  node record kept a node from using its relay for up to 3 s. The first answered probe after a period without any now starts a
+  read of the record at once. Both tests pass 150 seeds.

@@ -150,6 +150,9 @@ impl Shard {
     }
 
     pub(crate) fn handle_probe_result(&mut self, probe_id: ProbeId, is_answered: bool) {
+        if is_answered && probe_id.route == ProbeRoute::Store {
+            self.node_record.writer.handle_store_contact(self.context.now.monotonic);
+        }
         let is_answered = is_answered
             && (probe_id.route == ProbeRoute::Store
                 || self.node_record.writer.may_use_relay(self.context.now.monotonic));

@@ -72,6 +72,16 @@ impl CounterWriter {
         }
     }
 
+    /// Reports that the store has answered a probe. The first answer after a period without any ends the back-off of the
+    /// reads, because a relay's answers count only with a recent reading.
+    pub fn handle_store_contact(&mut self, now: MonotonicTime) {
+        let previous_contact_at = std::mem::replace(&mut self.last_store_contact_at, now);
+        if self.failure_count > 0 && now >= previous_contact_at + self.config.period {
+            self.call.take_if(|call| call.is_read);
+            self.next_read_at = now;
+        }
+    }
+
     fn may_write_at(&self, now: MonotonicTime) -> bool {
         let is_entitled = match self.standing {
             Standing::Claiming { .. } | Standing::Claimed => true,

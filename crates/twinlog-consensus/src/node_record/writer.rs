@@ -40,6 +40,7 @@ pub struct CounterWriter {
     pub(super) call: Option<PendingCall>,
     pub(super) failure_count: u8,
     pub(super) next_read_at: MonotonicTime,
+    pub(super) last_store_contact_at: MonotonicTime,
     pub(super) next_write_at: MonotonicTime,
     pub(super) last_proposal_at: MonotonicTime,
     /// The end of a pause that no reading has followed yet.
@@ -103,6 +104,7 @@ impl CounterWriter {
             call: None,
             failure_count: 0,
             next_read_at: MonotonicTime(0),
+            last_store_contact_at: MonotonicTime::default(),
             next_write_at: MonotonicTime(0),
             last_proposal_at: MonotonicTime(0),
             resumed_at: None,

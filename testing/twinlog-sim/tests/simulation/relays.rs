@@ -53,12 +53,6 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
         let fault_ids = cuts.map(|cut| simulation.start_fault(cut));
         assert!(append_on_node(simulation, NODE_A)?.is_err());
         fault_ids.into_iter().for_each(|fault_id| simulation.end_fault(fault_id));
-        assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
-        // A relay's answer counts only with a recent reading of the node record, whose calls have backed off.
-        simulation.take_statistics();
-        simulation.run_until("the node writes its record", SECOND * 4, |simulation| {
-            Ok(simulation.take_statistics().get_count("witness_record_calls") > 0)
-        })?;
         assert_relay_answers(simulation)
     })
 }
