@@ -80,16 +80,20 @@ impl CasStore {
 impl Store for CasStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         self.probe_session.prepare_connection();
-        let operation_count = operations.len();
+        let written_versions: Vec<_> =
+            operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
         match self
             .operation_session
             .send_request(witness_request::Kind::Execute(WitnessOperations { operations }))
             .await?
         {
-            witness_reply::Kind::Outcomes(reply) if reply.outcomes.len() == operation_count => {
-                Ok(reply.outcomes.into_iter().map(decode_outcome).collect())
-            }
+            witness_reply::Kind::Outcomes(reply) if reply.outcomes.len() == written_versions.len() => Ok(reply
+                .outcomes
+                .into_iter()
+                .zip(written_versions)
+                .map(|(outcome, version)| decode_outcome(outcome, version))
+                .collect()),
             _ => Err(StoreError::new_mismatch()),
         }
     }
@@ -107,34 +111,68 @@ impl Store for CasStore {
     }
 }
 
-fn decode_outcome(outcome: WitnessOutcome) -> Outcome {
+/// Returns the version that `operation` creates if it is applied.
+fn find_written_version(operation: &Operation) -> Option<Bytes> {
+    match operation {
+        Operation::Create { value } | Operation::CompareAndSwap { value, .. } => Some(compute_version(value)),
+        Operation::Read | Operation::Delete => None,
+    }
+}
+
+/// Without TLS a reply can be corrupt, so its kind, value and version must agree with each other and with the request.
+fn decode_outcome(outcome: WitnessOutcome, written_version: Option<Bytes>) -> Outcome {
     use witness_outcome::Kind;
-    match Kind::try_from(outcome.kind) {
-        // A write on the condition of this version would replace a value that the caller has not seen.
-        Ok(Kind::Found) if compute_version(&outcome.value) != outcome.version => {
-            Outcome::Unknown(StoreError::Unavailable("a value in the reply does not match its version".into()))
+    let WitnessOutcome { kind, value, version } = outcome;
+    match Kind::try_from(kind) {
+        Ok(Kind::Found) if version == compute_version(&value) => {
+            Outcome::Found(StoredValue { value, version: ValueVersion(version) })
         }
-        Ok(Kind::Found) => Outcome::Found(StoredValue { value: outcome.value, version: ValueVersion(outcome.version) }),
-        Ok(Kind::Absent) => Outcome::Absent,
-        Ok(Kind::Written) => Outcome::Written(ValueVersion(outcome.version)),
+        Ok(Kind::Absent) if value.is_empty() && version.is_empty() => Outcome::Absent,
+        Ok(Kind::Written) if written_version.as_ref() == Some(&version) => Outcome::Written(ValueVersion(version)),
         Ok(Kind::LimitExceeded) => {
             Outcome::Unknown(StoreError::Refused("the store or the reply has reached its size limit".into()))
         }
-        Err(_) => Outcome::Unknown(StoreError::new_mismatch()),
+        _ => Outcome::Unknown(StoreError::new_mismatch()),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use witness_outcome::Kind;
+
     use super::*;
+
+    /// Decodes a reply to a write of the value "sent".
+    fn decode_reply(kind: Kind, value: &'static str, version: &Bytes) -> Outcome {
+        let outcome = WitnessOutcome { kind: kind.into(), value: value.into(), version: version.clone() };
+        decode_outcome(outcome, find_written_version(&Operation::Create { value: "sent".into() }))
+    }
 
     #[test]
     fn value_that_does_not_match_its_version_is_an_unknown_outcome() {
-        let decode_value = |value: &'static str| {
-            let kind = witness_outcome::Kind::Found.into();
-            decode_outcome(WitnessOutcome { kind, value: value.into(), version: compute_version(b"stored") })
-        };
-        assert!(matches!(decode_value("stored"), Outcome::Found(stored) if stored.value == "stored"));
-        assert!(matches!(decode_value("stoRed"), Outcome::Unknown(_)));
+        let version = compute_version(b"stored");
+        assert!(
+            matches!(decode_reply(Kind::Found, "stored", &version), Outcome::Found(stored) if stored.value == "stored")
+        );
+        assert!(matches!(decode_reply(Kind::Found, "stoRed", &version), Outcome::Unknown(_)));
+    }
+
+    #[test]
+    fn reply_with_a_corrupt_kind_is_an_unknown_outcome() {
+        let replies = [
+            (Kind::Found, "stored", compute_version(b"stored")),
+            (Kind::Absent, "", Bytes::new()),
+            (Kind::Written, "", compute_version(b"sent")),
+        ];
+        for (sent_kind, value, version) in &replies {
+            for (received_kind, ..) in &replies {
+                let outcome = decode_reply(*received_kind, value, version);
+                assert_eq!(
+                    matches!(outcome, Outcome::Unknown(_)),
+                    received_kind != sent_kind,
+                    "{sent_kind:?}: {outcome:?}"
+                );
+            }
+        }
     }
 }
