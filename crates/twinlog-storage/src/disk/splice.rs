@@ -50,6 +50,11 @@ pub(crate) fn get_min_prefix_index(layout: &Layout) -> LogIndex {
 }
 
 impl Replacement {
+    pub fn overlaps_damaged_segment(&self, layout: &Layout) -> bool {
+        let mut segments = layout.find_damaged_segments().map(|position| &layout.segments[position]);
+        segments.any(|segment| segment.first_index <= self.layout.last_index && segment.last_index >= self.first_index)
+    }
+
     /// Returns the segments of `layout` after the replacement. Only those that change are written.
     pub async fn write_segments(
         &self,

@@ -669,3 +669,32 @@ fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
         }
     }
 }
+
+#[test]
+fn replicas_with_a_lost_range_repair_each_other_across_a_gap_between_damaged_segments() {
+    let mut pair = NodePair::new(0, StorageConfig { checkpoint_bytes: 1 << 20, ..StorageConfig::new_for_simulation() });
+    pair.transfer_snapshot();
+    // The trim drops every second entry.
+    for offset in 0..600 {
+        let key = if offset % 2 == 0 { format_key(offset) } else { Vec::new() };
+        let entry = pair.log.push_records(&[(key, Some(format_value(GROUP, offset)))], None);
+        pair.commit_on_both(entry);
+    }
+    let trim = pair.log.push_command(CommandEncoder::default().encode_trim(600));
+    pair.commit_on_both(trim);
+    pair.nodes.iter_mut().for_each(|node| node.run_for(Duration::from_secs(60)));
+    (0..2).for_each(|node| pair.damage_record(node, 580));
+    pair.run_rounds(SALVAGE_ROUND_COUNT);
+
+    let damaged_offsets: Vec<u64> = (30..240).step_by(12).collect();
+    damaged_offsets.iter().enumerate().for_each(|(index, offset)| pair.damage_record(index % 2, *offset));
+    // Each scrub finds all damage first, so that one request covers several segments.
+    pair.nodes.iter_mut().for_each(|node| node.run_for(Duration::from_secs(10)));
+    pair.run_rounds(4 * SALVAGE_ROUND_COUNT);
+    for node in &mut pair.nodes {
+        assert!(!node.storage.is_damaged(GROUP));
+        for offset in &damaged_offsets {
+            assert_eq!(read_offset(node, *offset, ALL_VALUES), Ok(Some(*offset)));
+        }
+    }
+}

@@ -267,6 +267,10 @@ impl Storage {
             return;
         }
         self.discard_snapshot(group_id);
+        if replacement.method != RepairMethod::WholePrefix && !replacement.overlaps_damaged_segment(planned) {
+            // The source had only the gap between two segments, so the same request would get no more.
+            return self.refuse_repair(group_id);
+        }
         if self.apply_repair(group_id, |layout| replacement.apply(segments, planned, layout)) {
             let (first_index, last_index) = (replacement.first_index, replacement.layout.last_index);
             tracing::info!(%group_id, %first_index, %last_index, "repaired entries from the peer");
