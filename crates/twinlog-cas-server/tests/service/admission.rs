@@ -229,8 +229,7 @@ async fn two_rebooted_processes_serve_without_the_third_once_their_directories_a
     for index in indexes {
         let find_state_id =
             async || Some(test.get_status(index).await.problem.split_once("--trust-directory ")?.1.to_owned());
-        wait_until("the process names the flag", async || find_state_id().await.is_some()).await;
-        state_ids.push(find_state_id().await.unwrap());
+        state_ids.push(retry_until_some("the process names the flag", find_state_id).await);
     }
     test.stop_processes(&indexes).await;
 
