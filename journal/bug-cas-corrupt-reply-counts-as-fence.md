@@ -6,4 +6,4 @@
 - **Fix:** A write counts only if the reply's version is the hash of the value that was sent. An absent key must come without a
   value and a version.
 - **Tests:** `reply_with_a_corrupt_kind_is_an_unknown_outcome`.
-- **Cost:** None. Without TLS, requests and the messages among the processes still have no checksum.
+- **Cost:** None.
