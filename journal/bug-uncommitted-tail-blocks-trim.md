@@ -11,5 +11,5 @@
   simulation seeds showed with a disk of 241 KB.
 - **Tests:** `tests/storage/space_for_manifests.rs`, and the reproduction `uncommitted_tail_blocks_trim`.
 - **Cost:** Such a checkpoint starts at least 250 ms later.
-- **Still open:** The reproduction failed in 1 of 30 runs after these changes, and that run was not examined. A checkpoint
+- **Still open:** The reproduction failed in 2 of 30 runs after these changes, and those were not examined. A checkpoint
   does not wait for the reserve file if the free space holds its manifests but not the larger file too.
