@@ -25,6 +25,7 @@ mod resolver;
 mod role;
 mod runtime;
 mod socket;
+mod tickets;
 mod tls;
 mod trust;
 

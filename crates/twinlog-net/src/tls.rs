@@ -24,6 +24,7 @@ use crate::{
     NetError, Role,
     config::read_text_file,
     parse_address,
+    tickets::ExpiringTicketer,
     trust::{TrustedAuthorities, read_validity},
 };
 
@@ -175,7 +176,7 @@ impl TlsContext {
             .with_client_cert_verifier(authorities.client_verifier.clone())
             .with_cert_resolver(resolver);
         // The default cache holds the sessions of 256 clients. Tickets need no memory here.
-        server_config.ticketer = ring::Ticketer::new().map_err(create_tls_error)?;
+        server_config.ticketer = Arc::new(ExpiringTicketer::new().map_err(create_tls_error)?);
         server_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         context.acceptor = Some(TlsAcceptor::from(Arc::new(server_config)));
         Ok(context)

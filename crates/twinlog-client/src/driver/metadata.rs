@@ -16,8 +16,9 @@ use crate::{ClusterMetadata, Error, ErrorCode};
 
 /// The number of parallel requests doubles whenever they have been silent for this long.
 const STAGGER_DELAY: Duration = Duration::from_millis(100);
-/// How long a new client waits for a second endpoint's metadata, if the first does not match its endpoints.
+/// How long a new client waits for the metadata of further endpoints, if the first does not match its endpoints.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_COMPARED_ENDPOINTS: usize = 8;
 /// The delay between two refreshes is random, from this to twice as much.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// After this many refreshes that find nothing newer on the established connections, one opens a connection.
@@ -29,7 +30,7 @@ const MAX_SOURCE_COUNT: usize = 4;
 /// Returns the metadata of the cluster at `endpoints`. One endpoint that answers is enough.
 ///
 /// An endpoint may have been reassigned to another cluster. So metadata that lists at most half of `endpoints` is
-/// compared with that of an endpoint that it does not list.
+/// compared with that of the endpoints that it does not list, until a majority agrees.
 pub async fn fetch_metadata(
     network: &Network,
     endpoints: &[String],
@@ -47,17 +48,30 @@ pub async fn fetch_metadata(
     }
     let other_endpoints =
         list_unknown_endpoints(&metadata, endpoints).into_iter().filter(|endpoint| *endpoint != source);
-    let requests = other_endpoints.map(request_from_endpoint).collect();
-    match race_requests(requests, timeout.min(COMPARISON_TIMEOUT)).await {
-        Ok((_, other_metadata)) if lists_majority(&other_metadata, endpoints) => Ok(other_metadata),
-        Ok((other_source, other_metadata)) if other_metadata.cluster_id != metadata.cluster_id => {
-            Err(Error::invalid_argument(format!(
-                "the endpoints belong to two clusters: {source} to {:016x}, and {other_source} to {:016x}",
-                metadata.cluster_id, other_metadata.cluster_id
-            )))
+    let other_endpoints = other_endpoints.choose_multiple(&mut rand::rng(), MAX_COMPARED_ENDPOINTS);
+    let mut requests: FuturesUnordered<_> = other_endpoints.into_iter().map(request_from_endpoint).collect();
+    let find_conflict = async {
+        let mut agreement_count = 1;
+        while agreement_count * 2 <= endpoints.len() {
+            match requests.next().await? {
+                Ok(answer) if answer.1.cluster_id != metadata.cluster_id => return Some(answer),
+                result => agreement_count += usize::from(result.is_ok()),
+            }
         }
-        _ => Ok(metadata),
+        None
+    };
+    let Ok(Some((other_source, other_metadata))) =
+        tokio::time::timeout(timeout.min(COMPARISON_TIMEOUT), find_conflict).await
+    else {
+        return Ok(metadata);
+    };
+    if lists_majority(&other_metadata, endpoints) {
+        return Ok(other_metadata);
     }
+    Err(Error::invalid_argument(format!(
+        "the endpoints belong to two clusters: {source} to {:016x}, and {other_source} to {:016x}",
+        metadata.cluster_id, other_metadata.cluster_id
+    )))
 }
 
 /// Returns those of `endpoints` that are the address of no node in `metadata`.

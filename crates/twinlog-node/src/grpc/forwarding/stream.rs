@@ -9,11 +9,16 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    task::Poll,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::RemoteHandle, stream};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, RemoteHandle},
+    stream,
+};
 use h2::{Ping, PingPong, SendStream, client::SendRequest};
 use http::header::{CONTENT_TYPE, HeaderMap, TE, USER_AGENT};
 use prost::{
@@ -56,6 +61,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The delay between connection attempts doubles from the first value to the second.
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A stream that is closed after this long is replaced at once, and its link fails only if that does.
+const MIN_STABLE_DURATION: Duration = Duration::from_secs(1);
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
 /// All other sockets are served before each reply of this size is decoded.
@@ -78,6 +85,8 @@ struct OpenStream {
     writer: MessageWriter,
     reader: MessageReader,
     pings: PingPong,
+    /// Completes once the end of the connection is announced.
+    closing_notice: BoxFuture<'static, ()>,
     _connection_task: RemoteHandle<()>,
 }
 
@@ -103,7 +112,13 @@ pub(super) async fn keep_stream_open(
         {
             Ok(Ok(stream)) => {
                 delay = MIN_RECONNECT_DELAY;
-                task.exchange_messages(stream).await
+                let start_time = Instant::now();
+                let cause = task.exchange_messages(stream).await;
+                if start_time.elapsed() >= MIN_STABLE_DURATION && *task.state.borrow() == LinkState::Responsive {
+                    task.sent_attempts.clear();
+                    continue;
+                }
+                cause
             }
             Ok(Err(error)) => error.to_string(),
             Err(_) => "the handshake has timed out".into(),
@@ -121,7 +136,8 @@ async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectErr
     let socket = timeout(CONNECT_TIMEOUT, settings.network.connect_without_tls(address)).await;
     let socket = socket.map_err(|_| format!("no connection within {CONNECT_TIMEOUT:?}"))??;
     let socket = settings.network.start_tls(socket, address, ServerIdentity::Node).await?;
-    let (client, mut connection) = create_http2_client().handshake(socket).await?;
+    let invalid_certificate = socket.wait_for_invalid_certificate();
+    let (mut client, mut connection) = create_http2_client().handshake(socket).await?;
     let pings = connection.ping_pong().expect("nothing else sends pings");
     let _connection_task = settings.spawner.spawn_owned_task(connection);
     let (stream, headers, reader) = start_call(settings, &client, &format!("{LOG_PATH_PREFIX}Batch"), None).await?;
@@ -132,7 +148,19 @@ async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectErr
     let result = identity.check_match(NodeIdentity { cluster_id: settings.cluster_id, node_id: settings.node.node_id });
     settings.is_address_reassigned.store(result.is_err(), Relaxed);
     result?;
-    Ok(OpenStream { writer: MessageWriter::new(stream, Budget::new_unlimited()), reader, pings, _connection_task })
+    // A `GOAWAY` wakes no task, so it is noticed before the next attempt is sent.
+    let go_away = poll_fn(move |context| match client.poll_ready(context) {
+        Poll::Ready(Err(_)) => Poll::Ready(()),
+        _ => Poll::Pending,
+    });
+    let closing_notice = Box::pin(async { drop(futures::future::select(pin!(invalid_certificate), go_away).await) });
+    Ok(OpenStream {
+        writer: MessageWriter::new(stream, Budget::new_unlimited()),
+        reader,
+        pings,
+        closing_notice,
+        _connection_task,
+    })
 }
 
 /// Asks a node whose release sends no identity in its response headers.
@@ -204,16 +232,19 @@ impl LinkTask<'_> {
 
     /// Sends attempts and delivers their results until the stream fails. Returns the cause.
     async fn exchange_messages(&mut self, stream: OpenStream) -> String {
-        let OpenStream { mut writer, mut reader, mut pings, _connection_task } = stream;
+        let OpenStream { mut writer, mut reader, mut pings, mut closing_notice, _connection_task } = stream;
         let fragment_received = reader.watch_fragments();
         let mut batches =
             pin!(stream::unfold(reader, async |mut reader| Some((read_batch(&mut reader).await, reader))));
         let mut ticks = interval(self.settings.tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut silent_tick_count, mut is_ping_pending) = (0, false);
+        let (mut silent_tick_count, mut is_ping_pending, mut is_closing) = (0, false, false);
         self.set_state(LinkState::Responsive);
         loop {
-            let can_send = silent_tick_count < SILENCE_TICK_COUNT && !writer.has_unsent_bytes();
+            if is_closing && self.sent_attempts.is_empty() {
+                return "the connection is closing".into();
+            }
+            let can_send = !is_closing && silent_tick_count < SILENCE_TICK_COUNT && !writer.has_unsent_bytes();
             let mut has_answered = false;
             tokio::select! {
                 biased;
@@ -246,6 +277,7 @@ impl LinkTask<'_> {
                         _ => {}
                     }
                 }
+                () = &mut closing_notice, if !is_closing => is_closing = true,
                 Some(attempt) = self.attempts.recv(), if can_send => {
                     if self.sent_attempts.is_empty() {
                         ticks.reset();
