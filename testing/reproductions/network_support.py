@@ -175,7 +175,7 @@ class NetworkCluster:
         for role in ("operator", "client"):
             run_tls_command("issue", "--name", role, "--role", role)
         for name in self.hosts:
-            role = "node" if name.startswith("node") else "witness"
+            role = name.split("-")[0]
             run_tls_command("issue", "--name", name, "--role", role, "--host", self.get_address(name))
 
     def get_tls_paths(self, name):

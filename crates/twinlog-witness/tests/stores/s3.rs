@@ -285,9 +285,10 @@ async fn running_client_reloads_its_ca_file() {
 async fn changed_password_file_replaces_only_a_refused_secret() {
     let server = MinioServer::start(None).await;
     let address = server.config.endpoints[0].trim_start_matches("http://").to_owned();
-    let has_responded = AtomicBool::new(false);
+    let has_responded = Arc::new(AtomicBool::new(false));
+    let proxy_has_responded = has_responded.clone();
     let proxy = Proxy::start(&server.config, move |_| {
-        if has_responded.swap(true, Ordering::Relaxed) {
+        if proxy_has_responded.swap(true, Ordering::Relaxed) {
             return ProxyAction::Forward(address.clone());
         }
         create_error_response("403 Forbidden", "SignatureDoesNotMatch")
@@ -296,6 +297,13 @@ async fn changed_password_file_replaces_only_a_refused_secret() {
     let (accepted_witness, once_refused_witness) = (connect(&server.config), connect(&proxy.config));
     let path = server.config.password_file.as_ref().unwrap();
     let contents = std::fs::read(path).unwrap();
+    let empty_file_witness = connect(&proxy.config);
+    std::fs::write(path, "").unwrap();
+    sleep(RELOAD_DELAY).await;
+    assert!(matches!(empty_file_witness.probe().await, Err(StoreError::Refused(_))));
+    assert_eq!(empty_file_witness.probe().await, Ok(()), "the empty file replaced valid contents");
+
+    has_responded.store(false, Ordering::Relaxed);
     std::fs::write(path, "secret-of-another-key").unwrap();
     sleep(RELOAD_DELAY).await;
     assert_eq!(accepted_witness.probe().await, Ok(()));

@@ -41,6 +41,8 @@ async fn endpoint_that_starts_to_refuse_is_replaced() {
     let first_address = run_call().await.unwrap();
     sleep(MockConnector::SILENCE_INTERVAL * 5).await;
     connector.refusing_addresses.lock().unwrap().push(first_address.clone());
+    assert_eq!(run_call().await, Err(StoreError::Refused("learner".into())));
+    sleep(MockConnector::SILENCE_INTERVAL * 5).await;
     let deadline = Instant::now() + Duration::from_secs(20);
     while run_call().await.is_err() && Instant::now() < deadline {
         // No call is pending, or follows another, within a silence interval.
