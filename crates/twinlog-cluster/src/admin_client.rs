@@ -77,23 +77,29 @@ impl AdminClient {
     /// Succeeds if the node at `address` has now found the cluster's metadata in its store, and has written there.
     /// A node of release 0.1.0 cannot be asked, and passes.
     pub(crate) async fn check_store(&self, address: &str) -> Result<(), String> {
-        self.observe_records(address, Vec::new()).await.map(drop)
+        self.observe_records(address, Vec::new(), Duration::ZERO).await.map(drop)
     }
 
     /// Like [`Self::check_store`], and returns the record counter of each of `observed_node_ids` that has one (R17).
+    /// The store gets `store_timeout`, if that is longer than the node's default.
     pub(crate) async fn observe_records(
         &self,
         address: &str,
         observed_node_ids: Vec<u32>,
+        store_timeout: Duration,
     ) -> Result<BTreeMap<u32, u64>, String> {
+        let timeout_ms = u64::try_from(store_timeout.as_millis()).unwrap_or(u64::MAX);
         let call = |channel| async move {
-            match create_stub(channel).check_store(CheckStoreRequest { observed_node_ids }).await {
+            match create_stub(channel).check_store(CheckStoreRequest { observed_node_ids, timeout_ms }).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
                 result => result,
             }
         };
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
-        let reply = self.call_node(address, call_timeout, call).await.map_err(|error| error.to_string())?;
+        let reply = self
+            .call_node(address, call_timeout.saturating_add(store_timeout), call)
+            .await
+            .map_err(|error| error.to_string())?;
         if reply.error.is_empty() { Ok(reply.record_counters) } else { Err(reply.error) }
     }
 

@@ -112,6 +112,11 @@ pub enum ClusterError {
     #[error("node {node_id} is attested to be stopped, but it answers")]
     NodeNotStopped { node_id: u32 },
     #[error(
+        "a log of group {group} names node {node_id}, which the metadata does not list; if it still has its disk, add it \
+         with `twinlog cluster add-node HOST:PORT --no-rebalance`, and otherwise attest it with --stopped-node {node_id}"
+    )]
+    MemberNotListed { group: u32, node_id: u32 },
+    #[error(
         "nothing was changed, because node {node_id} is attested to be stopped, but still writes to the witness store \
          and may acknowledge writes; reconnect it or power it off"
     )]

@@ -50,7 +50,7 @@ pub struct RecoveryPlan {
 pub struct ReplicaExtent {
     pub node_id: u32,
     pub generation: u64,
-    /// The epoch of the last entry. A node of release 0.3.0 or earlier does not report it.
+    /// The epoch of the last entry. A node of release 0.3.0 or earlier may not report it.
     pub term: Option<u64>,
     pub subterm: Option<u64>,
     pub last_index: u64,
@@ -63,21 +63,25 @@ pub struct ReplicaExtent {
 
 impl ReplicaExtent {
     fn new(node_id: u32, replica: &ReplicaStatus) -> Self {
+        // An earlier release shows the last epoch only in a log report, or by a subterm of its current term.
+        let last_epoch = (replica.last_epoch)
+            .or(replica.log_report.map(|report| Epoch { term: report.last_term, subterm: report.last_subterm }))
+            .or((replica.subterm > 0).then_some(Epoch { term: replica.term, subterm: replica.subterm }));
         Self {
             node_id,
             generation: replica.generation,
-            term: replica.last_epoch.map(|epoch| epoch.term),
-            subterm: replica.last_epoch.map(|epoch| epoch.subterm),
+            term: last_epoch.map(|epoch| epoch.term),
+            subterm: last_epoch.map(|epoch| epoch.subterm),
             last_index: replica.last_index,
             end_offset: replica.end_offset,
             is_available: replica.state() != GroupState::Unavailable,
         }
     }
 
-    /// Compares two logs of one generation as an election does, or by their committed records if an epoch is unknown.
+    /// Compares two logs of one generation as an election does, or by committed records and length if an epoch is unknown.
     fn is_better_than(&self, other: &Self) -> bool {
         if self.term.is_none() || other.term.is_none() {
-            return self.end_offset > other.end_offset;
+            return (self.end_offset, self.last_index) > (other.end_offset, other.last_index);
         }
         (self.term, self.subterm, self.last_index) > (other.term, other.subterm, other.last_index)
     }
@@ -105,6 +109,7 @@ impl RecoveryPlan {
             minimum_generation: self.new_generation,
             expected_log: Some(kept_log.unwrap_or_default()),
             timeout_ms: Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)),
+            start_time: None,
         }
     }
 }
@@ -235,7 +240,8 @@ pub fn plan_recovery(
     reports: &NodeReports,
     request: &RecoveryRequest,
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
-    for &node_id in request.stopped_node_ids.iter().chain([&request.keep_node_id]) {
+    let listed_node_ids = request.stopped_node_ids.iter().filter(|node_id| metadata.find_node(**node_id).is_some());
+    for &node_id in listed_node_ids.chain([&request.keep_node_id]) {
         let node = metadata.find_node(node_id).ok_or(ClusterError::UnknownNode { node_id })?;
         match reports.get(&node_id) {
             Some(Ok(_)) if request.stopped_node_ids.contains(&node_id) => {
@@ -285,7 +291,11 @@ fn plan_group_recovery(
     let mut stopped_node_ids = Vec::new();
     for node_id in list_possible_holders(metadata, group, replicas) {
         match reports.get(&node_id) {
-            Some(Err(_)) => stopped_node_ids.push(node_id),
+            // A rebuild of the store from an outdated cache can drop a node that still runs.
+            None if !request.stopped_node_ids.contains(&node_id) => {
+                return Err(ClusterError::MemberNotListed { group, node_id });
+            }
+            None | Some(Err(_)) => stopped_node_ids.push(node_id),
             Some(Ok(status)) if !lists_replicas(status) => {
                 return Err(ClusterError::ReplicaUnknown { group, node_id, reason: status.inactive_reason.clone() });
             }
@@ -536,6 +546,27 @@ mod tests {
             [(1, vec![0, 1], vec![1]), (0, vec![0, 1], vec![0, 1]), (1, vec![0], vec![0])]
         {
             assert_eq!(select_remaining_groups(&metadata, &reports, keep_node_id, groups), expected);
+        }
+    }
+
+    #[test]
+    fn member_that_the_metadata_does_not_list_needs_an_attestation() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        get_node(&mut reports, 0).replicas[0].pair_node_ids = vec![0, 3];
+        assert!(matches!(plan_group(&metadata, &reports, 0), Err(ClusterError::MemberNotListed { node_id: 3, .. })));
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [3].into() };
+        assert_eq!(plan_recovery(&metadata, &reports, &request).unwrap()[0].stopped_node_ids, [3]);
+    }
+
+    #[test]
+    fn better_log_is_found_in_the_status_of_an_earlier_release() {
+        let metadata = create_metadata(1, 1);
+        for (subterm, last_index) in [(0, 2), (1, 1)] {
+            let mut reports = create_leaderless_reports(&metadata);
+            let replica = &mut get_node(&mut reports, 1).replicas[0];
+            (replica.last_epoch, replica.subterm, replica.last_index) = (None, subterm, last_index);
+            assert_eq!(plan_group(&metadata, &reports, 0).unwrap().better_node_id, Some(1));
         }
     }
 }

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, GroupState, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, GroupState, NodeStatus, RetentionPolicy};
 
 use crate::{
     AdminClient, ClusterEditor, ClusterError, MetadataChange, NodeReports,
     status::{GroupReplicas, find_leader, index_replicas},
-    upgrade::get_node_info,
 };
 
 /// What a retention policy would delete.
@@ -44,7 +43,7 @@ impl ClusterEditor {
         self.require_adoption(&metadata).await
     }
 
-    /// Fails unless each node with replicas has at least the version of `metadata`, or adopts it now.
+    /// Fails unless each node with replicas has the policy of `metadata`, or adopts it now.
     async fn require_adoption(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
         let mut node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|group| group.list_node_ids()).collect();
         let reports = self.remove_current_nodes(metadata, &mut node_ids).await;
@@ -56,11 +55,16 @@ impl ClusterEditor {
         Err(ClusterError::RetentionNotConfirmed { node_ids: node_ids.into_iter().collect() })
     }
 
-    /// Removes those of `node_ids` that report at least the version of `metadata`, and returns the reports.
+    /// Removes those of `node_ids` that report the policy of `metadata`, and returns the reports.
     async fn remove_current_nodes(&self, metadata: &ClusterMetadata, node_ids: &mut BTreeSet<u32>) -> NodeReports {
         let nodes: Vec<_> = metadata.nodes.iter().filter(|node| node_ids.contains(&node.node_id)).collect();
         let reports = self.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
-        node_ids.retain(|id| get_node_info(*id, &reports).is_none_or(|info| info.metadata_version < metadata.version));
+        // A store that has lost an edit uses its version again, so the version alone proves less than the policy.
+        let is_current = |status: &NodeStatus| match status.retention {
+            Some(policy) => policy == metadata.retention.unwrap_or_default(),
+            None => status.info.as_ref().is_some_and(|info| info.metadata_version >= metadata.version),
+        };
+        node_ids.retain(|node_id| !matches!(reports.get(node_id), Some(Ok(status)) if is_current(status)));
         reports
     }
 }

@@ -27,6 +27,8 @@ use crate::{NodeError, generations::Generations};
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that needs longer for a read and a write could not take a failover either.
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A forced recovery can wait longer than a failover.
+const MAX_STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A poll writes to the store if the node has not done so for this long.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
 /// etcd keeps overwritten values for at least this long, for its other clients.
@@ -191,6 +193,10 @@ impl MetadataCache {
     /// Saves and publishes `metadata`, unless the current version is at least as new.
     async fn adopt_metadata(self: &Arc<Self>, witness: &Witness, mut metadata: ClusterMetadata) -> Result<(), Error> {
         if self.find_dropped_limits(&metadata).is_some() {
+            // A node at a new address keeps its limits until it is listed there, and may write them.
+            if !self.may_write_store() {
+                self.check_address(&metadata).map_err(Error::invalid_argument)?;
+            }
             metadata = self
                 .restore_limits(witness)
                 .await
@@ -204,7 +210,7 @@ impl MetadataCache {
     /// Returns the policy that `metadata` needs, if it is of a rebuilt store and keeps less than this node's. The rebuild
     /// may have used the cache of a node that had missed an edit.
     fn find_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<RetentionPolicy> {
-        let current = self.get_current().filter(|_| self.may_write_store())?;
+        let current = self.get_current()?;
         let is_rebuilt = metadata.cluster_id == current.cluster_id
             && metadata.store_id != current.store_id
             && metadata.version > current.version;
@@ -335,11 +341,12 @@ impl MetadataCache {
     }
 
     /// Reads from the store and writes to it now, and returns why that failed.
-    pub async fn check_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
-        let result = timeout(STORE_CHECK_TIMEOUT, self.use_store(witness, Duration::ZERO)).await;
+    pub async fn check_store(self: &Arc<Self>, witness: &Witness, requested_timeout: Duration) -> Result<(), String> {
+        let check_timeout = requested_timeout.clamp(STORE_CHECK_TIMEOUT, MAX_STORE_CHECK_TIMEOUT);
+        let result = timeout(check_timeout, self.use_store(witness, Duration::ZERO)).await;
         let result = result.unwrap_or_else(|_| match witness.get_latest_error() {
             Some(error) => Err(error.to_string()),
-            None => Err(format!("no answer within {STORE_CHECK_TIMEOUT:?}")),
+            None => Err(format!("no answer within {check_timeout:?}")),
         });
         self.set_store_error(result.clone().err());
         result

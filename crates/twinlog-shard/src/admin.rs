@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogPosition, Replica, Role, Subterm, Term};
+use twinlog_consensus::{
+    Epoch, Generation, GroupId, LogIndex, LogPosition, MonotonicTime, Replica, Role, Subterm, Term,
+};
 use twinlog_proto::v1 as api;
 use twinlog_storage::WriteSequence;
 
@@ -58,6 +60,11 @@ impl Shard {
         if let Some(loss) = self.get_counter_writer().get_store_loss() {
             return Err(api::Error::invalid_argument(format!("group {group_id} cannot be recovered yet: {loss}")));
         }
+        let timeout = get_remaining_timeout(&self.context, &request).ok_or_else(|| {
+            api::Error::invalid_argument(format!(
+                "the request to recover group {group_id} has timed out, or precedes a restart of this node"
+            ))
+        })?;
         // Without a replica that may serve again, the group restarts empty.
         if self.context.is_placed_here(group_id) && request.expected_log.is_none_or(|log| log.last_index == 0) {
             let generation = Generation(request.minimum_generation);
@@ -81,7 +88,6 @@ impl Shard {
                 group.replica.get_log().get_last_index()
             )));
         }
-        let timeout = request.timeout_ms.map_or(DEFAULT_RECOVERY_TIMEOUT, Duration::from_millis);
         tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
         group
             .step_replica(context, |replica, step_context| {
@@ -101,6 +107,14 @@ impl Group {
             });
         }
     }
+}
+
+/// Returns the time that is left for `request`, or `None` if it has expired or was meant for an earlier process.
+fn get_remaining_timeout(context: &ShardContext, request: &api::RecoverReplicaRequest) -> Option<Duration> {
+    let timeout = request.timeout_ms.map_or(DEFAULT_RECOVERY_TIMEOUT, Duration::from_millis);
+    let Some(start_time) = request.start_time else { return Some(timeout) };
+    let elapsed = context.now.monotonic.duration_since(MonotonicTime(start_time.monotonic_ns));
+    timeout.checked_sub(elapsed).filter(|_| start_time.boot_id == context.process_id.boot_id.0)
 }
 
 fn has_expected_log(replica: &Replica, expected: api::ExpectedLog) -> bool {

@@ -34,6 +34,8 @@ impl Shard {
         }
         check.next_check_at = now + CHECK_INTERVAL;
         let (mut unrecorded_generations, mut has_solo_leader) = (BTreeMap::new(), false);
+        // A full disk can keep the node from adopting the metadata that would show a later generation.
+        let may_miss_metadata = context.storage.get_pressure().is_disk_full && now >= check.next_refresh_at;
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
             has_solo_leader |= commit_mode == CommitMode::Solo;
@@ -41,7 +43,7 @@ impl Shard {
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
             if generation > recorded {
                 unrecorded_generations.insert(group.id.0, generation);
-            } else if generation < recorded {
+            } else if generation < recorded || may_miss_metadata {
                 group.step_replica(context, |replica, step_context| replica.recheck_fence(step_context));
             }
         });

@@ -48,6 +48,11 @@ impl Shard {
             inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
             store_loss_reason: writer.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),
             record_period_ms: self.node_record.get_period(context).as_millis() as u64,
+            time: Some(api::ProcessTime {
+                boot_id: context.process_id.boot_id.0,
+                monotonic_ns: context.now.monotonic.0,
+            }),
+            retention: Some(context.metadata.retention.unwrap_or_default()),
             disk_stall_ms: context.peers.get_disk_stall().as_millis() as u64,
             disk_space: Some(api::DiskSpace {
                 full: context.storage.get_pressure().is_disk_full,

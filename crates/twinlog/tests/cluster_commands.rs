@@ -292,3 +292,16 @@ async fn directory_takes_precedence_over_the_variables_of_another_cluster() {
     let output = command.arg("--yes").output().unwrap();
     assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 86_400_000, "{output:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_selection_of_a_cluster_edits_no_store() {
+    let cluster = TestCluster::start(2, 1).await;
+    let store = cluster.get_layout().witness_endpoints.join(",");
+    for selection in ["--endpoints=no-port".to_owned(), format!("--dir={}/mistyped", cluster.get_directory().display())]
+    {
+        let arguments =
+            ["cluster", "retention", "--retention-age=1d", "--yes", "--witness-endpoints", &store, &selection];
+        assert!(!support::run_program(&arguments).status.success(), "{selection}");
+    }
+    assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 0);
+}

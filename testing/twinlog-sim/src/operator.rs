@@ -111,10 +111,11 @@ impl Simulation {
         keep_node_id: u32,
         stopped_node_id: Option<u32>,
     ) -> Result<bool, Violation> {
+        let removed_node_ids = (0..self.config.node_count).filter(|id| self.get_metadata().find_node(*id).is_none());
         let request = RecoveryRequest {
             groups: vec![group],
             keep_node_id,
-            stopped_node_ids: stopped_node_id.into_iter().collect(),
+            stopped_node_ids: stopped_node_id.into_iter().chain(removed_node_ids).collect(),
         };
         let reports = self.collect_reports()?;
         let plans = plan_recovery(self.get_metadata(), &reports, &request);

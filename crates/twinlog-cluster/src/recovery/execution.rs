@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use twinlog_proto::v1::ClusterMetadata;
+use tonic::Code;
+use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ProcessTime};
 
 use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
 use crate::{
@@ -26,10 +27,11 @@ pub async fn execute_recovery(
     plans: Vec<RecoveryPlan>,
     timeout: Duration,
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
-    let execution = Execution { admin, metadata, request, timeout };
-    let record_period = execution.wait_for_kept_node().await?;
+    let mut execution = Execution { admin, metadata, request, timeout, clock_reading: None };
+    let kept_status = execution.wait_for_kept_node().await?;
+    execution.clock_reading = kept_status.time.map(|time| (time, Instant::now()));
     sleep(ELECTION_DELAY).await;
-    execution.check_attestations(record_period).await?;
+    execution.check_attestations(Duration::from_millis(kept_status.record_period_ms)).await?;
     let plans = execution.confirm_plans(plans).await?;
     let (mut started_plans, mut start_result) = (Vec::new(), Ok(()));
     for plan in plans {
@@ -49,6 +51,8 @@ struct Execution<'a> {
     metadata: &'a ClusterMetadata,
     request: &'a RecoveryRequest,
     timeout: Duration,
+    /// A time of the kept node, and when the command received it.
+    clock_reading: Option<(ProcessTime, Instant)>,
 }
 
 impl Execution<'_> {
@@ -61,18 +65,18 @@ impl Execution<'_> {
     }
 
     /// Waits until the kept node can write a register. A retirement cannot be undone, so none may precede that.
-    /// Returns the period of the nodes' records.
-    async fn wait_for_kept_node(&self) -> Result<Duration, ClusterError> {
+    /// Returns its status.
+    async fn wait_for_kept_node(&self) -> Result<NodeStatus, ClusterError> {
         let (node_id, start_time) = (self.request.keep_node_id, Instant::now());
         let address = self.get_address(node_id)?;
         let check_node = async || {
             self.admin
-                .check_store(address)
+                .observe_records(address, Vec::new(), self.timeout)
                 .await
                 .map_err(|error| format!("it cannot use the witness store: {error}"))?;
             let status = self.admin.get_node_status(address).await.map_err(|error| error.to_string())?;
             match status.inactive_reason.as_str() {
-                "" => Ok(Duration::from_millis(status.record_period_ms)),
+                "" => Ok(status),
                 reason => Err(format!("it is inactive: {reason}")),
             }
         };
@@ -88,8 +92,11 @@ impl Execution<'_> {
     async fn check_attestations(&self, record_period: Duration) -> Result<(), ClusterError> {
         let (node_id, stopped_node_ids) = (self.request.keep_node_id, &self.request.stopped_node_ids);
         let read_counters = async || {
-            let counters =
-                self.admin.observe_records(self.get_address(node_id)?, stopped_node_ids.iter().copied().collect());
+            let counters = self.admin.observe_records(
+                self.get_address(node_id)?,
+                stopped_node_ids.iter().copied().collect(),
+                self.timeout,
+            );
             counters.await.map_err(|reason| ClusterError::KeptNodeNotReady { node_id, reason })
         };
         if stopped_node_ids.is_empty() {
@@ -133,9 +140,23 @@ impl Execution<'_> {
             let address = self.get_address(node_id)?;
             self.admin.change_node(address, |mut stub| async move { stub.retire_replica(request).await }).await?;
         }
-        let (address, request) =
-            (self.get_address(self.request.keep_node_id)?, plan.create_recovery_request(self.timeout));
-        self.admin.change_node(address, |mut stub| async move { stub.recover_replica(request).await }).await.map(drop)
+        let (mut request, send_time) = (plan.create_recovery_request(self.timeout), Instant::now());
+        request.start_time = self.clock_reading.map(|(time, reading_time)| ProcessTime {
+            monotonic_ns: time.monotonic_ns + (send_time - reading_time).as_nanos() as u64,
+            ..time
+        });
+        let mut is_refused = false;
+        let result = self.admin.change_node(self.get_address(self.request.keep_node_id)?, async |mut stub| {
+            stub.recover_replica(request)
+                .await
+                .inspect_err(|status| is_refused = status.code() == Code::InvalidArgument)
+        });
+        let result = result.await.map(drop);
+        if result.is_err() && !is_refused {
+            // The request can still arrive and take effect until its timeout.
+            sleep(self.timeout.saturating_sub(send_time.elapsed())).await;
+        }
+        result
     }
 
     /// Waits until each group continues from the kept replica, has its generation in the metadata, and has a leader

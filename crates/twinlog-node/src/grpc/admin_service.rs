@@ -1,6 +1,6 @@
 //! The `Admin` service. Every call has passed the check for [`Permission::Inspect`].
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tonic::{Request, Response, Status};
 use twinlog_net::{Permission, require_permission};
@@ -34,7 +34,7 @@ impl Admin for AdminService {
     async fn check_store(&self, request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
         let NodeContext { metadata, witness, .. } = &*self.context;
         let check = async {
-            metadata.check_store(witness).await?;
+            metadata.check_store(witness, Duration::from_millis(request.get_ref().timeout_ms)).await?;
             metadata.read_record_counters(witness, &request.get_ref().observed_node_ids).await
         };
         let reply = match check.await {

@@ -17,8 +17,8 @@ use twinlog_cluster::{ClusterEditor, ClusterError, InitOptions, initialize_clust
 use twinlog_net::Network;
 use twinlog_node::NodeConfig;
 use twinlog_proto::v1::{
-    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, RetentionPolicy, SubscribeRequest,
-    admin_client::AdminClient,
+    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, ProcessTime, RecoverReplicaRequest, RetentionPolicy,
+    SubscribeRequest, admin_client::AdminClient,
 };
 use twinlog_witness::{MemoryStore, Witness, WitnessConfig};
 
@@ -168,6 +168,20 @@ async fn node_restores_a_limit_that_a_rebuild_from_an_outdated_cache_has_lowered
     let condition = editor.check_store(&outdated_cache, true).await.unwrap();
     editor.rebuild_store(&outdated_cache, condition).await.unwrap();
     assert_eq!(editor.load_cluster().await.unwrap().0.metadata.retention, cluster.metadata.retention);
+}
+
+#[tokio::test]
+async fn delayed_recovery_request_is_refused() {
+    let cluster = TestCluster::start(2, false).await;
+    let time = cluster.admin.get_node_status(&cluster.nodes[1].info.client_address).await.unwrap().time.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    let mut admin = AdminClient::new(cluster.nodes[1].create_channel(&Network::default()));
+    for (boot_id, timeout_ms) in [(time.boot_id, Some(10)), (time.boot_id ^ 1, None)] {
+        let start_time = Some(ProcessTime { boot_id, ..time });
+        let request = RecoverReplicaRequest { minimum_generation: 2, timeout_ms, start_time, ..Default::default() };
+        let status = admin.recover_replica(request).await.unwrap_err();
+        assert!(status.message().contains("has timed out, or precedes a restart"), "{status}");
+    }
 }
 
 #[tokio::test]

@@ -80,7 +80,9 @@ impl StoreArguments {
     async fn create_checked_editor(&self) -> anyhow::Result<ClusterEditor> {
         let editor = self.create_editor()?;
         // The endpoints are optional, because the store lists the nodes.
-        editor.check_installation(&self.cluster.resolve_endpoints().unwrap_or_default()).await?;
+        let has_endpoints = self.cluster.dir.is_some() || self.cluster.endpoints.iter().any(|text| !text.is_empty());
+        let endpoints = if has_endpoints { self.cluster.resolve_endpoints()? } else { Vec::new() };
+        editor.check_installation(&endpoints).await?;
         Ok(editor)
     }
 

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{ClusterEditor, DiskEvidence, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
-use twinlog_proto::v1::ClusterMetadata;
+use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
 use twinlog_witness::Backend;
 
 use super::{StoreArguments, inspect_selected_cluster, status::format_group_list};
@@ -14,6 +14,8 @@ use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica reads an invalid register again within 4 s.
+const REGISTER_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Rebuild a witness store that was emptied or restored from a backup, from the nodes' caches
 ///
@@ -65,6 +67,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         };
         let metadata = editor.rebuild_store(&metadata, condition).await?;
         pending_groups = wait_for_registers(&editor, &metadata, &evidence, arguments.timeout).await?;
+        wait_for_register_reads(&editor, &metadata, &pending_groups).await;
     }
     let rebuilt_count = metadata.groups.len() - pending_groups.len();
     if output.json {
@@ -105,6 +108,23 @@ async fn wait_for_registers(
         }
         eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
         editor.create_awaited_registers(metadata, evidence).await?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits until the replicas have read their new registers. Until then a group looks as if it needed a forced recovery.
+async fn wait_for_register_reads(editor: &ClusterEditor, metadata: &ClusterMetadata, pending_groups: &[u32]) {
+    let start_time = Instant::now();
+    let awaits_read = |replica: &ReplicaStatus| {
+        replica.register_invalid
+            && replica.role() != ReplicaRole::Stopped
+            && pending_groups.binary_search(&replica.group).is_err()
+    };
+    while pending_groups.len() < metadata.groups.len() && start_time.elapsed() < REGISTER_READ_TIMEOUT {
+        let reports = editor.admin.collect_reports(metadata).await;
+        if !reports.values().flatten().flat_map(|status| &status.replicas).any(awaits_read) {
+            return;
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
