@@ -212,6 +212,6 @@ async fn call_that_expires_during_a_failover_names_the_replica_that_answers() {
         wait_until("an error with an address", CONDITION_TIMEOUT, has_hint).await.unwrap();
         hint
     };
-    let hints = futures::future::join_all([follower_node_id, follower_node_id ^ 2].map(get_hint)).await;
+    let hints = futures::future::join_all([leader_node_id ^ 2, follower_node_id ^ 2].map(get_hint)).await;
     assert_eq!(hints, [endpoints[follower_node_id as usize].as_str(); 2]);
 }

@@ -186,7 +186,8 @@ impl RoutedCall<'_> {
     }
 
     /// If `error` is the call's timeout and a replica does not answer, returns another one. That one knows the result of
-    /// the failover, whereas an attempt at the silent one could take the client's whole next timeout.
+    /// the failover, whereas an attempt at the silent one could take the client's whole next timeout. It is never this
+    /// node, which may be a deposed leader.
     fn find_responsive_replica(&self, error: &Error) -> Option<&NodeDescriptor> {
         // A forwarded timeout is rounded down to milliseconds.
         let has_expired = matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded)
@@ -194,7 +195,9 @@ impl RoutedCall<'_> {
         let mut node_ids = self.metadata.groups.get(self.group as usize).filter(|_| has_expired)?.list_node_ids();
         let is_responsive = |node_id: &u32| self.get_link_state(*node_id) == LinkState::Responsive;
         let has_silent_replica = node_ids.clone().any(|node_id| !is_responsive(&node_id));
-        self.metadata.find_node(node_ids.find(is_responsive).filter(|_| has_silent_replica)?)
+        let own_node_id = self.caller.get_context().info.node_id;
+        let node_id = node_ids.find(|node_id| *node_id != own_node_id && is_responsive(node_id));
+        self.metadata.find_node(node_id.filter(|_| has_silent_replica)?)
     }
 
     fn is_repeatable(&self) -> bool {
