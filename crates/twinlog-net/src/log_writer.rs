@@ -3,7 +3,7 @@
 //! A line is written directly while the output has capacity, so that a crash loses none. Otherwise it waits in a bounded
 //! queue for a thread.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -66,9 +66,11 @@ impl LogWriter {
         }
     }
 
-    /// Returns whether a short write returns at once, which it also does with an error.
+    /// Returns whether a short write returns at once, which it also does with an error. A writable terminal
+    /// can have space for only one byte.
     fn is_output_ready(&self) -> bool {
-        poll(&mut [PollFd::new(&self.output, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1)
+        !self.output.is_terminal()
+            && poll(&mut [PollFd::new(&self.output, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, QueueState> {
