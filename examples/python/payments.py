@@ -93,6 +93,8 @@ class GroupClient:
                 error = decode_error(failure)
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
                 break
+            if error.leader_address == address:
+                error.leader_address = ""
             has_endpoint_or_hint_failed = not error.leader_address or address != self.endpoints[endpoint_index]
             if has_endpoint_or_hint_failed and endpoint_index == self.endpoint_index:
                 self.endpoint_index = (endpoint_index + 1) % len(self.endpoints)

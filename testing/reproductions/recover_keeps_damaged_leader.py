@@ -14,7 +14,7 @@ Duration: about 30 s.
 import shutil
 import time
 
-from known_support import IS_CONTROL, WITNESS_NAMES, FaultCluster, flip_bit
+from rollback_support import IS_CONTROL, WITNESS_NAMES, FaultCluster, flip_bit
 from support import append_with_retries, create_stub, describe_error, grpc, log_pb2, report_result, wait_until
 
 EXPECTED = "record 5 is readable, or `recover` refuses or names the damage"

@@ -10,9 +10,6 @@ use tracing_subscriber::{filter::Targets, fmt, layer::SubscriberExt, util::Subsc
 
 use crate::{NetError, log_writer::LogWriter};
 
-/// How long an exit waits for a blocked standard error.
-const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
-
 static LOG_WRITER: OnceLock<Arc<LogWriter>> = OnceLock::new();
 
 /// The encoding of log lines.
@@ -68,10 +65,10 @@ pub fn initialize_logging(options: &LogOptions) -> Result<(), NetError> {
     Ok(())
 }
 
-/// Writes `last_text` to standard error after the queued log lines, and waits for them for a bounded time.
-pub fn finish_logging(last_text: &str) {
+/// Writes `last_text` to standard error after the queued log lines, and waits for them up to `timeout`.
+pub fn finish_logging(last_text: &str, timeout: Duration) {
     let _unwritable = match LOG_WRITER.get() {
-        Some(writer) => (&**writer).write_all(last_text.as_bytes()).map(|()| writer.wait_until_written(EXIT_TIMEOUT)),
+        Some(writer) => (&**writer).write_all(last_text.as_bytes()).map(|()| writer.wait_until_written(timeout)),
         None => io::stderr().write_all(last_text.as_bytes()),
     };
 }

@@ -9,17 +9,22 @@ mod output;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::arguments::ClusterFile;
+use crate::commands::Command;
+
+/// How long an exit waits for a blocked standard error.
+const LOG_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A two-copy replicated log with a compare-and-swap witness
 #[derive(Parser)]
 #[command(name = "twinlog", version)]
 struct CommandLine {
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
 }
 
 /// Parses the arguments. If `--dir` selects a local cluster and the variables do not name its store, they describe
@@ -44,8 +49,15 @@ fn remove_cluster_variables(command: clap::Command) -> clap::Command {
 fn main() -> ExitCode {
     #[cfg(feature = "tools")]
     twinlog_harness::local::exit_with_parent_if_requested();
-    let error = parse_command_line().command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
-    twinlog_net::finish_logging(&error.as_ref().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
+    let command = parse_command_line().command;
+    let is_server = matches!(command, Command::Node(_) | Command::Witness(_) | Command::WitnessRelay(_));
+    let error = command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
+    // Any other command waits until a slow reader, such as a pager, has taken its error.
+    let timeout = if is_server || error.is_none() { LOG_EXIT_TIMEOUT } else { Duration::MAX };
+    twinlog_net::finish_logging(
+        &error.as_ref().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
+        timeout,
+    );
     match error {
         None => ExitCode::SUCCESS,
         Some(error) if error.is::<arguments::UsageError>() => ExitCode::from(2),

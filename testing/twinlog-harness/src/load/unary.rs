@@ -80,6 +80,9 @@ impl UnaryClient {
                 Err(error) => error,
             };
             has_unknown_attempt |= request.is_write() && !error.is_not_applied();
+            if error.leader_address == *address {
+                error.leader_address.clear();
+            }
             let is_final = is_final_error(&error);
             if !is_final && (error.leader_address.is_empty() || address != own_address) {
                 self.rotation.fetch_max(rotation + 1, Ordering::Relaxed);
