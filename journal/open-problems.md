@@ -1,6 +1,77 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure.
+Every known fault, failing seed and missed target, with its figure. This is the state after **pass 1** of the four passes on correctness.
+
+## Open bugs with a script
+
+Each is in `testing/reproductions/expected-failures.txt` and in the README. Unless a file `bug-NAME.md` says otherwise, no fix was tried.
+
+| Harm | Scripts |
+|---|---|
+| Loss between two node records, or after a restore | `recent_snapshot_loses_write`, `clone_takes_over_without_write`, `replaced_machine_serves_stale_reads`, `reverted_solo_disk_wins_vote`, `restored_store_elects_fenced_replica`, `cas_service_serves_after_rollback`, `relay_probes_other_store` |
+| Loss by corruption | `corrupt_last_frame_loses_write`, `wal_damage_discards_later_records`, `flipped_bit_in_snapshot_offer`, `recover_keeps_damaged_leader`, `orphans_deleted_after_move` |
+| Wrong answer | `recovery_applies_declined_payment`, `import_takes_other_writers_record`, `import_ignores_temp_progress_of_0_3`, `rebooted_solo_leader_stamps_wrong_time`, `old_command_expires_idempotency_key`, `old_producer_result_hides_other_amount` |
+| Outage in storage | `one_index_page_loses_all_older_keys`, `damaged_replicas_never_combine`, `lost_producer_expiry_blocks_scans`, `uncommitted_tail_blocks_trim` (2 of 30 runs), `cut_wal_blocks_start_on_full_disk`, `failed_start_makes_right_disk_old`, `slow_link_restarts_transfer` |
+| Other outage | `crash_during_move`, `leader_client_port_blocked`, `flipped_bit_in_handshake`, `late_mount_after_store_rebuild`, `late_mount_of_drained_node`, `former_machine_with_empty_store`, `rebuild_store_after_address_change`, `unary_retries_collapse_node`, `subscriptions_discard_every_reply` |
+| Smaller | `idle_client_fails_after_restart`, `idle_client_fails_in_failover`, `held_append_gets_generation_mismatch`, `forwarding_refused_without_common_name`, `controller_ignores_move_limit`, `transfer_restarts_after_trim`, `export_of_largest_append_is_refused`, `export_split_at_trim_point`, `many_groups`, `slow_node_alert_ends_early`, `isolated_solo_leader_stays_ready`, `idle_groups_stay_leaderless` |
+
+**Format version 4** is not started. It would hold checksums for the hello, transfer messages and WAL sectors, the size of each WAL file,
+page checksums that cover the position, random generations, move limits and directory records in the metadata, and a kind of loss for
+producer expiries. An expiry with the producer's last sequence would give idle clients and imports a definite outcome.
+
+## Partly fixed bugs
+
+Their scripts pass, and **no test shows these remainders yet**.
+
+- `rebuild_store_accepts_restored_site` remains on S3. `generation_repeats` remains if no surviving node answered the first recovery.
+  `attested_node_keeps_acknowledging` remains for a node that is cut off from the store too.
+- `former_data_dir_loses_writes` and `former_address_elects_fenced_peer` remain if the store is silent for 3 s and the peer has read no later fence.
+- `shortened_wal_loses_write` remains for a cut at a page boundary beyond 256 KiB, and `misplaced_index_page` for a stale page with the same last key.
+- `status_hides_followers_loss` has a guard of 6 s in memory. `restart_forgets_damage` remains for a crash during one manifest write.
+- `minio_deleted_register_admits_stale_fence` remains if its key in `chains/` is deleted too. The metadata head has no such key.
+- The fix of `cas_waits_for_uncommitted_entry` lowers a bound without `--trust-directory`. That widens `cas_service_serves_after_rollback`
+  slightly, and no model covers it.
+- Only one CA per cluster keeps a generated client from a reused address. Without TLS, a removed node of 0.1.0 can still drop the headers of a producer's append.
+- `import_applies_partial_transfer` remains for exports of 0.3.0, and `signal_drops_subscription_reply` for 6 of 4,200 signals.
+- `reconnects_prevent_failover` remains for connections that last over 200 ms, and `blocked_log_pipe` for a file on a stalled disk.
+
+## Bugs without a script
+
+From `refused-work.md`, not ported:
+
+- `slow_etcd_causes_reconnect_storm` at 600 nodes. Its fix there loosened a test. `refill_rejects_peer_with_lost_rows` needs a new peer message.
+- `losing_candidate_deposes_leader` (a stall of 45 ms), `follower_adds_delay_after_ping_timeout`, `first_relay_keeps_all_nodes`, and
+  `segment_record_count_underflow` (a panic on invalid data with a valid checksum).
+- Unfixed there too: `wal_writes_exhaust_reserve`, `full_follower_refuses_snapshot`.
+- False alarms of the test tools: `twinlog-audit remote --exclusive` on existing keys, and in the simulator a mismatch after a forced recovery
+  and a restored image that exceeds its disk.
+
+Simulation seed 14029 failed liveness before `0f55b85`, with a full follower's uncommitted tail. It passes now without a fix.
+`unconfirmed_results_stay_within...` and `transfer_that_outlasts_compactions_completes` failed under drafts that shifted their random draws, cause unknown.
+
+## Leads
+
+Read or seen once, and not reproduced. The first three could lose data.
+
+- The preview of `--retention-size` sees only the leader's segments. After a lost metadata edit, a later one could restore a lower limit. A node
+  whose first poll of the store fails could trim by old limits.
+- A sender answers a transient read error with `ChunkUnavailable`, which counts toward a salvage. `remove-node` after a reversed move is untested.
+- A step back to 0.3.0 can overstate two copies until the peer answers. `GENERATION_MISMATCH` needs no proof of leadership. A resumed import
+  does not check `--min-copies` for earlier batches.
+- A changed etcd password causes a storm of logins. On MinIO, one failed read fails a whole batch of fences.
+- With flushes of 1.2 s on all nodes, `drain-node` did not finish. A full or damaged leader does not hand over during a move.
+- A restart forgets `follows_trim`, so a full disk may never start its compaction. One full node made 420,000 WAL flushes. An unwritable reserve file may block checkpoints.
+- `get_offset_range` races with trims. 1,000 concurrent scans make their client shed payments. `--producer-id` should stop at 16,384 sequences.
+  An asyncio subscription fails in a second event loop.
+- Repeated `replace-node` runs left 20 and 4 replicas on the nodes of a rack. A TLS reload does not check `serverAuth`.
+
+## Gaps in the checks of pass 1
+
+- No tester attacked the last fixes of attackers' own finds, most storage fixes for single sectors, the key cache, the scrub, or the thread limit.
+- Most reproductions of fixed bugs ran fewer than 20 times. The exhaustive model scenarios ran before the last protocol changes, and the short ones after them.
+- Random seeds inject no read errors, and the simulator accepts any reported loss.
+- Looser tests: the simulator's isolation check accepts `copies = 1` from a pair, a lookup may take 2.5 reads instead of 2, the damage tests
+  no longer meet fences, and no test covers the command's own resumption on S3 or a move's wait of 3 s for the register.
 
 ## Speed targets
 
@@ -42,37 +113,15 @@ The median of three runs, with the worst in parentheses, from `release-compariso
 - A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
   Both copies are kept, and the group waits for the operator (`damaged-only-copy.md`). In the seeded storage test, which damages
   both copies, that happened in 14 of 470 seeds.
-- Three of about 3,000 seeds of that test fail, none with a wrong answer. 61465 and 62738 meet that limit with a peer whose only
-  losses are rows, which neither the test nor the status shows. 62251 crashes before a repair is in the manifest, and reads before
-  it is repeated.
 - An offer has no size, and a refused one is repeated only every 4 s. With a load that keeps the disk nearly full,
   `retention_frees_two_disks_that_filled_in_turn` needs over 30 s in 1 of 100 seeds.
-- Unapplied entries in the WAL and the manifest can exceed the reserve, and the node then stays full until it gets space
-  (seeds 303805 and 402566; in the latter a manifest of 82 KB, 70 KB free). Seeds shift with any change.
-- At `332b559`, five of the 50,000 simulation seeds from 1000000 fail with "Liveness: not every group is paired after 30s": 1002463,
-  1016584, 1036266, 1039598 and 1049858. Raising `min_free_disk_bytes` to two manifests caused them: a node stays full on a disk
-  that the simulated operator sizes for the configured 16 KiB (`simulation.md`). The default is raised only by a manifest over 128 MiB.
-  They pass if the operator sizes the disk for the raised value. That would widen a limit of the test after a failure, so it was not done.
 - The controller does not remember a refused move. If a copy takes over a quarter more space than its source, it moves the group
   back and forth between two nodes that are that close to full. That was seen only with segments of a few KiB (`full-disks.md`).
-
-## Verdicts that need an operator
-
-- If the store and every running node are restored from copies that are at most eight records apart, `rebuild-store` takes that
-  for a power loss, and resumes the paired groups without a new generation (`false-verdicts.md`).
-- After the store has refused writes for a day, a node's next record can be up to a minute late.
 
 ## Clocks
 
 - A solo leader that reboots has no second clock. Its timestamps can be up to 2 hours ahead if its clock is, and are early by
   the downtime if that exceeds 1 to 2 hours, until the other rack returns. No age is affected.
-
-## Operator commands
-
-- `--stall-timeout` does not cover a move that has started and makes no progress. The command then waits until it is interrupted.
-- Found by reading, not reproduced: if a kept replica is superseded between the plan and the execution of `cluster recover`, the group
-  restarts empty although the plan says "kept". The replica's data is quarantined.
-- An import accepts a line that is missing inside an append while all keys so far are distinct, because `scan` writes such files.
 
 ## Formats and upgrades
 
@@ -113,8 +162,6 @@ The median of three runs, with the worst in parentheses, from `release-compariso
   seeds, and `paused_node_stalls_writes_for_less_than_200_ms` with some.
 - Single-copy acknowledgements under load alone, as 0.2.0 had with 16 nodes, did not reproduce, so their cause is unknown.
 - One lost packet on a nearly idle link is a silence of TCP's 200 ms, which causes a suspicion.
-- A relay does not prove that it probes the nodes' own store.
-- A node's first start with 0.3 has no record of its mount, so that start is not checked (`late-mounts.md`).
 
 ## Catch-up and background I/O
 
@@ -123,7 +170,6 @@ The median of three runs, with the worst in parentheses, from `release-compariso
 - After a cut of 50 s, three seconds had 12 to 15 ms. `authorizations-long-cut.toml`, with two minutes, has not been run.
 - A follower's memtable does not limit catch-up by entries. That matters only where no transfer is possible.
 - A scan of an index that is not cached still reads about one page per record.
-- `append --records-file` cannot tell that its input starts inside an append, or lacks the first line of one.
 
 ## Slow nodes
 
