@@ -11,7 +11,7 @@ use twinlog_consensus::{
     Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, RecordKey, RecordRequest, Register,
     ReplicaId, ReplicationSet, StorageId, StoreId, Subterm, Term,
 };
-use twinlog_proto::v1::{ClusterMetadata, NodeInfo, ReplicaRole, ReplicaStatus};
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
 
 use crate::status::{GroupReplicas, NodeReports, index_replicas};
@@ -98,8 +98,30 @@ impl ClusterEditor {
             {
                 Ok(StoreCondition::Current(stored.metadata))
             }
-            stored => Ok(StoreCondition::Lost(stored)),
+            Some(stored) => {
+                self.check_other_installation(cached_metadata, &stored.metadata).await?;
+                Ok(StoreCondition::Lost(Some(stored)))
+            }
+            None => Ok(StoreCondition::Lost(None)),
         }
+    }
+
+    /// Fails if a node is active at its address in `stored`, and also answers at another one in `cached`. The store then
+    /// belongs to a copy of this cluster, or to its original.
+    async fn check_other_installation(
+        &self,
+        cached: &ClusterMetadata,
+        stored: &ClusterMetadata,
+    ) -> Result<(), ClusterError> {
+        let find_other_address = |node: &NodeDescriptor| {
+            Some(cached.find_node(node.node_id)?.client_address.clone())
+                .filter(|address| *address != node.client_address)
+        };
+        let (nodes, addresses): (Vec<_>, Vec<_>) =
+            stored.nodes.iter().filter_map(|node| Some((node, find_other_address(node)?))).unzip();
+        let mut reports = self.admin.collect_health_reports(stored.cluster_id, &nodes).await;
+        reports.retain(|_, report| report.as_ref().is_ok_and(|status| status.inactive_reason.is_empty()));
+        self.admin.check_endpoints(&addresses, stored.cluster_id, &reports).await.map(drop)
     }
 
     /// Compares the record counter on the disk of each running node with the one in the lost store of `metadata`. The

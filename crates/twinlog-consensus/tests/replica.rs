@@ -160,9 +160,12 @@ fn forced_recovery_writes_the_register_only_within_its_timeout() {
 }
 
 #[test]
-fn leader_without_a_register_stops_for_a_later_recorded_generation() {
-    let mut driver = Driver::elect();
-    driver.run(|replica, context| replica.set_store_id(context, StoreId(8)));
+fn leader_stops_for_a_later_recorded_generation() {
+    let mut driver = Driver::recover(&[1]);
+    let outputs = driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed));
+    let outputs = driver.answer_call(&outputs, create_value_reply(Register::new_initial(STORE_ID, create_pair())));
+    driver.answer_call(&outputs, RegisterReply::Written(RegisterVersion(Bytes::new())));
+    assert!(driver.replica.is_leader());
     for (generation, expected) in [(1, None), (2, Some(StopReason::Superseded { generation: Generation(2) }))] {
         driver.run(|replica, context| replica.check_recorded_generation(context, Generation(generation)));
         assert_eq!(driver.get_stop_reason(), expected);

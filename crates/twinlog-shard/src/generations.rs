@@ -24,8 +24,8 @@ impl GenerationCheck {
 }
 
 impl Shard {
-    /// Has the driver record the generations that the metadata lacks, and makes a solo leader of an outdated generation
-    /// read its register, which stops it. Nothing else would, if an operator has wrongly attested that it is gone.
+    /// Has the driver record the generations that the metadata lacks, and makes a solo leader look for a later one in
+    /// the store. Nothing else would stop it, if an operator has wrongly attested that it is gone.
     pub(crate) fn check_generations(&mut self) {
         let (context, check) = (&mut self.context, &mut self.generation_check);
         let now = context.now.monotonic;
@@ -43,7 +43,7 @@ impl Shard {
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
             if generation > recorded {
                 unrecorded_generations.insert(group.id.0, generation);
-            } else if generation < recorded || may_miss_metadata {
+            } else if may_miss_metadata {
                 group.step_replica(context, |replica, step_context| replica.recheck_fence(step_context));
             }
         });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tonic::Code;
-use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ProcessTime};
+use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ProcessTime, ReplicaStatus};
 
 use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
 use crate::{
@@ -29,10 +29,12 @@ pub async fn execute_recovery(
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
     let mut execution = Execution { admin, metadata, request, timeout, clock_reading: None };
     let kept_status = execution.wait_for_kept_node().await?;
-    execution.clock_reading = kept_status.time.map(|time| (time, Instant::now()));
     sleep(ELECTION_DELAY).await;
     execution.check_attestations(Duration::from_millis(kept_status.record_period_ms)).await?;
     let plans = execution.confirm_plans(plans).await?;
+    // The node may have restarted during the checks.
+    let kept_status = admin.get_node_status(execution.get_address(request.keep_node_id)?).await?;
+    execution.clock_reading = kept_status.time.map(|time| (time, Instant::now()));
     let (mut started_plans, mut start_result) = (Vec::new(), Ok(()));
     for plan in plans {
         start_result = execution.start_recovery(&plan).await;
@@ -216,21 +218,25 @@ fn get_progress(
     plan: &RecoveryPlan,
     replicas: &GroupReplicas,
 ) -> Progress {
-    let Some(kept_replica) = replicas.get(&keep_node_id) else { return Progress::Pending };
-    let has_new_generation = kept_replica.generation >= plan.new_generation;
-    if kept_replica.superseding_generation > 0 || (has_new_generation && kept_replica.started_generation == Some(false))
-    {
-        return Progress::Superseded;
-    }
     let is_placed = |node_id| metadata.groups[plan.group as usize].list_node_ids().any(|id| id == node_id);
-    // A node of an earlier release may record no generation.
-    let is_recorded =
-        kept_replica.started_generation.is_none() || metadata.get_generation(plan.group) >= plan.new_generation;
-    if has_new_generation && is_recorded && find_leader(replicas).is_some_and(|(node_id, _)| is_placed(node_id)) {
-        Progress::Complete
-    } else {
-        Progress::Pending
+    let has_new_generation = |replica: &ReplicaStatus| replica.generation >= plan.new_generation;
+    let has_started =
+        |replica: &ReplicaStatus, expected| has_new_generation(replica) && replica.started_generation == Some(expected);
+    match replicas.get(&keep_node_id) {
+        Some(kept) if kept.superseding_generation > 0 || has_started(kept, false) => return Progress::Superseded,
+        Some(kept) if !has_new_generation(kept) => return Progress::Pending,
+        None if is_placed(keep_node_id) => return Progress::Pending,
+        None if replicas.values().any(|replica| has_started(replica, true)) => return Progress::Superseded,
+        // A kept node outside the placement can hand the group over, and delete its replica, between two polls.
+        _ => {}
     }
+    let is_complete = find_leader(replicas).is_some_and(|(node_id, leader)| {
+        // A node of an earlier release may record no generation.
+        let is_recorded =
+            leader.started_generation.is_none() || metadata.get_generation(plan.group) >= plan.new_generation;
+        has_new_generation(leader) && is_recorded && is_placed(node_id)
+    });
+    if is_complete { Progress::Complete } else { Progress::Pending }
 }
 
 /// Returns the successor of an empty restart whose generation the register shows to be taken. Nodes on empty disks know
@@ -272,5 +278,18 @@ mod tests {
             get_progress(&metadata, node_id, &plan, &index_replicas(&metadata, &reports)[0])
         });
         assert_eq!(progress, [Progress::Superseded, Progress::Complete]);
+    }
+
+    #[test]
+    fn recovery_is_complete_after_the_kept_node_has_handed_the_group_over() {
+        let mut metadata = create_metadata(2, 1);
+        let plan = plan_group(&metadata, &create_leaderless_reports(&metadata), 0).unwrap();
+        metadata.generations.insert(0, 2);
+        let mut reports = create_healthy_reports(&metadata);
+        for (is_other_recovery, expected) in [(false, Progress::Complete), (true, Progress::Superseded)] {
+            let leader = &mut get_node(&mut reports, 0).replicas[0];
+            (leader.generation, leader.started_generation) = (2, Some(is_other_recovery));
+            assert_eq!(get_progress(&metadata, 3, &plan, &index_replicas(&metadata, &reports)[0]), expected);
+        }
     }
 }

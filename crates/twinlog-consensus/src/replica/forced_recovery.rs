@@ -55,10 +55,10 @@ impl Replica {
         self.process_input(context, |replica, context| replica.discard_recovery(context));
     }
 
-    /// Stops a leader whose group has a later `generation` in the cluster metadata, if it has seen no register in its
-    /// current store. It would otherwise create one for its superseded generation (R13).
+    /// Stops a leader whose group has a later `generation` in the cluster metadata. A paired leader reads no register,
+    /// and the register of a rebuilt store may not show that generation (R13).
     pub fn check_recorded_generation(&mut self, context: &mut Context, generation: Generation) {
-        if generation > self.hard_state.generation && self.is_leader() && self.get_new_store_id().is_some() {
+        if generation > self.hard_state.generation && self.is_leader() {
             self.process_input(context, |replica, context| {
                 replica.stop(context, StopReason::Superseded { generation })
             });
