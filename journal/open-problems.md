@@ -9,11 +9,11 @@ Each is in `testing/reproductions/expected-failures.txt` and in the README. Unle
 | Harm | Scripts |
 |---|---|
 | Loss between two node records, or after a restore | `recent_snapshot_loses_write`, `clone_takes_over_without_write`, `replaced_machine_serves_stale_reads`, `reverted_solo_disk_wins_vote`, `restored_store_elects_fenced_replica`, `cas_service_serves_after_rollback`, `relay_probes_other_store` |
-| Loss by corruption | `corrupt_last_frame_loses_write`, `wal_damage_discards_later_records`, `flipped_bit_in_snapshot_offer`, `recover_keeps_damaged_leader`, `orphans_deleted_after_move` |
+| Loss by corruption | `corrupt_last_frame_loses_write`, `wal_damage_discards_later_records`, `flipped_bit_in_snapshot_offer`, `etcd_corrupt_request`, `recover_keeps_damaged_leader`, `orphans_deleted_after_move` |
 | Wrong answer | `recovery_applies_declined_payment`, `import_takes_other_writers_record`, `import_ignores_temp_progress_of_0_3`, `rebooted_solo_leader_stamps_wrong_time`, `old_command_expires_idempotency_key`, `old_producer_result_hides_other_amount` |
 | Outage in storage | `one_index_page_loses_all_older_keys`, `damaged_replicas_never_combine`, `lost_producer_expiry_blocks_scans`, `uncommitted_tail_blocks_trim` (2 of 30 runs), `cut_wal_blocks_start_on_full_disk`, `failed_start_makes_right_disk_old`, `slow_link_restarts_transfer` |
 | Other outage | `crash_during_move`, `leader_client_port_blocked`, `flipped_bit_in_handshake`, `late_mount_after_store_rebuild`, `late_mount_of_drained_node`, `former_machine_with_empty_store`, `rebuild_store_after_address_change`, `unary_retries_collapse_node`, `subscriptions_discard_every_reply` |
-| Smaller | `idle_client_fails_after_restart`, `idle_client_fails_in_failover`, `held_append_gets_generation_mismatch`, `forwarding_refused_without_common_name`, `controller_ignores_move_limit`, `transfer_restarts_after_trim`, `export_of_largest_append_is_refused`, `export_split_at_trim_point`, `many_groups`, `slow_node_alert_ends_early`, `isolated_solo_leader_stays_ready`, `idle_groups_stay_leaderless` |
+| Smaller | `idle_client_fails_after_restart`, `idle_client_fails_in_failover`, `held_append_gets_generation_mismatch`, `forwarding_refused_without_common_name`, `controller_ignores_move_limit`, `transfer_restarts_after_trim`, `export_of_largest_append_is_refused`, `export_split_at_trim_point`, `many_groups`, `slow_node_alert_ends_early`, `isolated_solo_leader_stays_ready`, `restarted_isolated_node_holds_calls`, `idle_groups_stay_leaderless` |
 
 **Format version 4** is not started. It would hold checksums for the hello, transfer messages and WAL sectors, the size of each WAL file,
 page checksums that cover the position, random generations, move limits and directory records in the metadata, and a kind of loss for
@@ -25,6 +25,8 @@ Their scripts pass, and **no test shows these remainders yet**.
 
 - `rebuild_store_accepts_restored_site` remains on S3. `generation_repeats` remains if no surviving node answered the first recovery.
   `attested_node_keeps_acknowledging` remains for a node that is cut off from the store too.
+- `outdated_retention_deletes_records` remains for a leader that reaches neither the store nor a peer, which the command names.
+  `rebuild_store_reverts_metadata` remains for edits other than higher retention limits. A kept node of 0.3.0 ignores the guards of a recovery.
 - `former_data_dir_loses_writes` and `former_address_elects_fenced_peer` remain if the store is silent for 3 s and the peer has read no later fence.
 - `shortened_wal_loses_write` remains for a cut at a page boundary beyond 256 KiB, and `misplaced_index_page` for a stale page with the same last key.
 - `status_hides_followers_loss` has a guard of 6 s in memory. `restart_forgets_damage` remains for a crash during one manifest write.
@@ -42,11 +44,14 @@ From `refused-work.md`, not ported:
 - `slow_etcd_causes_reconnect_storm` at 600 nodes. Its fix there loosened a test. `refill_rejects_peer_with_lost_rows` needs a new peer message.
 - `losing_candidate_deposes_leader` (a stall of 45 ms), `follower_adds_delay_after_ping_timeout`, `first_relay_keeps_all_nodes`, and
   `segment_record_count_underflow` (a panic on invalid data with a valid checksum).
+- `recovery_request_lost_in_restart`: the command must be run again.
 - Unfixed there too: `wal_writes_exhaust_reserve`, `full_follower_refuses_snapshot`.
 - False alarms of the test tools: `twinlog-audit remote --exclusive` on existing keys, and in the simulator a mismatch after a forced recovery
   and a restored image that exceeds its disk.
 
-Simulation seed 14029 failed liveness before `0f55b85`, with a full follower's uncommitted tail. It passes now without a fix.
+At `9e339d3`, 3 of 48,000 simulation seeds are not paired after 30 s, and none breaks safety: 5002260 (a full follower with an uncommitted tail
+refuses its snapshot), 5006210 (a damaged group stays `catching_up`) and 6032707 (a move has not finished). None is traced or has a scripted test.
+Seed 14029 failed liveness before `0f55b85`, with a full follower's uncommitted tail. It passes now without a fix.
 `unconfirmed_results_stay_within...` and `transfer_that_outlasts_compactions_completes` failed under drafts that shifted their random draws, cause unknown.
 
 ## Leads
@@ -63,12 +68,19 @@ Read or seen once, and not reproduced. The first three could lose data.
 - A restart forgets `follows_trim`, so a full disk may never start its compaction. One full node made 420,000 WAL flushes. An unwritable reserve file may block checkpoints.
 - `get_offset_range` races with trims. 1,000 concurrent scans make their client shed payments. `--producer-id` should stop at 16,384 sequences.
   An asyncio subscription fails in a second event loop.
+- The retry loop follows a cycle of two hints without a bound. A failing controller with a blocked log may never exit. Slow DNS makes a
+  first attempt use an old address. Cached S3 replies made 5 of 48 edits fail as "another witness store".
+- An attested node that the metadata does not list skips the check of its record. `restart-waves` and `top` may accept endpoints of another
+  cluster. `TWINLOG_WITNESS_*` overrides `--node-config`.
 - Repeated `replace-node` runs left 20 and 4 replicas on the nodes of a rack. A TLS reload does not check `serverAuth`.
 
 ## Gaps in the checks of pass 1
 
 - No tester attacked the last fixes of attackers' own finds, most storage fixes for single sectors, the key cache, the scrub, or the thread limit.
 - Most reproductions of fixed bugs ran fewer than 20 times. The exhaustive model scenarios ran before the last protocol changes, and the short ones after them.
+- The rule that stops a leader below the recorded generation is not model-checked. Some later tests of the `cluster` commands were not seen to
+  fail without their fix. The control of `unary_retries_collapse_node` failed on a busy machine.
+- A checker of clients' histories must accept `copies = 1` from a leader that reaches its peer and not the witness (`two-copy-reports.md`).
 - Random seeds inject no read errors, and the simulator accepts any reported loss.
 - Looser tests: the simulator's isolation check accepts `copies = 1` from a pair, a lookup may take 2.5 reads instead of 2, the damage tests
   no longer meet fences, and no test covers the command's own resumption on S3 or a move's wait of 3 s for the register.
