@@ -11,7 +11,16 @@ Duration: about 120 s.
 
 import time
 
-from support import HTTP, ProcessCluster, append_with_retries, create_payment, create_stub, report_result, wait_until
+from support import (
+    HTTP,
+    ProcessCluster,
+    append_with_retries,
+    create_payment,
+    create_stub,
+    grpc,
+    report_result,
+    wait_until,
+)
 from namespace_support import IS_CONTROL
 
 GROUP_COUNT = 4000 if IS_CONTROL else 100000
@@ -43,7 +52,12 @@ with ProcessCluster(2) as cluster:
     cluster.start_node(1)
     time.sleep(8 if IS_CONTROL else 45)
     stubs = [create_stub(address) for address in cluster.endpoints]
-    copy_counts = [append_with_retries(stubs, create_payment(group)).copies for group in range(0, GROUP_COUNT, 1999)]
+    try:
+        copy_counts = [
+            append_with_retries(stubs, create_payment(group)).copies for group in range(0, GROUP_COUNT, 1999)
+        ]
+    except grpc.RpcError as error:
+        report_result("every sampled group commits", f"a payment fails for 30 s with {error.code().name}", False)
     print(f"all {len(copy_counts)} sampled groups commit, {copy_counts.count(2)} with two copies")
     statuses = [cluster.get_status() for _ in range(10)]
     unavailable_counts = [status["groups"]["unavailable"] if status else GROUP_COUNT for status in statuses]
