@@ -10,4 +10,4 @@
 - **Tests:** `orphaned_file_stays_only_if_it_has_a_lost_entry`, and the reproduction `old_lost_range_keeps_orphans`.
 - **Cost:** Beside a lost range, the files are read once before their deletion.
 - **Still open:** In one run of CI, the deletion was logged, 195 MiB of files stayed, and the group was not paired after 90 s.
-  The cause is not traced, so the reproduction is an expected failure.
+  3 of 8 further runs failed too. The cause is not traced, so the reproduction is an expected failure.

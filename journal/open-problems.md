@@ -11,7 +11,7 @@ Each is in `testing/reproductions/expected-failures.txt` and in the README. Unle
 | Loss between two node records, or after a restore | `recent_snapshot_loses_write`, `clone_takes_over_without_write`, `replaced_machine_serves_stale_reads`, `reverted_solo_disk_wins_vote`, `restored_store_elects_fenced_replica`, `cas_service_serves_after_rollback`, `relay_probes_other_store`, `cached_generation_stops_only_pair` |
 | Loss by corruption | `corrupt_last_frame_loses_write`, `wal_damage_discards_later_records`, `flipped_bit_in_snapshot_offer`, `etcd_corrupt_request`, `recover_keeps_damaged_leader`, `orphans_deleted_after_move` |
 | Wrong answer | `misplaced_small_key_run`, `recovery_applies_declined_payment`, `import_takes_other_writers_record`, `import_ignores_temp_progress_of_0_3`, `rebooted_solo_leader_stamps_wrong_time`, `old_command_expires_idempotency_key`, `old_producer_result_hides_other_amount` |
-| Outage in storage | `old_lost_range_keeps_orphans` (intermittent), `one_index_page_loses_all_older_keys`, `damaged_replicas_never_combine`, `lost_producer_expiry_blocks_scans`, `uncommitted_tail_blocks_trim` (2 of 30 runs), `cut_wal_blocks_start_on_full_disk`, `failed_start_makes_right_disk_old`, `slow_link_restarts_transfer` |
+| Outage in storage | `old_lost_range_keeps_orphans` (3 of 8 runs), `one_index_page_loses_all_older_keys`, `damaged_replicas_never_combine`, `lost_producer_expiry_blocks_scans`, `uncommitted_tail_blocks_trim` (2 of 30 runs), `cut_wal_blocks_start_on_full_disk`, `failed_start_makes_right_disk_old`, `slow_link_restarts_transfer` |
 | Other outage | `crash_during_move`, `leader_client_port_blocked`, `flipped_bit_in_handshake`, `late_mount_after_store_rebuild`, `late_mount_of_drained_node`, `former_machine_with_empty_store`, `rebuild_store_after_address_change`, `rebuild_overwrites_unreachable_original`, `unary_retries_collapse_node`, `subscriptions_discard_every_reply` |
 | Smaller | `idle_client_fails_after_restart`, `idle_client_fails_in_failover`, `held_append_gets_generation_mismatch`, `forwarding_refused_without_common_name`, `controller_ignores_move_limit`, `transfer_restarts_after_trim`, `export_of_largest_append_is_refused`, `export_split_at_trim_point`, `many_groups` (once, a payment also failed for 30 s), `slow_node_alert_ends_early`, `isolated_solo_leader_stays_ready`, `restarted_isolated_node_holds_calls`, `idle_groups_stay_leaderless` |
 
