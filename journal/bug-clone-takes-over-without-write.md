@@ -1,0 +1,8 @@
+# A clone at a solo leader's addresses takes over without a write that the running original has
+
+- **Found by:** a model-run test of 0.3.0.
+- **Symptom:** A clone of a solo leader takes over without an acknowledged write, although the original runs and has it.
+- **Cause:** In 0.3.0: the clone only waits until its record is two periods old
+  (twinlog-consensus/src/node_record/verdict.rs:191-200), and no acknowledgement waits for a record.
+- **Fix:** Open. No fix was tried in pass 1.
+- **Test:** The reproduction of this name, which is expected to fail.
