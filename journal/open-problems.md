@@ -1,6 +1,6 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. This is the state after **pass 1** of the four passes on correctness.
+Every known fault, failing seed and missed target, with its figure. This is the state during **pass 2** of the four passes on correctness.
 
 ## Open bugs with a script
 

@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn every_old_or_silent_node_blocks_the_upgrade_and_is_named() {
-        let reports = [(0, create_report(0, 1, 3)), (1, create_report(1, 0, 0)), (2, Err("refused".into()))].into();
+        let reports = [(0, create_report(0, 1, 4)), (1, create_report(1, 0, 0)), (2, Err("refused".into()))].into();
         let mut metadata = create_metadata(1);
         let message = raise_format_version(&mut metadata, &reports).unwrap_err().to_string();
         assert!(message.contains("node 1 runs twinlog 0.1.0") && message.contains("node 2 does not answer (refused)"));
@@ -136,12 +136,12 @@ mod tests {
 
     #[test]
     fn version_rises_once() {
-        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 3))).collect();
+        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 4))).collect();
         let mut metadata = create_metadata(2);
-        for previous_version in [2, 3] {
-            let expected = Finalization { previous_version, format_version: 3 };
+        for previous_version in [2, 4] {
+            let expected = Finalization { previous_version, format_version: 4 };
             assert_eq!(raise_format_version(&mut metadata, &reports).unwrap(), expected);
-            assert_eq!(metadata, create_metadata(3));
+            assert_eq!(metadata, create_metadata(4));
         }
     }
 

@@ -129,7 +129,7 @@ fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
         + u8::from(header.get_idempotency_key().is_some()) * REQUEST_HAS_IDEMPOTENCY_KEY
         + u8::from(!header.writer.is_empty()) * REQUEST_HAS_WRITER;
     match (header.format_version, flags) {
-        (FormatVersion::V2 | FormatVersion::V3, _) => KIND_REQUEST | flags,
+        (FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4, _) => KIND_REQUEST | flags,
         (FormatVersion::V1, 0) => KIND_APPEND,
         (FormatVersion::V1, REQUEST_HAS_PRODUCER) => KIND_TAGGED_APPEND,
         (FormatVersion::V1, _) if flags == REQUEST_HAS_PRODUCER | REQUEST_IS_REFUSAL => KIND_REFUSAL,

@@ -211,7 +211,9 @@ fn read_header<'a>(
     if let Some(request_id) = request_id {
         let fingerprint = match format_version {
             FormatVersion::V1 => None,
-            FormatVersion::V2 | FormatVersion::V3 => Some(Fingerprint::from_bits(decoder.read_u64()?)),
+            FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
+                Some(Fingerprint::from_bits(decoder.read_u64()?))
+            }
         };
         header.result = Some(ResultRef { request_id, fingerprint, outcome: decoder.read_prefixed_bytes()? });
     }

@@ -50,7 +50,9 @@ impl RecordRef<'_> {
         }
         match format_version {
             FormatVersion::V1 => put_varint(output, self.value.len() as u64),
-            FormatVersion::V2 | FormatVersion::V3 => self.encode_length_and_attributes(output, offset),
+            FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
+                self.encode_length_and_attributes(output, offset)
+            }
         }
         output.extend_from_slice(self.key);
         output.extend_from_slice(self.value);

@@ -37,7 +37,8 @@ async fn start_cluster(
     let expected_version = match release {
         First => 1,
         Previous => 2,
-        Third | Current => 3,
+        Third => 3,
+        Current => 4,
     };
     assert_eq!(cluster.wait_until_paired("").await["format_version"], expected_version);
     let ledger = Ledger::connect(&cluster.list_endpoints()).await;
@@ -112,7 +113,7 @@ async fn check_rolling_upgrade(old_release: Release) {
         fs::remove_file(marker_path).unwrap();
     }
     cluster.start_all_processes(Current).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 3);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 4);
     ledger.verify_cluster().await;
     producers.verify_results(&cluster.list_endpoints()).await;
     cluster.assert_no_decoding_failure();
@@ -218,8 +219,8 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     };
     ledger.wait_for_trims().await;
     let expected_counts = count_disturbances().await;
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 2 to 3"));
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 3"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 2 to 4"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 4"));
     ledger.wait_for_trims().await;
     assert_eq!(count_disturbances().await, expected_counts);
     load.stop().await;
@@ -230,7 +231,17 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the binary of the previous release"]
 async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
-    let (mut cluster, ledger) = start_cluster(2, Previous, Previous, &[]).await;
+    check_refusal(Previous, "0.2.0", "layout version 3 is not").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binary of 0.3.0"]
+async fn release_0_3_is_refused_after_finalization_and_changes_nothing() {
+    check_refusal(Third, "0.3.0", "format version 4 is not supported").await;
+}
+
+async fn check_refusal(old_release: Release, release_name: &str, metadata_error: &str) {
+    let (mut cluster, ledger) = start_cluster(2, old_release, old_release, &[]).await;
     let load = ledger.start_load();
     for node_id in 0..2 {
         cluster.restart_node(node_id, Current).await;
@@ -240,15 +251,16 @@ async fn previous_release_is_refused_after_finalization_and_changes_nothing() {
 
     let node = &mut cluster.nodes[0];
     let expected_files = read_files(&node.data_directory);
-    node.start(Previous);
+    node.start(old_release);
     assert!(!node.wait_for_exit().await);
-    assert!(node.read_log().contains("format version 3 is not supported: twinlog 0.2.0"));
+    assert!(node.read_log().contains(&format!("format version 4 is not supported: twinlog {release_name}")));
     assert!(read_files(&node.data_directory) == expected_files);
 
     // On an empty directory it runs, but cannot join.
     fs::remove_dir_all(&node.data_directory).unwrap();
-    node.start(Previous);
-    let has_refused_metadata = async || node.read_log().contains("layout version 3 is not");
+    let earlier_count = node.read_log().matches(metadata_error).count();
+    node.start(old_release);
+    let has_refused_metadata = async || node.read_log().matches(metadata_error).count() > earlier_count;
     wait_until("the refusal of the metadata", CONDITION_TIMEOUT, has_refused_metadata).await.unwrap();
     let arguments = format!("cluster add-node {}", node.address);
     assert!(cluster.require_failure(&arguments).await.contains("upgrade the node first"));
@@ -273,12 +285,12 @@ async fn rebuilt_store_keeps_the_format_version_and_a_later_version_is_not_edite
     store_format_version(2).await;
     let output = cluster.run_command(&["cluster", "rebuild-store", "--restored-from-backup", "--timeout", "2m"]);
     assert!(output.status.success(), "{output:?}");
-    assert_eq!(read_metadata().await.metadata.format_version, 3);
+    assert_eq!(read_metadata().await.metadata.format_version, 4);
 
-    let expected_metadata = store_format_version(4).await;
+    let expected_metadata = store_format_version(5).await;
     for command in ["finalize-upgrade", "rebalance", "rebuild-store --restored-from-backup"] {
         let output = cluster.run_command(&["cluster"].into_iter().chain(command.split(' ')).collect::<Vec<_>>());
-        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 4 is not supported"), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 5 is not supported"), "{output:?}");
     }
     assert_eq!(read_metadata().await.metadata, expected_metadata);
 }

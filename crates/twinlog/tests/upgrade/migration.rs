@@ -30,8 +30,8 @@ pub async fn migrate_nodes(cluster: &mut MixedCluster) {
     for node_id in 0..cluster.nodes.len() {
         cluster.wait_for_node(node_id).await;
     }
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 1 to 3"));
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 3);
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 1 to 4"));
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 4);
 }
 
 /// Creates a cluster with release 0.1.0, runs it with `last_release`, stops it with `signal`, and migrates it.

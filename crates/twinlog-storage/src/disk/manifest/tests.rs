@@ -95,7 +95,7 @@ fn create_sample_manifest() -> Manifest {
 
 #[test]
 fn node_state_has_its_golden_bytes() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
+    for version in FormatVersion::ALL {
         let bytes = v2::encode_manifest(&Manifest { node_state: "node state".into(), ..Manifest::default() });
         assert_golden_bytes(version, "manifest-node-state", &bytes);
     }
