@@ -63,6 +63,9 @@ impl GroupLog {
         if checkpoint.summary.validate().is_err() || checkpoint.summary.get_last_index() != stored.layout.last_index {
             return Err(DecodeError("the summary of a checkpoint does not match its segments"));
         }
+        if stored.layout.segments.iter().any(|segment| segment.record_count > segment.end_offset) {
+            return Err(DecodeError("a segment has more records than offsets"));
+        }
         let applied = LogEnd { index: stored.layout.last_index, offset: state.get_next_offset(), byte_count: 0 };
         let mut log = Self {
             memtable: Memtable::new(applied),

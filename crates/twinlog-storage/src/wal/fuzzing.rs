@@ -99,6 +99,12 @@ mod tests {
         assert_eq!(replay_wal_bytes(&encode_sample_records()), SAMPLE_RECORD_COUNT);
     }
 
+    #[test]
+    fn segment_with_more_records_than_offsets_causes_no_panic() {
+        let bytes = include_bytes!("../../../../fuzz/seeds/wal/segment-with-more-records-than-offsets");
+        assert!(replay_wal_bytes(bytes) > 0);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { cases: 20_000, failure_persistence: None, ..ProptestConfig::default() })]
 
