@@ -3,5 +3,6 @@
 - **Found by:** a model tester of pass 1.
 - **Symptom:** The next start has `disk_status=RolledBack`.
 - **Cause:** `record_start` clears the diverged history at once, and the wrong disk's marker stays until the first flush.
-- **Fix:** Open, not tried. Clear the marker together with the history.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Fix:** The write that replaces a diverged history also clears a marker that is ahead of the disk. Without a marker the disk
+  is unverified, as it was at that start.
+- **Tests:** `marker_of_an_old_copy_that_has_run_makes_no_start_of_the_current_disk_old`, and the reproduction of this name.

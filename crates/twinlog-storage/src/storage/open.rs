@@ -11,6 +11,7 @@ use crate::disk::{
     orphans,
     pacing::{PacedDisk, run_unpaced},
 };
+use crate::file_system::is_disk_full_error;
 use crate::recovery::{RecoveredDirectory, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
@@ -53,7 +54,10 @@ impl Storage {
         };
         // It is R17 that checks a disk which the history makes unverified.
         history.record_start(options.boot_id, writer_boot_id, last_sequence);
-        file_system.write_restart_marker(&history.encode(&marker_bytes))?;
+        // Only the history that this start replaces shows that such a marker is from a diverged copy.
+        let is_marker_void = marker_status == DiskStatus::Unverified
+            && marker.is_some_and(|marker| marker.storage_id == identity.storage_id && marker.sequence > last_sequence);
+        file_system.write_restart_marker(&history.encode(if is_marker_void { &[] } else { &marker_bytes }))?;
         // For another status, the first flush updates the marker, and that flush makes the replicas' status durable.
         if marker_status == DiskStatus::Intact {
             let (storage_id, boot_id) = (identity.storage_id, options.boot_id);
@@ -135,14 +139,15 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
         Some(tail) => (tail.file_number, tail.position, tail.bytes),
         None => (directory.wal_start.file_number, 0, Vec::new()),
     };
-    let file = match directory.wal_files.iter().find(|file| file.number >= file_number) {
-        Some(info) if disk.file_system.get_available_bytes()? < disk.config.min_wal_file_bytes => {
-            WalFile::open(&*disk.file_system, *info)?
-        }
-        Some(info) => run_unpaced(WalFile::inherit(&PacedDisk::new(disk.clone()), *info))?,
-        None => {
-            run_unpaced(WalFile::create(&PacedDisk::new(disk.clone()), file_number, disk.config.min_wal_file_bytes))?
-        }
+    let paced_disk = PacedDisk::new(disk.clone());
+    let open_file = |new_size| match directory.wal_files.iter().find(|file| file.number >= file_number) {
+        Some(info) => run_unpaced(WalFile::inherit(&paced_disk, *info, new_size)),
+        None => run_unpaced(WalFile::create(&paced_disk, file_number, new_size)),
+    };
+    let file = match open_file(disk.config.min_wal_file_bytes) {
+        // The first flush extends the file, and can take the space from the reserve file.
+        Err(error) if is_disk_full_error(&error) => open_file(0)?,
+        result => result?,
     };
     Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
 }

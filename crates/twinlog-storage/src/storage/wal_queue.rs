@@ -355,7 +355,7 @@ impl Storage {
         let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
             match (inherited, recycled) {
-                (Some(file), _) => WalFile::inherit(&disk, file).await,
+                (Some(file), _) => WalFile::inherit(&disk, file, disk.config.min_wal_file_bytes).await,
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
                 (None, None) => WalFile::create(&disk, number, size).await,
             }

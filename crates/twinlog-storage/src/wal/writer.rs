@@ -33,10 +33,10 @@ impl WalFile {
     }
 
     /// Opens a file of an earlier process, and completes its creation if that was interrupted. Otherwise a power loss
-    /// could leave it empty before a later file, which recovery takes for a loss.
-    pub async fn inherit(disk: &PacedDisk, info: WalFileInfo) -> io::Result<Self> {
+    /// could leave it empty before a later file, which recovery takes for a loss. An empty file gets `new_size` bytes.
+    pub async fn inherit(disk: &PacedDisk, info: WalFileInfo, new_size: u64) -> io::Result<Self> {
         if info.size == 0 {
-            return Self::create(disk, info.number, disk.config.min_wal_file_bytes).await;
+            return Self::create(disk, info.number, new_size).await;
         }
         let file = Self::open(&*disk.file_system, info)?;
         file.handle.sync_data().map(|()| file)

@@ -156,6 +156,21 @@ fn disk_status_survives_a_process_crash() {
 }
 
 #[test]
+fn marker_of_an_old_copy_that_has_run_makes_no_start_of_the_current_disk_old() {
+    let (disk, [mut log, _]) = create_wal_disk();
+    let old_image = disk.save_image();
+    open_without_checkpoints(&disk).put_keys(GROUP, &mut log.clone(), [1]);
+    let current_image = disk.save_image();
+    disk.restore_image(old_image);
+    open_without_checkpoints(&disk).put_keys(GROUP, &mut log, 0..10);
+    disk.restore_image(current_image);
+    // Each process exits before its first flush.
+    for _ in 0..3 {
+        assert_eq!(open_without_checkpoints(&disk).list_disk_statuses(), [Unverified; 2]);
+    }
+}
+
+#[test]
 fn crash_between_a_flush_and_the_marker_update_leaves_the_disk_intact() {
     let (disk, [mut log, _]) = create_wal_disk();
     let mut node = open_without_checkpoints(&disk);

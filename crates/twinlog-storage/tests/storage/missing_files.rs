@@ -161,3 +161,29 @@ fn wal_file_that_is_cut_within_its_frames_makes_the_disk_old_after_a_reboot() {
         assert_eq!(TestNode::open(&disk).list_disk_statuses(), [expected_status]);
     }
 }
+
+#[test]
+fn node_with_lost_wal_files_starts_on_a_full_disk() {
+    for (loss, has_reserve) in LOSSES.into_iter().flat_map(|loss| [(loss, true), (loss, false)]) {
+        let disk = SimulatedFileSystem::default();
+        start_node(&disk);
+        lose_files(&disk, ".wal", loss);
+        if !has_reserve {
+            lose_files(&disk, "reserve", Loss::Deleted);
+        }
+        disk.lose_power(0);
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        // These processes exit before their first flush.
+        for _ in 0..20 {
+            assert_eq!(TestNode::open(&disk).list_disk_statuses(), [DiskStatus::RolledBack]);
+        }
+        let mut node = TestNode::open(&disk);
+        node.run_for(REPAIR_TIME);
+        assert_eq!(node.storage.get_durable_sequence() == node.storage.get_last_sequence(), has_reserve);
+        disk.set_capacity(None);
+        node.storage.save_hard_state(GROUP, Bytes::from_static(b"old")).unwrap();
+        node.run_for(REPAIR_TIME);
+        disk.lose_power(0);
+        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [DiskStatus::Unverified]);
+    }
+}
