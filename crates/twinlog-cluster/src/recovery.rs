@@ -17,7 +17,11 @@ pub use self::execution::execute_recovery;
 use crate::{
     ClusterError, NodeReports,
     status::{GroupReplicas, find_leader, index_replicas, list_possible_holders, lists_replicas},
+    store_rebuild::is_store_rebuilt,
 };
+
+/// Bounds the step to the next generation if the command's clock is behind the previous one.
+const MAX_GENERATION_STEP: u64 = 1 << 24;
 
 /// The operator's decisions for a forced recovery.
 #[derive(Clone, Debug)]
@@ -27,12 +31,16 @@ pub struct RecoveryRequest {
     pub keep_node_id: u32,
     /// The nodes that the operator attests to be stopped for good.
     pub stopped_node_ids: BTreeSet<u32>,
+    /// The time of the request.
+    pub unix_ms: u64,
 }
 
 /// The steps of one group's forced recovery, and what it can lose.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RecoveryPlan {
     pub group: u32,
+    /// The highest generation that the group is known to have had.
+    pub previous_generation: u64,
     /// The lowest generation that the group can have afterwards.
     pub new_generation: u64,
     /// The replica that is kept. Without one, the group restarts empty.
@@ -106,6 +114,7 @@ impl RecoveryPlan {
         });
         RecoverReplicaRequest {
             group: self.group,
+            previous_generation: Some(self.previous_generation),
             minimum_generation: self.new_generation,
             expected_log: Some(kept_log.unwrap_or_default()),
             timeout_ms: Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)),
@@ -172,7 +181,7 @@ fn list_usable_logs(metadata: &ClusterMetadata, group: u32, replicas: &GroupRepl
         replicas.values().filter(|replica| replica.last_index > 0).map(|replica| replica.generation).max();
     let is_usable = |replica: &ReplicaStatus| {
         let is_excluded = replica.superseding_generation > 0
-            || (replica.generation < generation && replica.role() == ReplicaRole::Stopped);
+            || (replica.generation < generation && replica.role() == ReplicaRole::Stopped && !replica.outdated);
         Some(replica.generation) == log_generation && replica.last_index > 0 && !is_excluded
     };
     let usable_replicas = replicas.iter().filter(|(_, replica)| is_usable(replica));
@@ -326,7 +335,8 @@ fn plan_group_recovery(
         .fold(generation.max(metadata.get_generation(group)), u64::max);
     Ok(RecoveryPlan {
         group,
-        new_generation: last_generation + 1,
+        previous_generation: last_generation,
+        new_generation: choose_generation(metadata, last_generation, request.unix_ms),
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
@@ -336,6 +346,18 @@ fn plan_group_recovery(
         // The reports are not simultaneous, so a follower can seem to be ahead of its leader.
         better_node_id: find_better_node(&usable_logs, keep_node_id).filter(|_| leader.is_none()),
     })
+}
+
+/// Returns the successor of `previous_generation`. The register prevents a repetition, but a lost store may have had
+/// generations that no remaining node knows. The time exceeds those.
+fn choose_generation(metadata: &ClusterMetadata, previous_generation: u64, unix_ms: u64) -> u64 {
+    if !is_store_rebuilt(metadata) {
+        previous_generation.saturating_add(1)
+    } else if unix_ms > previous_generation {
+        unix_ms
+    } else {
+        previous_generation.saturating_add(1 + unix_ms % MAX_GENERATION_STEP)
+    }
 }
 
 #[cfg(test)]
@@ -353,7 +375,7 @@ mod tests {
             reports.insert(0, Err("timeout".to_owned()));
         }
         let stopped_node_ids = stopped_node_ids.iter().copied().collect();
-        let request = RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids };
+        let request = RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids, unix_ms: 0 };
         Ok(plan_recovery(&metadata, &reports, &request)?.remove(0))
     }
 
@@ -371,7 +393,7 @@ mod tests {
             plan_recovery(
                 &metadata,
                 &reports,
-                &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into() },
+                &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into(), unix_ms: 0 },
             )
         };
         assert_eq!(keep(0).unwrap()[0].retired_replicas[0].node_id, 2);
@@ -384,7 +406,7 @@ mod tests {
         let mut reports = create_healthy_reports(&metadata);
         get_node(&mut reports, 0).replicas.clear();
         get_node(&mut reports, 2).replicas[0].superseding_generation = 2;
-        let request = RecoveryRequest { groups: vec![0], keep_node_id: 2, stopped_node_ids: [].into() };
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 2, stopped_node_ids: [].into(), unix_ms: 0 };
         let plan = plan_recovery(&metadata, &reports, &request).unwrap().remove(0);
         assert_eq!((plan.kept_replica, plan.new_generation), (None, 3));
     }
@@ -396,7 +418,7 @@ mod tests {
         let peer = &mut get_node(&mut reports, 0).replicas[0];
         (peer.generation, peer.last_index, peer.superseding_generation) = (2, 0, superseding_generation);
         peer.set_role(if superseding_generation > 0 { ReplicaRole::Stopped } else { ReplicaRole::Learner });
-        let request = RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into() };
+        let request = RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids: [].into(), unix_ms: 0 };
         Ok(plan_recovery(&metadata, &reports, &request)?.remove(0))
     }
 
@@ -447,8 +469,12 @@ mod tests {
         keep_node_id: u32,
     ) -> Result<RecoveryPlan, ClusterError> {
         let stopped_node_ids = reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
-        Ok(plan_recovery(metadata, reports, &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids })?
-            .remove(0))
+        Ok(plan_recovery(
+            metadata,
+            reports,
+            &RecoveryRequest { groups: vec![0], keep_node_id, stopped_node_ids, unix_ms: 0 },
+        )?
+        .remove(0))
     }
 
     #[test]
@@ -555,7 +581,7 @@ mod tests {
         let mut reports = create_leaderless_reports(&metadata);
         get_node(&mut reports, 0).replicas[0].pair_node_ids = vec![0, 3];
         assert!(matches!(plan_group(&metadata, &reports, 0), Err(ClusterError::MemberNotListed { node_id: 3, .. })));
-        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [3].into() };
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [3].into(), unix_ms: 0 };
         assert_eq!(plan_recovery(&metadata, &reports, &request).unwrap()[0].stopped_node_ids, [3]);
     }
 
@@ -567,6 +593,38 @@ mod tests {
             let replica = &mut get_node(&mut reports, 1).replicas[0];
             (replica.last_epoch, replica.subterm, replica.last_index) = (None, subterm, last_index);
             assert_eq!(plan_group(&metadata, &reports, 0).unwrap().better_node_id, Some(1));
+        }
+    }
+
+    #[test]
+    fn replica_that_only_the_metadata_has_stopped_is_kept() {
+        let mut metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        metadata.generations.insert(0, 3);
+        for node_id in [0, 1] {
+            let replica = &mut get_node(&mut reports, node_id).replicas[0];
+            (replica.role, replica.outdated) = (ReplicaRole::Stopped.into(), true);
+        }
+        let plan = plan_group(&metadata, &reports, 1).unwrap();
+        assert_eq!((plan.kept_replica.map(|replica| replica.node_id), plan.new_generation), (Some(1), 4));
+    }
+
+    #[test]
+    fn recoveries_from_the_same_state_get_ascending_generations_after_a_rebuild() {
+        for recorded_generation in [1, 1 << 50] {
+            let mut metadata = create_metadata(1, 1);
+            metadata.generations.insert(0, recorded_generation);
+            let reports = create_leaderless_reports(&metadata);
+            let generations = [0, 1, 2].map(|index| {
+                let unix_ms = 1_800_000_000_000 + index;
+                let request =
+                    RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [].into(), unix_ms };
+                let plan = plan_recovery(&metadata, &reports, &request).unwrap().remove(0);
+                metadata = crate::build_rebuilt_metadata(&metadata, index);
+                plan.new_generation
+            });
+            assert_eq!(generations[0], recorded_generation + 1);
+            assert!(generations.is_sorted_by(|first, second| first < second), "{generations:?}");
         }
     }
 }

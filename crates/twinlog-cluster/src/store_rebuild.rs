@@ -34,6 +34,11 @@ pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> Clus
     rebuilt
 }
 
+/// Returns false if the store has held the cluster since `cluster init`.
+pub(crate) fn is_store_rebuilt(metadata: &ClusterMetadata) -> bool {
+    metadata.version >= VERSION_STEP
+}
+
 /// Returns whether a node that adopts `metadata` may store it as `cached`.
 pub fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
     let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };

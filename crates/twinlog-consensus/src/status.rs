@@ -89,6 +89,10 @@ pub enum BlockedReason {
     Stopped(StopReason),
     #[error("the replica halted because {0}; keep the node's log, and restart the node")]
     Halted(Defect),
+    #[error(
+        "the cluster metadata has the later generation {generation}; start a node with that log, or run a forced recovery"
+    )]
+    Outdated { generation: Generation },
     #[error("{0}")]
     InvalidRegister(RegisterError),
     #[error("a forced recovery waits for the witness")]

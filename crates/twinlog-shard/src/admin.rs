@@ -65,17 +65,23 @@ impl Shard {
                 "the request to recover group {group_id} has timed out, or precedes a restart of this node"
             ))
         })?;
+        let generation = Generation(request.minimum_generation);
+        let previous_generation = Generation(request.previous_generation.unwrap_or(generation.0.saturating_sub(1)));
+        if request.previous_generation.is_some() && previous_generation >= generation {
+            return Err(api::Error::invalid_argument(format!(
+                "previous_generation {previous_generation} must be below minimum_generation {generation}"
+            )));
+        }
         // Without a replica that may serve again, the group restarts empty.
         if self.context.is_placed_here(group_id) && request.expected_log.is_none_or(|log| log.last_index == 0) {
-            let generation = Generation(request.minimum_generation);
             if let Some(status) = self.groups.get(group_id).map(|group| group.replica.get_status())
-                && (get_superseding_generation(&status).is_some() || status.generation.0 + 1 < generation.0)
+                && (get_superseding_generation(&status).is_some() || status.generation < previous_generation)
                 && status.role == Role::Stopped
             {
                 self.remove_replica(group_id, generation);
             }
             if self.groups.get(group_id).is_none() {
-                self.create_learner(group_id, Generation(request.minimum_generation.max(2) - 1));
+                self.create_learner(group_id, previous_generation.max(Generation(1)));
             }
         }
         let context = &mut self.context;
@@ -91,7 +97,7 @@ impl Shard {
         tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
         group
             .step_replica(context, |replica, step_context| {
-                replica.force_recovery(step_context, Generation(request.minimum_generation), timeout)
+                replica.force_recovery(step_context, previous_generation, generation, timeout)
             })
             .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
         Ok(group_id)

@@ -76,6 +76,8 @@ pub enum Action {
     ForceRecovery(NodeIndex),
     /// The timeout of a forced recovery passes.
     AbandonRecovery(NodeIndex),
+    /// A leader finds a later generation in the metadata, of which no log and no register is left.
+    FindLostGeneration(NodeIndex),
 
     /// Ends the faults, and checks that the group returns to two copies.
     CheckLiveness,
@@ -127,6 +129,7 @@ pub enum Budget {
     NewStore,
     LogReport,
     Retire,
+    LostGeneration,
     ForcedRecovery,
 }
 
@@ -176,6 +179,7 @@ impl Action {
             Self::StartNewStore => Budget::NewStore,
             Self::ReportLog(_) => Budget::LogReport,
             Self::Retire(_) => Budget::Retire,
+            Self::FindLostGeneration(_) => Budget::LostGeneration,
             Self::ForceRecovery(_) => Budget::ForcedRecovery,
             // It interrupts a recovery as a crash does.
             Self::AbandonRecovery(_) => Budget::Crash,

@@ -62,6 +62,10 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("late-fence", PAIRED, &[(Fence, 1), (Reboot, 1), (Wipe, 1)]).with_liveness(),
         Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
+        Scenario::new("lost-generation", SOLO, &[(LostGeneration, 1), (Retire, 1), (ForcedRecovery, 1)])
+            .with_liveness(),
+        Scenario::new("lost-generation-paired", PAIRED, &[(LostGeneration, 2), (Campaign, 1), (Crash, 1)])
+            .with_liveness(),
         Scenario::new("rebuild", PAIRED, &[(NewStore, 1), (Fence, 1), (Deadline, 1)]).with_liveness(),
         Scenario::new("rebuild-after-reboot", SOLO, &[(NewStore, 1), (Reboot, 1), (LogReport, 2)]).with_liveness(),
         Scenario::new("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]).with_liveness(),

@@ -152,7 +152,9 @@ impl World {
     /// R12's condition: every other replica has acknowledged its retirement, or is gone.
     fn list_operator_actions(&self, index: NodeIndex, replica: &Replica, actions: &mut Vec<Action>) {
         let status = replica.get_status();
-        actions.extend((status.role != Role::Stopped).then_some(Action::Retire(index)));
+        let is_outdated = matches!(status.blocked_reason, Some(BlockedReason::Outdated { .. }));
+        actions.extend((status.role != Role::Stopped || is_outdated).then_some(Action::Retire(index)));
+        actions.extend(replica.is_leader().then_some(Action::FindLostGeneration(index)));
         let is_recovering = status.blocked_reason == Some(BlockedReason::RecoveryInProgress);
         actions.extend(is_recovering.then_some(Action::AbandonRecovery(index)));
         // R13's condition: the disks are current. A replica that knows that it is old reports nothing.

@@ -9,6 +9,8 @@ use crate::Disk;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct History {
     pub generation: Generation,
+    /// The highest generation that only the metadata has had.
+    pub lost_generation: Generation,
     /// The commit order, with the term in which each entry was first committed.
     committed: Vec<(LogPosition, Term)>,
     led_terms: BTreeSet<(Generation, Term)>,
@@ -24,6 +26,7 @@ impl History {
     pub fn new() -> Self {
         Self {
             generation: Generation(1),
+            lost_generation: Generation(0),
             committed: Vec::new(),
             led_terms: BTreeSet::new(),
             fences: BTreeSet::new(),
@@ -47,6 +50,11 @@ impl History {
 
     pub fn is_fenced(&self, generation: Generation, epoch: Epoch) -> bool {
         self.fences.contains(&(generation, epoch))
+    }
+
+    /// Returns whether a store has accepted the register of a forced recovery into `generation`.
+    pub fn has_stored_generation(&self, generation: Generation) -> bool {
+        self.fences.iter().any(|fence| fence.0 == generation)
     }
 
     /// Checks that a write moves the register forward, and never changes a vote within a term.

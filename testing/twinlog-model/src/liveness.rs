@@ -169,6 +169,11 @@ impl World {
         let blocked_reason = self.nodes[kept].replica.as_ref().and_then(|replica| replica.get_status().blocked_reason);
         let is_superseded =
             matches!(blocked_reason, Some(BlockedReason::Stopped(StopReason::Superseded { .. } | StopReason::Retired)));
+        if let Some(BlockedReason::Stopped(StopReason::Superseded { generation })) = blocked_reason
+            && !self.history.has_stored_generation(generation)
+        {
+            return Err(self.describe_stall("a generation that only the metadata has excludes the best log"));
+        }
         Ok(Some(kept).filter(|_| !is_superseded))
     }
 

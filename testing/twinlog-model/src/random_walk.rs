@@ -42,6 +42,7 @@ fn draw_weights(random: &mut StdRng) -> [f64; Budget::COUNT] {
     draw(&[Budget::Retire], 0.15, 1.0);
     draw(&[Budget::ForcedRecovery], 0.7, 10.0);
     draw(&[Budget::LogReport], 0.7, 20.0);
+    weights[Budget::LostGeneration as usize] = weights[Budget::Retire as usize];
     weights
 }
 

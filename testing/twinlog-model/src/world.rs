@@ -166,9 +166,22 @@ impl World {
             Action::ForceRecovery(node) => {
                 let hard_states = self.nodes.iter().filter_map(|node| node.get_cached_disk().hard_state.as_ref());
                 let generation = hard_states.map(|state| state.generation).fold(self.history.generation, Ord::max);
+                let generation = generation.max(self.history.lost_generation);
+                // After a rebuild of the store, generations are not consecutive.
+                let minimum_generation = Generation(generation.0 + self.stores.len() as u64);
                 self.call_replica(node, |replica, context| {
-                    replica.force_recovery(context, Generation(generation.0 + 1), std::time::Duration::MAX)
+                    replica.force_recovery(context, generation, minimum_generation, std::time::Duration::MAX)
                 })
+            }
+            Action::FindLostGeneration(node) => {
+                let generation = Generation(self.history.generation.0 + 1).max(self.history.lost_generation);
+                let history = self.get_history_mut();
+                (history.lost_generation, history.has_lost_storage) = (generation, true);
+                self.call_replica(node, |replica, context| replica.check_recorded_generation(context, generation))?;
+                match self.nodes[node].get_leading_replica() {
+                    Some(_) => Err(format!("generations: a replica leads below the recorded generation {generation}")),
+                    None => Ok(()),
+                }
             }
             Action::AbandonRecovery(node) => self.call_replica(node, Replica::abandon_forced_recovery),
             Action::CheckLiveness => self.check_liveness(),

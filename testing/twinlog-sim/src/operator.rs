@@ -116,6 +116,7 @@ impl Simulation {
             groups: vec![group],
             keep_node_id,
             stopped_node_ids: stopped_node_id.into_iter().chain(removed_node_ids).collect(),
+            unix_ms: crate::clock::convert_to_unix_ms(self.now),
         };
         let reports = self.collect_reports()?;
         let plans = plan_recovery(self.get_metadata(), &reports, &request);

@@ -128,6 +128,7 @@ impl Execution<'_> {
             if get_loss(plan) != get_loss(&current_plan) {
                 return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
             }
+            plan.previous_generation = current_plan.previous_generation;
             plan.new_generation = current_plan.new_generation;
             if plan.retired_replicas.iter().map(get_identity).ne(current_plan.retired_replicas.iter().map(get_identity))
             {
@@ -219,7 +220,7 @@ fn get_progress(
     replicas: &GroupReplicas,
 ) -> Progress {
     let is_placed = |node_id| metadata.groups[plan.group as usize].list_node_ids().any(|id| id == node_id);
-    let has_new_generation = |replica: &ReplicaStatus| replica.generation >= plan.new_generation;
+    let has_new_generation = |replica: &ReplicaStatus| replica.generation > plan.previous_generation;
     let has_started =
         |replica: &ReplicaStatus, expected| has_new_generation(replica) && replica.started_generation == Some(expected);
     match replicas.get(&keep_node_id) {
@@ -233,7 +234,7 @@ fn get_progress(
     let is_complete = find_leader(replicas).is_some_and(|(node_id, leader)| {
         // A node of an earlier release may record no generation.
         let is_recorded =
-            leader.started_generation.is_none() || metadata.get_generation(plan.group) >= plan.new_generation;
+            leader.started_generation.is_none() || metadata.get_generation(plan.group) >= leader.generation;
         has_new_generation(leader) && is_recorded && is_placed(node_id)
     });
     if is_complete { Progress::Complete } else { Progress::Pending }
@@ -250,7 +251,7 @@ fn replan_empty_restart(
     replicas: &GroupReplicas,
 ) -> Option<RecoveryPlan> {
     let superseding_generation = replicas.get(&request.keep_node_id)?.superseding_generation;
-    if plan.kept_replica.is_some() || superseding_generation < plan.new_generation {
+    if plan.kept_replica.is_some() || superseding_generation <= plan.previous_generation {
         return None;
     }
     plan_group_recovery(metadata, reports, request, plan.group, replicas)

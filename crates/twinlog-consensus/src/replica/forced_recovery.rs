@@ -17,14 +17,16 @@ impl Replica {
         });
     }
 
-    /// Makes this replica the only member of a new generation, at least `minimum_generation` (R12). Every other
-    /// replica of the group must be retired or stopped for good. The replica writes or creates the register by
-    /// itself, and then leads. It has succeeded when the status shows that generation, and is then a no-op.
+    /// Makes this replica the only member of a new generation, at least `minimum_generation` (R12). That follows
+    /// `previous_generation`, the latest that the operator knows. Every other replica of the group must be retired or
+    /// stopped for good. The replica writes or creates the register by itself, and then leads. It has succeeded when
+    /// the status shows a later generation than `previous_generation`, and is then a no-op.
     ///
     /// The recovery is abandoned after `timeout`, because the group may have resumed without it by then.
     pub fn force_recovery(
         &mut self,
         context: &mut Context,
+        previous_generation: Generation,
         minimum_generation: Generation,
         timeout: Duration,
     ) -> Result<(), RequestError> {
@@ -32,14 +34,15 @@ impl Replica {
             return Err(RequestError::Halted);
         }
         // A retirement can be taken back only while no recovery has followed it.
-        let has_missed_generation = minimum_generation.0 > self.hard_state.generation.0.saturating_add(1);
+        let has_missed_generation = previous_generation > self.hard_state.generation;
         match self.hard_state.stop_reason {
             Some(reason @ StopReason::Superseded { .. }) => return Err(RequestError::Stopped(reason)),
             Some(reason @ StopReason::Retired) if has_missed_generation => return Err(RequestError::Stopped(reason)),
             _ => {}
         }
         self.recovery_deadline = context.now + timeout;
-        if self.hard_state.generation < minimum_generation && self.recovery_generation != Some(minimum_generation) {
+        let is_needed = (self.hard_state.generation..minimum_generation).contains(&previous_generation);
+        if is_needed && self.recovery_generation != Some(minimum_generation) {
             self.process_input(context, |replica, context| {
                 replica.suspend(context);
                 replica.recovery_generation = Some(minimum_generation);
@@ -56,13 +59,19 @@ impl Replica {
     }
 
     /// Stops a leader whose group has a later `generation` in the cluster metadata. A paired leader reads no register,
-    /// and the register of a rebuilt store may not show that generation (R13).
+    /// and the register of a rebuilt store may not show that generation (R13). Every log of that generation may be
+    /// lost, so a forced recovery can still keep this one.
     pub fn check_recorded_generation(&mut self, context: &mut Context, generation: Generation) {
         if generation > self.hard_state.generation && self.is_leader() {
             self.process_input(context, |replica, context| {
-                replica.stop(context, StopReason::Superseded { generation })
+                replica.suspend(context);
+                replica.recorded_generation = generation;
             });
         }
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        self.recorded_generation > self.hard_state.generation
     }
 
     /// Returns whether a forced recovery that kept this replica has started its generation.

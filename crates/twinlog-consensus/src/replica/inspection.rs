@@ -89,7 +89,7 @@ impl Replica {
     }
 
     fn get_role(&self) -> Role {
-        if self.hard_state.stop_reason.is_some() || self.defect.is_some() {
+        if self.is_stopped() {
             Role::Stopped
         } else if self.is_leader() {
             Role::Leader
@@ -124,6 +124,9 @@ impl Replica {
         }
         if let Some(defect) = &self.defect {
             return Some(BlockedReason::Halted(**defect));
+        }
+        if self.is_outdated() {
+            return Some(BlockedReason::Outdated { generation: self.recorded_generation });
         }
         let is_refused = self.campaign.as_ref().is_some_and(|campaign| campaign.witness_use == WitnessUse::Refused);
         let needs_quorum =

@@ -65,6 +65,8 @@ pub struct Replica {
     recovery_generation: Option<Generation>,
     /// The time after which that recovery is abandoned.
     recovery_deadline: MonotonicTime,
+    /// The generation that the replica, as a leader, has found in the cluster metadata. The metadata makes it durable.
+    recorded_generation: Generation,
     /// Why the replica has halted. It is not durable: a restart derives the state from the disk again.
     defect: Option<Box<Defect>>,
 }
@@ -86,6 +88,7 @@ impl Replica {
             campaign: None,
             recovery_generation: None,
             recovery_deadline: MonotonicTime(u64::MAX),
+            recorded_generation: Generation(0),
             defect: None,
         }
     }
@@ -134,7 +137,11 @@ impl Replica {
 
     /// Returns whether the replica is stopped, halted or in a forced recovery.
     fn is_suspended(&self) -> bool {
-        self.hard_state.stop_reason.is_some() || self.defect.is_some() || self.recovery_generation.is_some()
+        self.is_stopped() || self.recovery_generation.is_some()
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.hard_state.stop_reason.is_some() || self.defect.is_some() || self.is_outdated()
     }
 
     /// Moves to `term` as a follower if it is higher than the current one. A campaign returns to its pre-vote.

@@ -129,6 +129,7 @@ fn describe_blocked_reason(status: &Status, has_entries: bool) -> Option<&'stati
             Some("the replicas disagree on a committed entry")
         }
         BlockedReason::Halted(_) => Some("an input or the replica's state is impossible"),
+        BlockedReason::Outdated { .. } => Some("the cluster metadata has a later generation"),
         BlockedReason::RecoveryInProgress => Some("a forced recovery is in progress"),
         BlockedReason::RolledBack => Some("the replica's log is incomplete"),
         BlockedReason::Unverified => Some("the replica needs its peer after a reboot"),

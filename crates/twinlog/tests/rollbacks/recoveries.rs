@@ -23,7 +23,9 @@ async fn survivor_that_was_attested_to_be_gone_stops() {
     let request = RecoverReplicaRequest { group: 0, minimum_generation: 2, ..Default::default() };
     AdminClient::new(channel).recover_replica(request).await.unwrap();
     let address = &cluster.get_node(0).address;
-    cluster.wait_for_node(address, |status| status.replicas[0].superseding_generation == 2).await;
+    cluster
+        .wait_for_node(address, |status| status.replicas[0].outdated || status.replicas[0].superseding_generation == 2)
+        .await;
     assert_no_service(address).await;
 }
 
@@ -54,7 +56,9 @@ async fn generation_is_not_reused_after_its_replicas_and_the_store_are_lost() {
     // The command fails after it has rebuilt the metadata, because the group gets no register.
     cluster.run_command(&["cluster", "rebuild-store", "--timeout", "0s"]);
     cluster.wait_for_status("the emptied nodes", has_all_nodes).await;
-    assert!(cluster.run_successfully(&recover).contains("new generation 3"));
+    let result: serde_json::Value = cluster.run_successfully(&format!("{recover} --json")).parse().unwrap();
+    let plan = &result["groups"][0];
+    assert!(plan["previous_generation"] == 2 && plan["new_generation"].as_u64() > Some(2), "{plan}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,7 +9,7 @@ use crate::support::*;
 
 fn create_plan(simulation: &mut Simulation, stopped_node_ids: &[u32]) -> Result<RecoveryPlan, Violation> {
     let stopped_node_ids = stopped_node_ids.iter().copied().collect();
-    let request = RecoveryRequest { groups: vec![0], keep_node_id: NODE_B, stopped_node_ids };
+    let request = RecoveryRequest { groups: vec![0], keep_node_id: NODE_B, stopped_node_ids, unix_ms: 0 };
     let reports = simulation.collect_reports()?;
     Ok(plan_recovery(simulation.get_metadata(), &reports, &request).unwrap().remove(0))
 }

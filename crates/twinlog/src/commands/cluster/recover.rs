@@ -1,6 +1,6 @@
 //! `twinlog cluster recover`.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use serde_json::json;
@@ -65,8 +65,12 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
     groups.sort_unstable();
     groups.dedup();
-    let request =
-        RecoveryRequest { groups, keep_node_id, stopped_node_ids: arguments.stopped_nodes.into_iter().collect() };
+    let request = RecoveryRequest {
+        groups,
+        keep_node_id,
+        stopped_node_ids: arguments.stopped_nodes.into_iter().collect(),
+        unix_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
+    };
     let mut plans = plan_recovery(&metadata, &reports, &request)?;
     ensure!(!plans.is_empty(), "node {keep_node_id} has the best replica of no group that needs a forced recovery");
     if !output.json {
@@ -112,6 +116,12 @@ fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
     if let Some(node_id) = plan.better_node_id {
         print_line(format_args!(
             "  warning  node {node_id} has a better log, so --keep-node {node_id} loses less unless it is damaged"
+        ))?;
+    }
+    if plan.kept_replica.is_some_and(|replica| replica.generation < plan.previous_generation) {
+        print_line(format_args!(
+            "  warning  the kept log precedes generation {}, whose records it can lack at any offset",
+            plan.previous_generation
         ))?;
     }
     let first_offset = plan.kept_replica.map_or(0, |replica| replica.end_offset);
