@@ -6,6 +6,11 @@ pub use twinlog_codec::{DecodeError, compute_checksum};
 pub(crate) use twinlog_codec::{Decoder, put_varint};
 use twinlog_consensus::{Entry, EntryPayload, Epoch, LogIndex, Subterm, Term};
 
+/// Returns a checksum of `bytes` that matches only for the same `seed` and `position`.
+pub(crate) fn compute_bound_checksum(bytes: &[u8], seed: u64, position: u64) -> u32 {
+    compute_checksum(bytes) ^ xxhash_rust::xxh3::xxh3_64([seed, position].map(u64::to_le_bytes).as_flattened()) as u32
+}
+
 /// Appends `value` in the postcard encoding.
 pub(crate) fn put_value(output: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, output).expect("the stored types have known lengths, and a Vec accepts every write");

@@ -125,6 +125,7 @@ pub(crate) fn recover_directory(
         key_hasher,
         open_files: Default::default(),
         next_file_id,
+        next_checksum_seed: 0.into(),
         written_bytes: 0.into(),
         is_superseded: false.into(),
     });

@@ -39,6 +39,8 @@ pub(crate) struct Disk {
     pub key_cache: KeyCache,
     pub open_files: open_files::OpenFiles,
     pub next_file_id: AtomicU64,
+    /// The checksum seed of the next key run. Each process starts at a random value, because file IDs can recur.
+    pub next_checksum_seed: AtomicU64,
     /// The bytes that background jobs have written.
     pub written_bytes: AtomicU64,
     /// Set until a flush has noted in the restart marker's file that another copy of this disk has run.

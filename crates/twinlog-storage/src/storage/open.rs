@@ -1,8 +1,9 @@
 //! Opens a data directory for writing.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use twinlog_consensus::{BootId, GroupId, MonotonicTime};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::space::SpaceMonitor;
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
@@ -38,6 +39,8 @@ impl Storage {
         let marker_bytes = file_system.read_restart_marker()?;
         let marker = RestartMarker::decode(&marker_bytes);
         let mut directory = recover_directory(file_system.clone(), config, node_file.clone(), marker)?;
+        let checksum_seed = xxh3_64([identity.storage_id.0, options.boot_id.0].map(u64::to_le_bytes).as_flattened());
+        directory.disk.next_checksum_seed.store(checksum_seed, Relaxed);
         let last_sequence = directory.last_sequence;
         if !directory.has_manifest {
             let manifest = directory.replicas.create_manifest(directory.wal_start, last_sequence);

@@ -68,9 +68,10 @@ pub(super) fn plan_run_merge(runs: &[KeyRun], config: &StorageConfig) -> Option<
     Some(Task::MergeRuns(start..runs.len()))
 }
 
-/// Rewrites a run whose summaries are damaged or not stored, so that a start need not compute them from its pages.
-pub(super) fn plan_run_rewrite(runs: &[KeyRun]) -> Option<Task> {
-    let position = runs.iter().rposition(KeyRun::needs_rewrite)?;
+/// Rewrites a run whose summaries are damaged or not stored, so that a start need not compute them from its pages,
+/// or whose checksums predate `format_version`.
+pub(super) fn plan_run_rewrite(runs: &[KeyRun], format_version: crate::FormatVersion) -> Option<Task> {
+    let position = runs.iter().rposition(|run| run.needs_rewrite(format_version))?;
     Some(Task::MergeRuns(position..position + 1))
 }
 

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{BootId, MonotonicTime, NodeId};
-use twinlog_storage::{DiskImage, NodeFile, OpenOptions, ReadLimits, SimulatedFileSystem, Storage, StorageConfig};
+use twinlog_storage::{
+    DiskImage, FormatVersion, NodeFile, OpenOptions, ReadLimits, SimulatedFileSystem, Storage, StorageConfig,
+};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, format_key};
@@ -165,10 +167,13 @@ fn runs_of_version_1_are_read_and_rewritten() {
     node.verify_group(GROUP, &log);
 }
 
+fn is_index_file(name: &str, contents: &[u8]) -> bool {
+    name.ends_with(".data") && contents.windows(4).all(|text| text != b"key-")
+}
+
 /// Returns the name and the contents of the first file with a run.
 fn find_index_file(disk: &SimulatedFileSystem) -> (String, Vec<u8>) {
-    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
-    disk.save_image().0.into_iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap()
+    disk.save_image().0.into_iter().find(|(name, contents)| is_index_file(name, contents)).unwrap()
 }
 
 /// Overwrites a page of the only run with another. Each ninth page is the summary of the eight before it.
@@ -206,6 +211,39 @@ fn scrub_and_merge_detect_a_misplaced_page() {
         node.run_for(Duration::from_secs(if is_merged { 1 } else { 610 }));
         assert_eq!(node.get_metric("detected_damage"), 1, "is_merged {is_merged}");
         node.verify_group(GROUP, &log);
+    }
+}
+
+#[test]
+fn run_that_another_one_has_overwritten_is_detected_at_format_version_4() {
+    // Runs of version 3 are rewritten. With the same keys, each page has the last key that its page index names.
+    for (first_version, key_step) in [(FormatVersion::V4, 40_u64), (FormatVersion::V4, 0), (FormatVersion::V3, 40)] {
+        let disk = SimulatedFileSystem::default();
+        // Each run of these sizes has a file of its own.
+        let config = StorageConfig { segment_bytes: 2 << 10, ..create_config(1 << 20) };
+        let mut node = open_node(&disk, config.clone());
+        node.storage.raise_format_version(first_version);
+        let mut log = node.create_group(GROUP);
+        // The offsets in both runs then have the same encoded length.
+        node.commit_entry(GROUP, log.push_records(&vec![(Vec::new(), Some(b"key-".to_vec())); 200], None));
+        for round in 0..2_u64 {
+            let create_record = |number: u64| (format_key(round * key_step + number), Some(vec![round as u8]));
+            node.commit_entry(GROUP, log.push_records(&(0..40).map(create_record).collect::<Vec<_>>(), None));
+            node.run_checkpoint();
+        }
+        node.storage.raise_format_version(FormatVersion::V4);
+        node.run_for(Duration::from_secs(60));
+        open_node(&disk, config.clone()).verify_group(GROUP, &log);
+
+        let mut image = disk.save_image();
+        let mut runs = image.0.iter_mut().filter(|(name, contents)| is_index_file(name, contents));
+        let (source, target) = (runs.next().unwrap().1, runs.next().unwrap().1);
+        target.copy_from_slice(source);
+        disk.restore_image(image);
+        let mut node = open_node(&disk, config);
+        node.verify_group(GROUP, &log);
+        // The summary and the page count separately.
+        assert_eq!(node.get_metric("detected_damage"), 2);
     }
 }
 

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
-    Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery, ScanPage,
-    ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+    Event, FormatVersion, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery,
+    ScanPage, ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
 };
 
 use crate::model::ModelLog;
@@ -44,10 +44,20 @@ impl TestNode {
         node_id: u32,
         boot_id: u64,
     ) -> Result<Self, OpenError> {
+        Self::try_open_at_version(file_system, config, node_id, boot_id, FormatVersion::NEWEST)
+    }
+
+    pub fn try_open_at_version(
+        file_system: SharedFileSystem,
+        config: StorageConfig,
+        node_id: u32,
+        boot_id: u64,
+        format_version: FormatVersion,
+    ) -> Result<Self, OpenError> {
         let options =
             OpenOptions { node_id: NodeId(node_id), boot_id: BootId(boot_id), random_seed: [node_id as u8; 32] };
         let (mut storage, recovery) = Storage::open(file_system, config, options)?;
-        storage.raise_format_version(twinlog_storage::FormatVersion::NEWEST);
+        storage.raise_format_version(format_version);
         Ok(Self { storage, recovery, now: MonotonicTime(0), jobs: Vec::new(), events: VecDeque::new() })
     }
 

@@ -1,4 +1,4 @@
-//! The pages of a run, and their positions. `docs/internals/storage.md` describes both format versions.
+//! The pages of a run, and their positions. `docs/internals/storage.md` describes all format versions.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use bytes::BufMut;
 use super::filter::BLOCK_BYTES;
 use super::row::{HASH_BYTES, KeyHash, ROW_BYTES, RowRef, Version, decode_row};
 use crate::FormatVersion;
-use crate::codec::{DecodeError, Decoder, compute_checksum, put_varint};
+use crate::codec::{DecodeError, Decoder, compute_bound_checksum, compute_checksum, put_varint};
 
 pub(super) const CHECKSUM_BYTES: usize = 4;
 const V1_PAGE_BYTES: u64 = (170 * ROW_BYTES + CHECKSUM_BYTES) as u64;
@@ -27,6 +27,8 @@ pub(crate) struct Geometry {
     pub partition_page_count: u64,
     /// The size of all pages. Only the last page is shorter than `page_bytes`.
     pub total_page_bytes: u64,
+    /// From format version 4 on, it binds each checksum to the run and to a position in it. No two runs share one.
+    pub checksum_seed: Option<u64>,
 }
 
 impl Geometry {
@@ -36,6 +38,7 @@ impl Geometry {
             page_bytes: V1_PAGE_BYTES,
             partition_page_count: V1_PARTITION_PAGE_COUNT,
             total_page_bytes,
+            checksum_seed: None,
         }
     }
 
@@ -103,19 +106,35 @@ impl Geometry {
         Ok(RowRef { hash, version: Version::from_bits(header >> 1), command })
     }
 
-    /// Turns the rows in `page` into a page of version 2.
+    /// Returns the position of a page, relative to the extent.
+    fn locate_page(&self, page_number: u64) -> u64 {
+        self.locate_pages(page_number..page_number).start
+    }
+
+    /// Returns the checksum of `bytes`, which start at `position` of the extent.
+    pub(super) fn compute_checksum(&self, bytes: &[u8], position: u64) -> u32 {
+        self.checksum_seed.map_or_else(|| compute_checksum(bytes), |seed| compute_bound_checksum(bytes, seed, position))
+    }
+
+    /// Returns what precedes the checksum at the end of `bytes`, if that matches for `position`.
+    pub(super) fn strip_checksum<'a>(&self, bytes: &'a [u8], position: u64) -> Option<&'a [u8]> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (self.compute_checksum(body, position) == u32::from_le_bytes(*checksum)).then_some(body)
+    }
+
+    /// Turns the rows in `page` into the next page of the run.
     pub(super) fn seal_page(&self, page: &mut Vec<u8>, is_last: bool) {
         let row_bytes = page.len();
         if !is_last {
             page.resize(self.get_page_capacity(), 0);
         }
         page.put_u16_le(row_bytes as u16);
-        page.put_u32_le(compute_checksum(page));
+        page.put_u32_le(self.compute_checksum(page, self.locate_page(self.get_page_count())));
     }
 
     /// Returns the encoded rows of `page`, of which there is at least one.
-    pub(super) fn verify_page<'a>(&self, page: &'a [u8]) -> Result<&'a [u8], DecodeError> {
-        let mut rows = strip_checksum(page);
+    pub(super) fn verify_page<'a>(&self, page_number: u64, page: &'a [u8]) -> Result<&'a [u8], DecodeError> {
+        let mut rows = self.strip_checksum(page, self.locate_page(page_number));
         if self.format_version >= FormatVersion::V2 {
             let body = rows.and_then(<[u8]>::split_last_chunk);
             rows = body.and_then(|(rows, length)| rows.get(..u16::from_le_bytes(*length).into()));
@@ -132,10 +151,4 @@ pub(super) fn put_page_row(page: &mut Vec<u8>, row: RowRef<'_>) {
     if !row.command.is_empty() {
         twinlog_codec::put_prefixed_bytes(page, row.command);
     }
-}
-
-/// Returns what precedes the checksum at the end of `bytes`, if that matches.
-pub(super) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
-    let (body, checksum) = bytes.split_last_chunk()?;
-    (compute_checksum(body) == u32::from_le_bytes(*checksum)).then_some(body)
 }

@@ -25,6 +25,7 @@ use super::ReadError;
 use super::data_file::{Extent, ExtentReader};
 use super::pacing::PacedDisk;
 use super::read_retry::LossPolicy;
+use crate::FormatVersion;
 use crate::codec::Decoder;
 
 /// The number of pages in one read of a merge or a scrub.
@@ -60,9 +61,11 @@ impl KeyRun {
         Self { extent, row_count, geometry, summaries: ResidentSummaries::default(), has_damaged_summary: false }
     }
 
-    /// Returns whether a copy of the run would have stored summaries that this one lacks.
-    pub fn needs_rewrite(&self) -> bool {
-        self.has_damaged_summary || !self.geometry.has_stored_summaries()
+    /// Returns whether a copy of the run in `format_version` would have stored summaries or a checksum seed that this
+    /// one lacks.
+    pub fn needs_rewrite(&self, format_version: FormatVersion) -> bool {
+        let lacks_seed = format_version >= FormatVersion::V4 && self.geometry.checksum_seed.is_none();
+        self.has_damaged_summary || !self.geometry.has_stored_summaries() || lacks_seed
     }
 
     /// Returns whether the run has one partition, and therefore a more exact filter.
@@ -81,9 +84,14 @@ impl KeyRun {
     }
 
     /// Verifies the checksum of `page`, visits its rows in order, and returns the last hash for a [`PageChecker`].
-    fn visit_page_rows<'a>(&self, page: &'a [u8], mut visit: impl FnMut(RowRef<'a>)) -> Result<KeyHash, ReadError> {
+    fn visit_page_rows<'a>(
+        &self,
+        page_number: u64,
+        page: &'a [u8],
+        mut visit: impl FnMut(RowRef<'a>),
+    ) -> Result<KeyHash, ReadError> {
         let describe_damage = |error| self.extent.describe_damage(error);
-        let mut decoder = Decoder::new(self.geometry.verify_page(page).map_err(describe_damage)?);
+        let mut decoder = Decoder::new(self.geometry.verify_page(page_number, page).map_err(describe_damage)?);
         loop {
             let row = self.geometry.read_row(&mut decoder).map_err(describe_damage)?;
             let hash = row.hash;
@@ -111,7 +119,10 @@ impl KeyRun {
             disk.pace_bytes(self.geometry.page_bytes).await;
             let mut rows = Vec::new();
             let result = self.read_pages(&reader, page_number..page_number + 1).and_then(|page| {
-                checker.check_page(page_number, self.visit_page_rows(&page, |row| rows.push((row.hash, row.version)))?)
+                checker.check_page(
+                    page_number,
+                    self.visit_page_rows(page_number, &page, |row| rows.push((row.hash, row.version)))?,
+                )
             });
             if let Err(error) = result {
                 policy.confirm_loss(disk, error).await?;
@@ -137,7 +148,7 @@ impl KeyRun {
                 let bytes = self.read_pages(reader, first_page..pages.end.min(first_page + SCAN_PAGE_COUNT))?;
                 disk.pace_bytes(bytes.len() as u64).await;
                 for (page_number, page) in (first_page..).zip(bytes.chunks(self.geometry.page_bytes as usize)) {
-                    checker.check_page(page_number, self.visit_page_rows(page, drop)?)?;
+                    checker.check_page(page_number, self.visit_page_rows(page_number, page, drop)?)?;
                 }
             }
             if self.geometry.has_stored_summaries() && summary_result.is_ok() {

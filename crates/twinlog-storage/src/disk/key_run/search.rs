@@ -135,7 +135,7 @@ impl RunSearch<'_> {
         self.page = self.pages.read_page(page_number)?;
         self.page_rows.clear();
         self.page_rows.reserve(self.page.len() / size_of::<KeyHash>());
-        let last_hash = self.run.visit_page_rows(&self.page, |row| {
+        let last_hash = self.run.visit_page_rows(page_number, &self.page, |row| {
             let command_start =
                 row.command.first().map_or(0, |byte| (&raw const *byte).addr() - self.page.as_ptr().addr());
             self.page_rows.push(PageRow {

@@ -8,9 +8,9 @@ use std::{ops::Range, sync::Arc};
 use bytes::BufMut;
 
 use super::filter::KeyFilter;
-use super::format::{CHECKSUM_BYTES, Geometry, strip_checksum};
+use super::format::{CHECKSUM_BYTES, Geometry};
 use super::{KeyHash, KeyRun};
-use crate::codec::{DecodeError, Decoder, compute_checksum};
+use crate::codec::{DecodeError, Decoder};
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::{Disk, ReadError, ReadErrorKind, pacing::PacedDisk};
 
@@ -44,27 +44,31 @@ impl PartitionSummary {
         self.filter = None;
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    /// Returns the bytes that a run stores at `position`.
+    pub fn encode(&self, geometry: &Geometry, position: u64) -> Vec<u8> {
         let mut output = self.last_hash.to_bytes().to_vec();
         output.put_u32_le(self.get_filter_bytes() as u32);
         self.page_prefixes.iter().for_each(|prefix| output.put_u32_le(*prefix));
-        output.put_u32_le(compute_checksum(&output));
+        output.put_u32_le(geometry.compute_checksum(&output, position));
         let filter_start = output.len();
         self.filter.iter().for_each(|filter| filter.encode(&mut output));
-        output.put_u32_le(compute_checksum(&output[filter_start..]));
+        output.put_u32_le(geometry.compute_checksum(&output[filter_start..], position + filter_start as u64));
         output
     }
 
     /// Decodes the page index at the start of `bytes`, and the filter if anything follows.
-    fn decode(bytes: &[u8], page_index_bytes: usize) -> Option<Self> {
+    fn decode(bytes: &[u8], page_index_bytes: usize, geometry: &Geometry, position: u64) -> Option<Self> {
         let (page_index, rest) = bytes.split_at_checked(page_index_bytes)?;
-        let mut decoder = Decoder::new(strip_checksum(page_index)?);
+        let mut decoder = Decoder::new(geometry.strip_checksum(page_index, position)?);
         let last_hash = KeyHash::from_bytes(decoder.read_array().ok()?);
         let filter_bytes = decoder.read_u32().ok()? as usize;
         let page_prefixes = decoder.remaining.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)).collect();
         let filter = match rest {
             [] => None,
-            _ => Some(KeyFilter::decode(strip_checksum(rest.get(..filter_bytes + CHECKSUM_BYTES)?)?)?),
+            _ => {
+                let bytes = rest.get(..filter_bytes + CHECKSUM_BYTES)?;
+                Some(KeyFilter::decode(geometry.strip_checksum(bytes, position + page_index_bytes as u64)?)?)
+            }
         };
         Some(Self { last_hash, page_prefixes, filter })
     }
@@ -227,7 +231,7 @@ impl KeyRun {
         };
         let extent = Extent { position: self.extent.position + start, length, ..self.extent };
         let bytes = reader.read_range(start, length).map_err(|error| ReadError { extent, ..error })?;
-        PartitionSummary::decode(&bytes, page_index_bytes as usize)
+        PartitionSummary::decode(&bytes, page_index_bytes as usize, &self.geometry, start)
             .ok_or_else(|| extent.describe_damage(DecodeError("the checksum of a key filter does not match")))
     }
 
@@ -239,16 +243,17 @@ impl KeyRun {
         summary: &PartitionSummary,
     ) -> Result<(), ReadError> {
         let end_page = self.geometry.get_partition_pages(partition).end;
-        let last_hash = self.visit_page_rows(&self.read_pages(reader, end_page - 1..end_page)?, drop)?;
+        let last_hash = self.visit_page_rows(end_page - 1, &self.read_pages(reader, end_page - 1..end_page)?, drop)?;
         if last_hash == summary.last_hash { Ok(()) } else { Err(self.extent.describe_damage(MISPLACED_PAGE)) }
     }
 
     /// Builds the summary of `partition` from its pages.
     fn compute_summary(&self, reader: &ExtentReader, partition: u64) -> Result<PartitionSummary, ReadError> {
         let mut builder = SummaryBuilder::default();
-        let pages = self.read_pages(reader, self.geometry.get_partition_pages(partition))?;
-        for page in pages.chunks(self.geometry.page_bytes as usize) {
-            self.visit_page_rows(page, |row| builder.push_hash(row.hash))?;
+        let page_numbers = self.geometry.get_partition_pages(partition);
+        let pages = self.read_pages(reader, page_numbers.clone())?;
+        for (page_number, page) in page_numbers.zip(pages.chunks(self.geometry.page_bytes as usize)) {
+            self.visit_page_rows(page_number, page, |row| builder.push_hash(row.hash))?;
             builder.finish_page();
         }
         if !builder.hashes.is_sorted_by(|earlier, later| earlier < later) {
@@ -258,7 +263,7 @@ impl KeyRun {
     }
 }
 
-/// Compares the pages of a run with its page indexes, because a checksum does not bind a page to its position.
+/// Compares the pages of a run with its page indexes, because a checksum without a seed does not bind a page to its position.
 pub(super) struct PageChecker<'a> {
     disk: &'a Disk,
     run: &'a KeyRun,

@@ -6,6 +6,23 @@ fn hash_number(number: u64) -> KeyHash {
 }
 
 #[test]
+fn page_with_a_checksum_seed_has_its_golden_bytes_and_is_valid_only_at_its_position() {
+    let geometry = Geometry {
+        format_version: FormatVersion::V2,
+        page_bytes: 256,
+        partition_page_count: 8,
+        total_page_bytes: 9 * 256,
+        checksum_seed: Some(7),
+    };
+    let mut page = b"rows".to_vec();
+    geometry.seal_page(&mut page, true);
+    crate::golden::assert_golden_bytes(FormatVersion::V4, "key-run-page", &page);
+    assert_eq!(geometry.verify_page(9, &page), Ok(&b"rows"[..]));
+    assert!(geometry.verify_page(8, &page).is_err());
+    assert!(Geometry { checksum_seed: Some(8), ..geometry }.verify_page(9, &page).is_err());
+}
+
+#[test]
 fn filter_has_every_key_and_few_false_positives() {
     const KEY_COUNT: u64 = 50_000;
     let hashes: Vec<_> = (0..KEY_COUNT).map(hash_number).collect();

@@ -1,5 +1,6 @@
 //! Writes new runs, and merges existing ones.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::{cmp::Reverse, collections::BinaryHeap, collections::binary_heap::PeekMut, io, ops::Range};
 
 use bytes::Bytes;
@@ -86,11 +87,13 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
     fn new(RunWriter { file }: &'a mut RunWriter<'b>) -> Self {
         file.start_extent();
         let config = &file.disk.config;
+        let has_seed = file.disk.node_file.get_format_version() >= FormatVersion::V4;
         let geometry = Geometry {
             format_version: FormatVersion::V2,
             page_bytes: config.index_page_bytes,
             partition_page_count: config.index_partition_page_count,
             total_page_bytes: 0,
+            checksum_seed: has_seed.then(|| file.disk.next_checksum_seed.fetch_add(1, Relaxed)),
         };
         Self {
             remaining_filter_bytes: config.get_key_filter_bytes() / 4,
@@ -130,7 +133,7 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
 
     fn finish_partition(&mut self, is_last: bool) -> io::Result<()> {
         let mut summary = self.summary.finish_partition(&self.geometry, is_last && self.partitions.is_empty());
-        let mut bytes = summary.encode();
+        let mut bytes = summary.encode(&self.geometry, self.file.get_extent_length());
         if !is_last {
             bytes.resize(self.geometry.get_summary_space_bytes() as usize, 0);
         }
@@ -218,7 +221,7 @@ impl<'a> RunCursor<'a> {
         }
         let start = self.next_page_start;
         self.next_page_start = self.pages.len().min(start + geometry.page_bytes as usize);
-        let rows = geometry.verify_page(&self.pages[start..self.next_page_start]);
+        let rows = geometry.verify_page(self.checked_page_count, &self.pages[start..self.next_page_start]);
         self.unread_rows = start..start + rows.map_err(|error| self.run.extent.describe_damage(error))?.len();
         Ok(true)
     }

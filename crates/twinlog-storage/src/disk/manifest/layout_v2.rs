@@ -168,6 +168,8 @@ struct GeometryV2 {
     partition_page_count: u32,
     #[prost(uint64, tag = "3")]
     total_page_bytes: u64,
+    #[prost(fixed64, optional, tag = "4")]
+    checksum_seed: Option<u64>,
 }
 
 impl From<&KeyRun> for KeyRunV2 {
@@ -176,6 +178,7 @@ impl From<&KeyRun> for KeyRunV2 {
             page_bytes: run.geometry.page_bytes as u32,
             partition_page_count: run.geometry.partition_page_count as u32,
             total_page_bytes: run.geometry.total_page_bytes,
+            checksum_seed: run.geometry.checksum_seed,
         });
         Self { extent: run.extent.into(), row_count: run.row_count, geometry }
     }
@@ -190,6 +193,7 @@ impl TryFrom<KeyRunV2> for KeyRun {
             page_bytes: geometry.page_bytes.into(),
             partition_page_count: geometry.partition_page_count.into(),
             total_page_bytes: geometry.total_page_bytes,
+            checksum_seed: geometry.checksum_seed,
         });
         if geometry.page_bytes == 0 || geometry.partition_page_count == 0 {
             return Err(DecodeError("page_bytes or partition_page_count of a key run is 0"));
