@@ -50,14 +50,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down or does not reach the store. Without relays, writes on one copy are slow."
+          summary: "{{ $labels.instance }} is down or does not reach the store. The nodes probe the store instead."
 
       - alert: TwinlogProbesSpaced
         expr: twinlog_relay_probe_spacing_seconds > 0.002 or twinlog_cas_probe_spacing_seconds > 0.002
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} receives more probes than its capacity, which delays writes on one copy. Add relays."
+          summary: "{{ $labels.instance }} receives more probes than its capacity, which delays the detection of a rack cut. Add relays."
 
       - alert: TwinlogWitnessStoreLost
         expr: twinlog_store_lost == 1

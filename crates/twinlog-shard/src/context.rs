@@ -17,6 +17,7 @@ use crate::counters::Counters;
 use crate::damage::DamageTracker;
 use crate::event_log::EventLog;
 use crate::peers::PeerTable;
+use crate::record_waits::RecordWaits;
 use crate::replication::CatchUpScheduler;
 use crate::shutdown::Lifecycle;
 use crate::stages::{StageMonitor, WorkTotals};
@@ -62,6 +63,7 @@ pub(crate) struct ShardContext {
     /// The R4 tags of each group's register calls, in the order of their replies.
     pub register_tags: BTreeMap<GroupId, VecDeque<(ReplicaHandle, RegisterCallTag)>>,
     pub probes: ProbeScheduler,
+    pub record_waits: RecordWaits,
 
     /// Groups that the current loop iteration must advance.
     pub ready_groups: VecDeque<GroupId>,

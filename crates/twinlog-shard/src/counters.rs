@@ -38,4 +38,6 @@ define_counters! {
     catch_up_bytes,
     bulk_transfers,
     witness_probes,
+    /// Reads and writes of the node's record.
+    witness_record_calls,
 }

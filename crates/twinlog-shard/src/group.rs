@@ -4,12 +4,12 @@ use std::mem;
 
 use rand::RngCore;
 use twinlog_consensus::{
-    self as consensus, Context, Defect, DiskWrite, GroupId, LogIndex, Replica, StaleInput, WriteId,
+    self as consensus, Context, Defect, DiskWrite, GroupId, LogIndex, LogPosition, Replica, StaleInput, WriteId,
 };
 use twinlog_proto::v1 as api;
 use twinlog_witness_scheduler::Priority;
 
-use crate::calls::{CopyIndexes, GroupCalls, LogTail};
+use crate::calls::{GroupCalls, LogTail};
 use crate::context::{ReplicaHandle, ShardContext, UnflushedWrite};
 use crate::event_log::StatusObserver;
 use crate::hard_state::encode_hard_state;
@@ -32,6 +32,8 @@ pub(crate) struct Group {
     pub commit_monitor: CommitMonitor,
     pub status_observer: StatusObserver,
     pub clock: GroupClock,
+    /// The last entry for which a write of the node's record was requested (R9).
+    pub record_requested_position: LogPosition,
     is_ready: bool,
 }
 
@@ -56,6 +58,7 @@ impl Group {
             commit_monitor: CommitMonitor::default(),
             status_observer: StatusObserver::default(),
             clock: GroupClock::default(),
+            record_requested_position: LogPosition::default(),
             is_ready: false,
         };
         group.perform_outputs(context, &mut outputs);
@@ -98,6 +101,7 @@ impl Group {
         }
         self.resume_calls(context);
         self.replicate_log(context);
+        self.request_record_write(context);
         self.observe_commits(context.now.monotonic);
         self.is_ready = false;
         // A status change during this call may allow the next step.
@@ -161,8 +165,8 @@ impl Group {
                 Output::SetDeadline(deadline) => {
                     context.replica_deadlines.insert((deadline, self.id));
                 }
-                Output::Committed { commit_index, replicated_index, two_copy_index } => {
-                    self.apply_commit(context, commit_index, CopyIndexes { replicated_index, two_copy_index })
+                Output::Committed { commit_index, two_copy_index, .. } => {
+                    self.apply_commit(context, commit_index, two_copy_index)
                 }
                 Output::BecameLeader => {
                     context.counters.elections_won += 1;
@@ -195,12 +199,12 @@ impl Group {
         }
     }
 
-    fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, copy_indexes: CopyIndexes) {
+    fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, two_copy_index: LogIndex) {
         let result = context.storage.commit(self.id, commit_index);
         context.require_success(self.id, result);
         if let Some(tail) = &mut self.tail {
             tail.handle_commit(commit_index);
-            self.release_committed_replies(context, commit_index, copy_indexes);
+            self.release_committed_replies(context, commit_index, two_copy_index);
         }
     }
 

@@ -21,6 +21,7 @@ mod node_record;
 mod peers;
 mod prefetch;
 mod reconcile;
+mod record_waits;
 mod replication;
 mod retention;
 mod shard;

@@ -10,7 +10,7 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
 };
 use twinlog_storage::{DiskStatus, WriteSequence};
-use twinlog_witness_scheduler::{BatchResult, ProbeId, ProbeRoute, RecordSchedule};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
 
 use crate::context::ShardContext;
 use crate::{Output, Shard};
@@ -26,10 +26,6 @@ pub(crate) struct NodeRecordDriver {
     nonce_secret: u64,
     /// The last save of the writer's state, until it is durable.
     pending_save: Option<WriteSequence>,
-    /// The newest answered probe, while the writer wants a reading first.
-    held_probe_id: Option<ProbeId>,
-    /// The value of the counter `single_copy_acks` that the writer has been told of.
-    single_copy_ack_count: u64,
     /// The time from which the node opens peer links without a reading of its record.
     link_deadline: MonotonicTime,
     /// The state on which the shard has acted.
@@ -51,6 +47,7 @@ impl NodeRecordDriver {
         });
         let is_intact = disk_status == DiskStatus::Intact;
         let writer = CounterWriter::new(create_config(context, schedule), state, is_intact);
+        context.record_waits.next_round = writer.get_next_round();
         Self {
             reported_inactive_reason: writer.get_inactive_reason(),
             reported_store_loss: None,
@@ -58,8 +55,6 @@ impl NodeRecordDriver {
             schedule,
             nonce_secret: context.random.next_u64(),
             pending_save: None,
-            held_probe_id: None,
-            single_copy_ack_count: 0,
             // New replicas, and those of a disk without a matching marker, wait for their registers (R10.1).
             link_deadline: context.now.monotonic
                 + if is_intact && has_replicas { Shard::STARTUP_CHECK_TIMEOUT } else { Duration::ZERO },
@@ -81,11 +76,8 @@ impl NodeRecordDriver {
         self.writer.set_config(create_config(context, self.schedule));
     }
 
-    pub fn handle_pause(&mut self, context: &mut ShardContext, pause: Duration) {
+    pub fn handle_pause(&mut self, context: &ShardContext, pause: Duration) {
         self.writer.handle_pause(context.now.monotonic, pause);
-        if !self.writer.is_probe_sufficient() {
-            context.probes.discard_proofs();
-        }
     }
 
     pub fn begin_stop(&mut self) {
@@ -115,10 +107,7 @@ impl Shard {
         if driver.pending_save.take_if(|sequence| *sequence <= context.storage.get_durable_sequence()).is_some() {
             driver.writer.handle_saves_durable();
         }
-        if driver.single_copy_ack_count != context.counters.single_copy_acks {
-            driver.single_copy_ack_count = context.counters.single_copy_acks;
-            driver.writer.handle_single_copy_write();
-        }
+        context.record_waits.submit_requests(now, &mut driver.writer);
         driver.writer.set_disk_full(context.storage.get_pressure().is_disk_full);
         driver.writer.handle_timeout(now);
         self.step_writer(CounterWriter::start_due_work);
@@ -150,17 +139,10 @@ impl Shard {
     }
 
     pub(crate) fn handle_probe_result(&mut self, probe_id: ProbeId, is_answered: bool) {
-        if is_answered && probe_id.route == ProbeRoute::Store {
+        if is_answered {
             self.node_record.writer.handle_store_contact(self.context.now.monotonic);
         }
-        let is_answered = is_answered
-            && (probe_id.route == ProbeRoute::Store
-                || self.node_record.writer.may_use_relay(self.context.now.monotonic));
-        if is_answered && !self.node_record.writer.is_probe_sufficient() {
-            self.node_record.held_probe_id = self.node_record.held_probe_id.max(Some(probe_id));
-        } else {
-            self.context.probes.complete_probe(self.context.now.monotonic, probe_id, is_answered);
-        }
+        self.context.probes.complete_probe(self.context.now.monotonic, probe_id, is_answered);
     }
 
     /// Makes one call on the writer, and acts on its outputs and its new state.
@@ -176,6 +158,7 @@ impl Shard {
                     self.node_record.pending_save = Some(self.context.storage.save_node_state(encode_state(&state)));
                 }
                 RecordOutput::Call { call_id, request } => {
+                    self.context.counters.witness_record_calls += 1;
                     self.context.outputs.push(Output::RecordCall { call_id, request })
                 }
                 RecordOutput::ReportOutdatedReading { stored_counter, expected_counter } => tracing::warn!(
@@ -188,6 +171,7 @@ impl Shard {
             }
         }
         self.apply_writer_state();
+        self.apply_record_confirmations();
         result
     }
 
@@ -205,11 +189,6 @@ impl Shard {
 
     fn apply_writer_state(&mut self) {
         let (context, driver) = (&mut self.context, &mut self.node_record);
-        if driver.writer.is_probe_sufficient()
-            && let Some(probe_id) = driver.held_probe_id.take()
-        {
-            context.probes.complete_probe(context.now.monotonic, probe_id, true);
-        }
         let store_loss = driver.writer.get_store_loss();
         if replace(&mut driver.reported_store_loss, store_loss) != store_loss {
             match store_loss {
@@ -235,7 +214,8 @@ fn create_config(context: &ShardContext, schedule: RecordSchedule) -> RecordConf
         process_id: context.process_id,
         store_id: StoreId(context.metadata.store_id),
         period: schedule.get_period(node_count),
-        single_copy_period: schedule.get_single_copy_period(node_count),
+        call_spacing: schedule.get_call_spacing(node_count),
+        contact_grace: schedule.contact_grace,
     }
 }
 

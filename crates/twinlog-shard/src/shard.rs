@@ -97,6 +97,7 @@ impl Shard {
             context.storage.get_next_deadline(),
             if self.get_counter_writer().may_call_registers() { context.registers.get_next_deadline() } else { None },
             context.probes.get_next_deadline(),
+            self.get_counter_writer().get_next_deadline(),
             Some(self.detection_deadline),
             self.get_next_catch_up_deadline(),
         ];
@@ -133,7 +134,7 @@ impl Shard {
         // A running process polls at least once per heartbeat interval.
         if elapsed > self.context.config.heartbeat_interval * 3 / 2 {
             self.handle_own_pause(elapsed - self.context.config.heartbeat_interval);
-            self.node_record.handle_pause(&mut self.context, elapsed);
+            self.node_record.handle_pause(&self.context, elapsed);
         }
     }
 
@@ -152,7 +153,6 @@ impl Shard {
         self.advance_ready_groups();
         self.send_due_commit_notices();
         self.run_catch_up();
-        self.release_replies_after_probes();
         self.advance_status_requests();
         self.advance_shutdown();
         self.advance_node_record();

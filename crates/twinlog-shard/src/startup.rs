@@ -67,6 +67,7 @@ impl Shard {
             peers: Default::default(),
             catch_up: Default::default(),
             calls: Default::default(),
+            record_waits: Default::default(),
             register_tags: Default::default(),
             ready_groups: Default::default(),
             unconverged_groups: Default::default(),

@@ -30,7 +30,7 @@ pub struct ProbeQueue<T> {
 impl<T> ProbeQueue<T> {
     /// Creates an empty queue. It shares the budget of `config` among `process_count` queues.
     pub fn new(config: ProbeConfig, process_count: usize, capacity: u32) -> Self {
-        let config = ProbeConfig { contact_grace: Duration::ZERO, has_relays: false, ..config };
+        let config = ProbeConfig { has_relays: false, ..config };
         Self {
             upstream: ProbeScheduler::new(config, process_count),
             waiting_probes: VecDeque::new(),
@@ -67,7 +67,7 @@ impl<T> ProbeQueue<T> {
     pub fn handle_reply(&mut self, now: MonotonicTime, id: ProbeId, spacing: Option<Duration>) -> Vec<T> {
         self.upstream.set_requested_spacing(id.route, spacing);
         self.upstream.complete_probe(now, id, true);
-        let proven_sequence = self.upstream.get_proven_sequence(now);
+        let proven_sequence = self.upstream.get_proven_sequence();
         self.remove_probes(self.waiting_probes.partition_point(|probe| probe.0 <= proven_sequence))
     }
 

@@ -1,4 +1,4 @@
-//! R9: proves that the node was in contact with the store after a write arrived.
+//! Tests whether the node reaches the store after a given moment, for its failure detector and its readiness.
 
 use std::time::Duration;
 
@@ -17,17 +17,15 @@ pub struct ProbeConfig {
     pub probe_budget: u32,
     /// Whether probes go to a relay first.
     pub has_relays: bool,
-    /// A probe reply also proves contact for the writes of this period after it.
-    pub contact_grace: Duration,
 }
 
 impl Default for ProbeConfig {
     fn default() -> Self {
-        Self { probe_budget: 100_000, has_relays: false, contact_grace: Duration::ZERO }
+        Self { probe_budget: 100_000, has_relays: false }
     }
 }
 
-/// Marks the arrival of a write. Sequences never decrease, and many writes share one.
+/// Marks the start of a contact check. Sequences never decrease, and many checks share one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProbeSequence(pub u64);
 
@@ -41,28 +39,25 @@ pub enum ProbeRoute {
 /// Identifies a probe of one scheduler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProbeId {
-    /// The probe covers the writes up to this sequence.
+    /// The probe covers the checks up to this sequence.
     sequence: ProbeSequence,
     pub route: ProbeRoute,
 }
 
 /// Schedules the probes of one node.
 ///
-/// A write takes a sequence when it arrives. If its group is solo, the shard calls
-/// [`Self::request_contact`] at once, so that the probe runs beside the flush, and releases the
-/// acknowledgement when [`Self::get_proven_sequence`] is at least the sequence.
+/// A check takes a sequence when it starts, calls [`Self::request_contact`], and has succeeded when
+/// [`Self::get_proven_sequence`] is at least that sequence.
 pub struct ProbeScheduler {
     config: ProbeConfig,
     store: ProbeChannel,
     relay: ProbeChannel,
-    /// The sequence of the writes that arrive now. No probe that has been sent covers it.
+    /// The sequence of the checks that start now. No probe that has been sent covers it.
     current_sequence: ProbeSequence,
     proven_sequence: ProbeSequence,
-    /// The newest sequence for which a write waits.
+    /// The newest sequence for which a check waits.
     requested_sequence: ProbeSequence,
-    last_reply: Option<(MonotonicTime, ProbeRoute)>,
-    /// Set if a write used the grace period when half of it had elapsed.
-    is_refresh_due: bool,
+    last_reply_route: Option<ProbeRoute>,
 }
 
 impl ProbeScheduler {
@@ -75,8 +70,7 @@ impl ProbeScheduler {
             current_sequence: ProbeSequence(1),
             proven_sequence: ProbeSequence(0),
             requested_sequence: ProbeSequence(0),
-            last_reply: None,
-            is_refresh_due: false,
+            last_reply_route: None,
         };
         scheduler.set_node_count(node_count);
         scheduler
@@ -93,48 +87,33 @@ impl ProbeScheduler {
         self.get_channel(route).set_requested_spacing(spacing);
     }
 
-    /// Returns the sequence of a write that arrives now.
+    /// Returns the sequence of a check that starts now.
     #[inline]
     pub fn take_sequence(&self) -> ProbeSequence {
         self.current_sequence
     }
 
-    /// Reports that a write with `sequence` needs proof of contact.
+    /// Reports that a check with `sequence` needs proof of contact.
     #[inline]
     pub fn request_contact(&mut self, sequence: ProbeSequence) {
         self.requested_sequence = self.requested_sequence.max(sequence);
     }
 
-    /// Reports that no write waits any more, for example after a timeout, so that probing stops.
+    /// Reports that no check waits any more, for example after a timeout, so that probing stops.
     pub fn cancel_requests(&mut self) {
         self.requested_sequence = ProbeSequence(0);
     }
 
-    /// Discards every reply so far, so that waiting and later writes need a new one.
-    pub fn discard_proofs(&mut self) {
-        self.proven_sequence = ProbeSequence(0);
-        self.last_reply = None;
-    }
-
-    /// Returns the newest sequence for which contact is proven. Only [`Self::discard_proofs`] lowers it.
-    pub fn get_proven_sequence(&mut self, now: MonotonicTime) -> ProbeSequence {
-        if self.is_write_waiting()
-            && let Some(reply_age) = self.last_reply.map(|(reply_time, _)| now.duration_since(reply_time))
-            && reply_age < self.config.contact_grace
-        {
-            self.proven_sequence = self.close_current_sequence();
-            self.is_refresh_due |= reply_age >= self.config.contact_grace / 2;
-        }
+    /// Returns the newest sequence for which contact is proven.
+    pub fn get_proven_sequence(&self) -> ProbeSequence {
         self.proven_sequence
     }
 
-    /// Returns a probe to send, if one is due. Call [`Self::get_proven_sequence`] first, so that the
-    /// grace period saves the probe.
+    /// Returns a probe to send, if one is due.
     pub fn poll_probe(&mut self, now: MonotonicTime) -> Option<ProbeId> {
         let (_, route) = self.find_next_probe().filter(|(send_time, _)| *send_time <= now)?;
         let (sequence, requested_sequence) = (self.close_current_sequence(), self.get_waiting_sequence());
         self.get_channel(route).record_probe(now, sequence, requested_sequence);
-        self.is_refresh_due = false;
         Some(ProbeId { sequence, route })
     }
 
@@ -142,8 +121,7 @@ impl ProbeScheduler {
     pub fn complete_probe(&mut self, now: MonotonicTime, id: ProbeId, is_answered: bool) {
         if self.get_channel(id.route).record_result(now, id.sequence, is_answered) {
             self.proven_sequence = self.proven_sequence.max(id.sequence);
-            self.last_reply = Some((now, id.route));
-            self.is_refresh_due = false;
+            self.last_reply_route = Some(id.route);
         }
     }
 
@@ -154,14 +132,14 @@ impl ProbeScheduler {
 
     /// Returns the measured latency of a probe, on the route that has answered last.
     pub fn get_round_trip(&self) -> Duration {
-        match self.last_reply {
-            Some((_, ProbeRoute::Relay)) => self.relay.get_round_trip(),
+        match self.last_reply_route {
+            Some(ProbeRoute::Relay) => self.relay.get_round_trip(),
             _ => self.store.get_round_trip(),
         }
     }
 
     fn find_next_probe(&self) -> Option<(MonotonicTime, ProbeRoute)> {
-        if !self.is_write_waiting() && !self.is_refresh_due {
+        if !self.is_check_waiting() {
             return None;
         }
         let store_time = self.store.get_send_time(self.get_waiting_sequence());
@@ -182,13 +160,13 @@ impl ProbeScheduler {
         }
     }
 
-    fn is_write_waiting(&self) -> bool {
+    fn is_check_waiting(&self) -> bool {
         self.requested_sequence > self.proven_sequence
     }
 
-    /// Returns the newest sequence for which a write waits, or 0 if none does.
+    /// Returns the newest sequence for which a check waits, or 0 if none does.
     fn get_waiting_sequence(&self) -> ProbeSequence {
-        if self.is_write_waiting() { self.requested_sequence } else { ProbeSequence(0) }
+        if self.is_check_waiting() { self.requested_sequence } else { ProbeSequence(0) }
     }
 
     /// Returns the current sequence, and gives later writes a greater one.

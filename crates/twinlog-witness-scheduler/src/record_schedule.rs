@@ -9,26 +9,31 @@ pub struct RecordSchedule {
     pub min_period: Duration,
     /// The most record writes per second from the whole cluster.
     pub record_budget: u32,
+    /// The most calls per second from the whole cluster for which solo leaders wait.
+    pub solo_call_budget: u32,
+    /// For how long after a confirmed record a solo leader commits without another one.
+    pub contact_grace: Duration,
 }
 
 impl Default for RecordSchedule {
     fn default() -> Self {
-        Self { min_period: Duration::from_secs(1), record_budget: 1000 }
+        Self {
+            min_period: Duration::from_secs(1),
+            record_budget: 1000,
+            solo_call_budget: 100_000,
+            contact_grace: Duration::ZERO,
+        }
     }
 }
 
 impl RecordSchedule {
     /// Returns the time between two writes of one of `node_count` nodes.
     pub fn get_period(self, node_count: usize) -> Duration {
-        self.min_period.max(self.get_budget_period(node_count))
+        self.min_period.max(Duration::from_secs(node_count as u64) / self.record_budget.max(1))
     }
 
-    /// Returns the same for a node that acknowledges writes on one copy.
-    pub fn get_single_copy_period(self, node_count: usize) -> Duration {
-        (self.min_period / 5).max(self.get_budget_period(node_count))
-    }
-
-    fn get_budget_period(self, node_count: usize) -> Duration {
-        Duration::from_secs(node_count as u64) / self.record_budget.max(1)
+    /// Returns the minimum time between two calls of such a node for which its solo leaders wait.
+    pub fn get_call_spacing(self, node_count: usize) -> Duration {
+        Duration::from_secs(node_count as u64) / self.solo_call_budget.max(1)
     }
 }

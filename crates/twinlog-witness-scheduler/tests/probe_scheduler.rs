@@ -27,9 +27,9 @@ fn earlier_probe_does_not_cover_a_later_write() {
     let second_probe = scheduler.poll_probe(convert_milliseconds(1)).expect("probes are pipelined");
     let now = convert_milliseconds(2);
     scheduler.complete_probe(now, first_probe, true);
-    assert!((first_sequence..second_sequence).contains(&scheduler.get_proven_sequence(now)));
+    assert!((first_sequence..second_sequence).contains(&scheduler.get_proven_sequence()));
     scheduler.complete_probe(now, second_probe, true);
-    assert!(scheduler.get_proven_sequence(now) >= second_sequence);
+    assert!(scheduler.get_proven_sequence() >= second_sequence);
     assert_eq!(scheduler.get_next_deadline(), None);
 }
 
@@ -42,7 +42,7 @@ fn unanswered_probes_are_repeated_slowly_until_no_write_waits() {
         for now in (0..10_000).map(convert_milliseconds) {
             // A steady stream of writes must not keep the probe rate up.
             start_write(&mut scheduler);
-            assert!(scheduler.get_proven_sequence(now) < sequence);
+            assert!(scheduler.get_proven_sequence() < sequence);
             if let Some(id) = scheduler.poll_probe(now) {
                 probe_count += 1;
                 if is_failure_reported {
@@ -77,10 +77,10 @@ fn run_writes(config: ProbeConfig, node_count: usize, round_trip: Duration, loss
         if step < 20_000 {
             writes.push((start_write(&mut scheduler), step, now));
         }
-        let proven_sequence = scheduler.get_proven_sequence(now);
+        let proven_sequence = scheduler.get_proven_sequence();
         for (_, arrival_step, arrival_time) in writes.extract_if(.., |(sequence, _, _)| *sequence <= proven_sequence) {
-            let (sent_step, reply_time) = last_answer.expect("a write was released without any reply");
-            assert!(sent_step >= arrival_step || now.duration_since(reply_time) < config.contact_grace);
+            let (sent_step, _) = last_answer.expect("a write was released without any reply");
+            assert!(sent_step >= arrival_step);
             if arrival_step >= 2000 {
                 result.max_wait = result.max_wait.max(now.duration_since(arrival_time));
             }
@@ -116,23 +116,6 @@ fn every_write_is_released_although_most_probes_are_lost() {
 }
 
 #[test]
-fn contact_grace_removes_the_wait_and_expires() {
-    let config = ProbeConfig { contact_grace: Duration::from_millis(500), ..ProbeConfig::default() };
-    let result = run_writes(config.clone(), 8, Duration::from_millis(1), 0.0);
-    assert_eq!(result.max_wait, Duration::ZERO);
-    assert!(result.probe_count < 30, "{}", result.probe_count);
-
-    let mut scheduler = ProbeScheduler::new(config, 8);
-    start_write(&mut scheduler);
-    let id = scheduler.poll_probe(convert_milliseconds(0)).unwrap();
-    scheduler.complete_probe(convert_milliseconds(1), id, true);
-    for (milliseconds, expected_release) in [(500, true), (501, false)] {
-        let sequence = start_write(&mut scheduler);
-        assert_eq!(scheduler.get_proven_sequence(convert_milliseconds(milliseconds)) >= sequence, expected_release);
-    }
-}
-
-#[test]
 fn spacing_of_a_reply_replaces_the_budget() {
     for (spacing_ms, expected_ms) in [(None, 6), (Some(0), 0), (Some(20), 20)] {
         let (mut scheduler, now) = (ProbeScheduler::new(ProbeConfig::default(), 600), convert_milliseconds(0));
@@ -147,7 +130,7 @@ fn spacing_of_a_reply_replaces_the_budget() {
 
 #[test]
 fn fallback_from_silent_relays_stays_within_the_budget_of_the_store() {
-    let config = ProbeConfig { probe_budget: 5000, has_relays: true, ..ProbeConfig::default() };
+    let config = ProbeConfig { probe_budget: 5000, has_relays: true };
     let (mut scheduler, mut store_probe_times_ms) = (ProbeScheduler::new(config, 600), Vec::new());
     for time_ms in 0..400 {
         let now = convert_milliseconds(time_ms);

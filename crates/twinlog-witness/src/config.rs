@@ -43,13 +43,13 @@ pub struct WitnessConfig {
     /// `HOST:PORT` of each `twinlog witness-relay`. Probes go to the store only while no relay answers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
-    /// The most probes per second from the whole cluster to the store (R9). By default the CAS service sets the
-    /// spacing itself, and the other backends have a fixed budget.
+    /// The most calls on node records per second from the whole cluster for which solo leaders wait (R9), and the most
+    /// probes. The default depends on the backend.
     pub probe_budget: Option<u32>,
-    /// The most writes of node records per second from the whole cluster (R17). The default depends on the backend.
+    /// The most periodic writes of node records per second from the whole cluster (R17). The default depends on the backend.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub record_budget: Option<u32>,
-    /// For how long a probe reply lets a solo leader acknowledge writes without another probe (R9).
+    /// For how long a confirmed node record lets a solo leader commit without another one (R9).
     #[serde(with = "humantime_serde")]
     pub contact_grace: Duration,
     /// Leaves the compaction of etcd to the operator, which preserves the revisions of etcd's other users. Off, because
@@ -231,12 +231,14 @@ impl WitnessConfig {
 
     /// Returns how often a node writes its record, with the backend's default budget if none is set.
     pub fn get_record_schedule(&self) -> RecordSchedule {
+        let (solo_call_budget, contact_grace) = (self.get_probe_config().probe_budget, self.contact_grace);
+        let base = RecordSchedule { solo_call_budget, contact_grace, ..RecordSchedule::default() };
         let schedule = match self.backend {
-            Backend::Cas => RecordSchedule::default(),
+            Backend::Cas => base,
             // Each write leaves a revision until the next compaction.
-            Backend::Etcd => RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200 },
+            Backend::Etcd => RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, ..base },
             // Each write is a billed request.
-            Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20 },
+            Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20, ..base },
         };
         RecordSchedule { record_budget: self.record_budget.unwrap_or(schedule.record_budget), ..schedule }
     }
@@ -248,11 +250,7 @@ impl WitnessConfig {
             Backend::Etcd => 5000,
             Backend::S3 => 4000,
         };
-        ProbeConfig {
-            probe_budget: self.probe_budget.unwrap_or(default_budget),
-            has_relays: !self.relays.is_empty(),
-            contact_grace: self.contact_grace,
-        }
+        ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), has_relays: !self.relays.is_empty() }
     }
 }
 

@@ -10,6 +10,8 @@ pub type NodeIndex = usize;
 pub enum Action {
     /// Makes every pending write of the node durable.
     Flush(NodeIndex),
+    /// Confirms a node record that covers the durable entries of the node's solo leader (R9).
+    ConfirmRecord(NodeIndex),
     /// Delivers the envelope at this index of the network.
     Deliver(usize),
     /// Executes the node's register call in the store. The reply is then in flight.
@@ -142,6 +144,7 @@ impl Action {
     pub fn get_budget(self) -> Option<Budget> {
         Some(match self {
             Self::Flush(_)
+            | Self::ConfirmRecord(_)
             | Self::Deliver(_)
             | Self::ExecuteCall(_)
             | Self::DeliverReply(_)

@@ -15,6 +15,11 @@ impl World {
         actions.extend(self.network.iterate_deliverable().map(Action::Deliver));
         for (index, node) in self.nodes.iter().enumerate() {
             actions.extend((!node.pending_disks.is_empty()).then_some(Action::Flush(index)));
+            let awaits_record = node.replica.as_ref().is_some_and(|replica| {
+                replica.get_unrecorded_position().is_some()
+                    && replica.get_commit_index() < node.disk.summary.get_last_index()
+            });
+            actions.extend(awaits_record.then_some(Action::ConfirmRecord(index)));
             actions.extend(node.call.as_ref().map(|call| match call {
                 Call::Sent { .. } => Action::ExecuteCall(index),
                 Call::Executed(_) => Action::DeliverReply(index),
@@ -108,16 +113,27 @@ impl World {
     }
 
     /// R10's limit: an old disk is a loss of the survivor's storage while the register or a write in flight names
-    /// that replica alone. The register shows the loss only if the old log ends before its epoch.
+    /// that replica alone. The register shows the loss only if the old log ends before its epoch. The node's
+    /// record shows the loss of an entry that committed alone (R9), so a copy from the current solo epoch has all of those.
     fn is_old_disk_tolerated(&self, index: NodeIndex) -> bool {
         let node = &self.nodes[index];
         let is_named_alone =
             |register: &Register| register.replication_set == ReplicationSet::Alone(node.get_replica_id());
         let backup_epoch = node.backup.as_ref().map(|backup| backup.summary.get_last_position().epoch);
         let mut stored = self.stores.iter().filter_map(|store| store.register.as_ref());
+        let log = &node.get_cached_disk().summary;
+        let has_solo_commits = log.get_last_epoch_start().is_some_and(|start| start.is_solo)
+            && backup_epoch == Some(log.get_last_position().epoch)
+            && node
+                .backup
+                .as_ref()
+                .is_some_and(|backup| backup.summary.get_last_index() >= self.history.get_commit_index());
+        let is_loss_excluded = |register: &Register| {
+            backup_epoch < Some(register.last_epoch) || (has_solo_commits && backup_epoch == Some(register.last_epoch))
+        };
         node.log_report.is_none()
             && !self.iterate_writes_in_flight().any(is_named_alone)
-            && stored.all(|register| !is_named_alone(register) || backup_epoch < Some(register.last_epoch))
+            && stored.all(|register| !is_named_alone(register) || is_loss_excluded(register))
     }
 
     fn iterate_writes_in_flight(&self) -> impl Iterator<Item = &Register> {

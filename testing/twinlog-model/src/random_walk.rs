@@ -66,7 +66,9 @@ pub fn check_random_walk(seed: u64) -> Result<(), Counterexample> {
         let get_weight = |action: &Action| match (*action, action.get_budget()) {
             (_, Some(budget)) => weights[budget as usize],
             (Action::Flush(node), _) => COMPLETION_WEIGHT * speeds[node],
-            (Action::ExecuteCall(node) | Action::DeliverReply(node), _) => COMPLETION_WEIGHT * speeds[3 + node],
+            (Action::ExecuteCall(node) | Action::DeliverReply(node) | Action::ConfirmRecord(node), _) => {
+                COMPLETION_WEIGHT * speeds[3 + node]
+            }
             (Action::Deliver(index), _) => COMPLETION_WEIGHT * speeds[6 + world.get_envelope(index).destination],
             _ => COMPLETION_WEIGHT * speeds[9] / 4.0,
         };

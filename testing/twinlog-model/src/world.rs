@@ -99,6 +99,10 @@ impl World {
     pub fn apply_action(&mut self, action: Action) -> Result<(), String> {
         match action {
             Action::Flush(node) => self.flush(node),
+            Action::ConfirmRecord(node) => {
+                let position = self.nodes[node].disk.summary.get_last_position();
+                self.call_replica(node, |replica, context| replica.handle_entries_recorded(context, position))
+            }
             Action::Deliver(index) => self.deliver_envelope(index),
             Action::ExecuteCall(node) => self.execute_call(node),
             Action::DeliverReply(node) | Action::TimeOutCall(node) => {

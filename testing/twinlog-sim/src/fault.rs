@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use twinlog_consensus::{GroupId, NodeId, Verification};
+use twinlog_consensus::{CommitMode, GroupId, NodeId, Replica, Verification};
 use twinlog_shard::Input;
 use twinlog_storage::{DiskImage, FileSystem};
 
@@ -306,7 +306,10 @@ impl Simulation {
     fn roll_back_disk(&mut self, node_id: u32, reboots: bool) {
         let Some(backup) = self.nodes[node_id as usize].backup.clone() else { return self.exit_process(node_id) };
         let is_undetectable = (0..self.config.group_count).any(|group| {
-            self.store.may_name_alone(group as usize, NodeId(node_id))
+            // The register and the record show whatever a solo leader has committed (R9).
+            let is_recorded = self.store.loss_count == 0
+                && self.get_replica(node_id, group).and_then(Replica::get_commit_mode) == Some(CommitMode::Solo);
+            (self.store.may_name_alone(group as usize, NodeId(node_id)) && !is_recorded)
                 || (0..self.config.node_count).any(|other_id| other_id != node_id && self.is_damaged(other_id, group))
         });
         let is_shown_by_record = self.is_backup_outdated(node_id);

@@ -10,12 +10,16 @@ use crate::MonotonicTime;
 
 /// The timeout of a call. It doubles with each failure. A reply that comes later still counts.
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The first call for which a solo leader waits times out after this time plus two round trips.
+const REQUESTED_CALL_TIMEOUT: Duration = Duration::from_millis(50);
+/// A reply that an outage has delayed counts with this latency at most.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(5);
 /// The delay after a failed call. It doubles with each failure too.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(super) const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 2;
 /// No unconfirmed stamp may be dropped, because its write can land at any later time. Instead, the interval between two
-/// proposals grows by a period for this many of them, so their number grows with the square root of an outage.
-const PROPOSALS_PER_BACK_OFF_PERIOD: u32 = 64;
+/// proposals grows by a second for this many of them, so their number grows with the square root of an outage.
+const PROPOSALS_PER_BACK_OFF_SECOND: u32 = 64;
 const MAX_DISPLACED_STAMPS: usize = 4;
 
 impl CounterWriter {
@@ -29,12 +33,13 @@ impl CounterWriter {
             return self.send_request(context, request);
         }
         let may_write = self.may_write_at(context.now);
-        let back_off = self.config.period * (self.unconfirmed_proposal_count / PROPOSALS_PER_BACK_OFF_PERIOD);
-        let next_proposal_at = self.next_write_at.max(self.last_proposal_at + back_off);
+        let next_proposal_at = self.next_write_at.max(self.last_proposal_at + self.get_back_off());
+        let next_proposal_at = self.get_requested_proposal_time().into_iter().fold(next_proposal_at, Ord::min);
+        let next_read_at = self.get_requested_read_time().into_iter().fold(self.next_read_at, Ord::min);
         match self.proposal {
             Some(Proposal { stamp, is_durable: true }) if may_write => self.write_record(context, stamp),
             None if may_write && context.now >= next_proposal_at => self.propose_stamp(context),
-            _ if context.now < self.next_read_at => {}
+            _ if context.now < next_read_at => {}
             _ if self.is_revocation_due() => self.send_request(context, RecordRequest::RevokeStore),
             _ => self.send_request(context, RecordRequest::Read),
         }
@@ -58,6 +63,8 @@ impl CounterWriter {
         match reading {
             Some(reading) => {
                 self.call.take_if(|_| is_awaited);
+                let latency = context.now.duration_since(call_id.sent_at).min(MAX_ROUND_TRIP);
+                self.round_trip = latency.max(self.round_trip * 3 / 4);
                 self.handle_reading(context, call_id, reading);
             }
             None if is_awaited => self.fail_call(context.now),
@@ -73,13 +80,17 @@ impl CounterWriter {
     }
 
     /// Reports that the store has answered a probe. The first answer after a period without any ends the back-off of the
-    /// reads, because a relay's answers count only with a recent reading.
+    /// reads, because an outage has ended.
     pub fn handle_store_contact(&mut self, now: MonotonicTime) {
         let previous_contact_at = std::mem::replace(&mut self.last_store_contact_at, now);
         if self.failure_count > 0 && now >= previous_contact_at + self.config.period {
             self.call.take_if(|call| call.is_read);
             self.next_read_at = now;
         }
+    }
+
+    pub(super) fn get_back_off(&self) -> Duration {
+        Duration::from_secs((self.unconfirmed_proposal_count / PROPOSALS_PER_BACK_OFF_SECOND).into())
     }
 
     fn may_write_at(&self, now: MonotonicTime) -> bool {
@@ -127,9 +138,22 @@ impl CounterWriter {
     }
 
     fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
-        let deadline = context.now + MIN_CALL_TIMEOUT * (1 << self.failure_count.min(MAX_DOUBLING_COUNT));
+        let deadline = context.now + self.get_call_timeout();
+        self.last_call_at = context.now;
+        self.requests.started_round = self.requests.requested_round;
         self.call = Some(PendingCall { sent_at: context.now, deadline, is_read: request == RecordRequest::Read });
         context.outputs.push(RecordOutput::Call { call_id: self.create_call_id(context.now), request });
+    }
+
+    /// A lost reply must not stall solo leaders for long, and a store that is only slow must get no additional calls.
+    fn get_call_timeout(&self) -> Duration {
+        let default_timeout = MIN_CALL_TIMEOUT * (1 << self.failure_count);
+        let requested_timeout = REQUESTED_CALL_TIMEOUT + self.round_trip * 2;
+        match self.failure_count {
+            _ if !self.has_request() => default_timeout,
+            0 => requested_timeout,
+            _ => requested_timeout.max(default_timeout / 2),
+        }
     }
 
     fn fail_call(&mut self, now: MonotonicTime) {

@@ -4,13 +4,17 @@
 //! has gone back in time. [`CounterWriter`] is the rule.
 
 mod calls;
+mod confirmation;
 mod format;
 mod verdict;
 mod writer;
 
 use std::time::Duration;
 
-pub use self::writer::CounterWriter;
+pub use self::{
+    confirmation::{RecordRound, WriteRequestId},
+    writer::CounterWriter,
+};
 use crate::{BootId, MonotonicTime, ProcessId, RegisterVersion, ReplicaId, StoreId};
 
 /// Identifies one write of a record. The counter orders the writes, and the nonce tells those of two copies apart.
@@ -60,6 +64,7 @@ pub struct CounterCallId {
     pub key: RecordKey,
     /// The newest stamp that the store had shown.
     newest_stamp: RecordStamp,
+    round: RecordRound,
     sent_at: MonotonicTime,
 }
 
@@ -149,8 +154,10 @@ pub struct RecordConfig {
     pub store_id: StoreId,
     /// The time between two writes.
     pub period: Duration,
-    /// The time between two writes while the node acknowledges writes on one copy.
-    pub single_copy_period: Duration,
+    /// The minimum time between two calls for which solo leaders wait.
+    pub call_spacing: Duration,
+    /// For how long after a confirmed write entries commit without another one.
+    pub contact_grace: Duration,
 }
 
 /// The clocks and the entropy for one call of a [`CounterWriter`], and its outputs.

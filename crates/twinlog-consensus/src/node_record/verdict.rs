@@ -9,15 +9,15 @@ use super::{
 use crate::MonotonicTime;
 
 /// A process without a restart marker waits until its own record is this many periods old.
-pub(super) const WATCH_PERIOD_COUNT: u32 = 2;
+const WATCH_PERIOD_COUNT: u32 = 2;
 /// Bounds that wait, because a rebooted survivor serves nothing during it.
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
 /// A process takes over another copy's record once that has not changed for this many periods.
 const TAKEOVER_PERIOD_COUNT: u32 = 3;
 /// One change of another copy's record can be a late write of a process that has ended. Two cannot.
 const LIVE_CHANGE_COUNT: u8 = 2;
-/// A reading that more records have overtaken is not trusted. At five records per second, it is 200 s old.
-const MAX_CLAIMED_STAMPS: usize = 1024;
+/// A reading that more records have overtaken is not trusted. At 1,000 records per second, it is 16 s old.
+const MAX_CLAIMED_STAMPS: usize = 16_384;
 
 impl CounterWriter {
     /// Handles a reading, and returns how to treat the register replies that came with it.
@@ -61,13 +61,20 @@ impl CounterWriter {
         // A lower counter than the newest comes from a request that a later write has overtaken.
         let is_overtaken = stamp.counter < self.get_newest_counter();
         if !is_overtaken {
+            let previous_stamp = self.state.confirmed_stamp;
             self.observe_record(context, reading.stored);
+            if self.owns_record() && self.state.confirmed_stamp != previous_stamp {
+                self.last_confirmed_at = Some(call_id.sent_at);
+            }
         }
         let is_trusted = match self.standing {
             // A late write on a restored store has this process's boot ID too, but was never confirmed.
             Standing::Claimed if is_overtaken => self.claimed_stamps.contains(&stamp),
             _ => self.is_claim_settled() && !is_overtaken,
         };
+        if is_trusted && self.owns_record() {
+            self.requests.confirmed_round = self.requests.confirmed_round.max(call_id.round);
+        }
         if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
     }
 
@@ -126,8 +133,9 @@ impl CounterWriter {
         let has_changed = get_stamp(&stored) != get_stamp(&self.newest);
         self.store_loss = None;
         self.rollback_test = None;
-        self.is_observation_current = true;
-        self.call.take_if(|call| call.is_read);
+        if !std::mem::replace(&mut self.is_observation_current, true) {
+            self.call.take_if(|call| call.is_read);
+        }
         self.next_read_at = context.now + self.config.period;
         let record = stored.as_ref().map(|stored| &stored.record);
         match record.and_then(|record| Some((record, self.check_disk(record)?))) {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     CounterCallId, DiskCheckResult, InactiveReason, RecordConfig, RecordKey, RecordRequest, RecordStamp, RecordState,
-    StoreLoss, VersionedRecord, verdict::WATCH_PERIOD_COUNT,
+    StoreLoss, VersionedRecord, confirmation::Requests,
 };
 use crate::MonotonicTime;
 
@@ -38,6 +38,12 @@ pub struct CounterWriter {
     pub(super) rollback_test: Option<RecordRequest>,
     pub(super) next_rollback_test_at: MonotonicTime,
     pub(super) call: Option<PendingCall>,
+    pub(super) last_call_at: MonotonicTime,
+    /// The highest latency of the recent calls.
+    pub(super) round_trip: Duration,
+    pub(super) requests: Requests,
+    /// When the latest call was sent that has confirmed a write of this process.
+    pub(super) last_confirmed_at: Option<MonotonicTime>,
     pub(super) failure_count: u8,
     pub(super) next_read_at: MonotonicTime,
     pub(super) last_store_contact_at: MonotonicTime,
@@ -102,6 +108,10 @@ impl CounterWriter {
             rollback_test: None,
             next_rollback_test_at: MonotonicTime(0),
             call: None,
+            last_call_at: MonotonicTime(0),
+            round_trip: Duration::ZERO,
+            requests: Requests::default(),
+            last_confirmed_at: None,
             failure_count: 0,
             next_read_at: MonotonicTime(0),
             last_store_contact_at: MonotonicTime::default(),
@@ -134,13 +144,15 @@ impl CounterWriter {
         };
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
         (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
+        (self.requests.min_counter, self.last_confirmed_at) = (0, None);
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
 
     /// Returns the call_id for a reading that is requested at `now`, such as that of a batch of register calls.
     pub fn create_call_id(&self, now: MonotonicTime) -> CounterCallId {
-        CounterCallId { key: self.get_key(), newest_stamp: self.get_newest_stamp(), sent_at: now }
+        let round = self.requests.started_round;
+        CounterCallId { key: self.get_key(), newest_stamp: self.get_newest_stamp(), round, sent_at: now }
     }
 
     /// Returns why the process must not dial its peers. It answers those that dial it, which its replicas can do
@@ -162,15 +174,9 @@ impl CounterWriter {
         self.store_loss.is_some() || self.is_claim_settled()
     }
 
-    /// Returns whether a probe proves contact (R9). After a long pause, the record must be read first.
-    pub fn is_probe_sufficient(&self) -> bool {
-        self.resumed_at.is_none()
-    }
-
-    /// Returns whether a relay may answer a probe (R9). A node that reaches only a relay cannot read its record, and
-    /// would not notice that a copy has taken over.
-    pub fn may_use_relay(&self, now: MonotonicTime) -> bool {
-        self.last_read_at.is_some_and(|read_at| now < read_at + self.config.period * WATCH_PERIOD_COUNT)
+    /// Returns the number of recently failed calls, up to 2, or 0 if the store has answered since the last of them.
+    pub fn count_unanswered_calls(&self) -> u8 {
+        if self.is_observation_current || self.store_loss.is_some() { 0 } else { self.failure_count }
     }
 
     /// Returns whether the current store has answered a reading, and so has shown whether the disk is old.
@@ -203,11 +209,6 @@ impl CounterWriter {
     pub fn is_stop_recorded(&self) -> bool {
         let is_claimed = matches!(self.standing, Standing::Claimed);
         !is_claimed || self.store_loss.is_some() || self.newest.as_ref().is_some_and(|stored| stored.record.is_stopped)
-    }
-
-    /// Reports that the node has acknowledged a write on one copy, which only the next record protects.
-    pub fn handle_single_copy_write(&mut self) {
-        self.next_write_at = self.next_write_at.min(self.last_proposal_at + self.config.single_copy_period);
     }
 
     /// Reports whether the disk is full. It then takes no appends, and its last space is for trims, so the periodic

@@ -1,4 +1,4 @@
-//! A leader's replication to its peer and its learner, and the commit rules (R2, R3).
+//! A leader's replication to its peer and its learner, and the commit rules (R2, R3, R9).
 
 use bytes::Bytes;
 use smallvec::smallvec;
@@ -16,6 +16,8 @@ pub(super) struct Leadership {
     pub mode: CommitMode,
     pub term_start_index: LogIndex,
     pub epoch_start_index: LogIndex,
+    /// The last entry that the node's record in the store covers (R9).
+    recorded_index: LogIndex,
     /// The last entry of this term that names a new pair, or 0. It is not sent until it is durable (R11).
     pub pair_change_index: LogIndex,
     /// The register names both replicas, and no fence of an earlier epoch can still land (R7).
@@ -74,6 +76,7 @@ impl Leadership {
             mode: CommitMode::Paired,
             term_start_index,
             epoch_start_index: term_start_index,
+            recorded_index: LogIndex(0),
             pair_change_index: LogIndex(0),
             is_register_paired: false,
             two_copy_limit,
@@ -90,6 +93,11 @@ impl Leadership {
     /// Returns whether no register call or transfer waits for a flush or an acknowledgement.
     pub fn is_converged(&self) -> bool {
         (self.is_register_paired || self.mode == CommitMode::Solo) && self.transfer.is_none()
+    }
+
+    /// The register shows a disk that lacks the first entry of a fenced epoch, so that entry needs no node record.
+    fn get_recorded_index(&self) -> LogIndex {
+        self.recorded_index.max(self.epoch_start_index)
     }
 
     pub fn iterate_followers(&self) -> impl Iterator<Item = &Follower> {
@@ -129,6 +137,23 @@ impl Replica {
         let index = last_index.get_next();
         self.write_entries(context, smallvec![Entry { index, epoch, payload: EntryPayload::Command(command) }]);
         Ok(index)
+    }
+
+    /// Returns the end of a solo leader's log, if it commits only after [`Self::handle_entries_recorded`] (R9).
+    pub fn get_unrecorded_position(&self) -> Option<LogPosition> {
+        let leadership = self.leadership.as_ref().filter(|leadership| leadership.mode == CommitMode::Solo)?;
+        Some(self.log.get_last_position()).filter(|position| position.index > leadership.get_recorded_index())
+    }
+
+    /// Reports that the store has confirmed a node record whose stamp follows the entry at `position` in the WAL.
+    pub fn handle_entries_recorded(&mut self, context: &mut Context, position: LogPosition) {
+        self.process_input(context, |replica, context| {
+            let is_current_epoch = position.epoch == replica.get_epoch();
+            if let Some(leadership) = replica.leadership.as_mut().filter(|_| is_current_epoch) {
+                leadership.recorded_index = leadership.recorded_index.max(position.index);
+                replica.advance_leader_commit(context);
+            }
+        });
     }
 
     /// Returns the progress of the peer or the learner, or `None` unless this replica leads and has synchronized
@@ -300,7 +325,7 @@ impl Replica {
         let acknowledged_index = leadership.get_peer_progress().map(|progress| progress.durable_index);
         let replicated_index = match leadership.mode {
             CommitMode::Paired => self.disk.durable_index.min(acknowledged_index.unwrap_or_default()),
-            CommitMode::Solo => self.disk.durable_index,
+            CommitMode::Solo => self.disk.durable_index.min(leadership.get_recorded_index()),
             CommitMode::Fencing | CommitMode::Moving => LogIndex(0),
         };
         let is_committable = replicated_index >= leadership.epoch_start_index;

@@ -49,7 +49,8 @@ impl Replica {
         Ok(ReadRound { term: self.hard_state.term, round: reads.requested })
     }
 
-    /// Returns whether the read of `read_round` may be served.
+    /// Returns whether the read of `read_round` may be served. A solo leader's node must also have read its record since
+    /// the read arrived, because the fence does not exclude another copy of this replica.
     pub fn get_read_status(&self, read_round: ReadRound) -> ReadStatus {
         let Some(leadership) = self.leadership.as_ref().filter(|_| read_round.term == self.hard_state.term) else {
             return ReadStatus::Void;

@@ -26,7 +26,6 @@ impl Shard {
         self.context.calls.waiting_groups = group_ids;
         // This resumes the successors of an append, so it follows the removal of those that have expired.
         self.expire_disk_reads();
-        self.cancel_unneeded_probes();
         self.context.request_contact_check_probe();
     }
 }
@@ -61,14 +60,22 @@ impl Group {
 
     fn serve_call(&mut self, context: &mut ShardContext, Call { caller, request }: Call) {
         match request {
+            Request::Append(_) | Request::Trim(_)
+                if !self.calls.awaiting_store.is_empty() || !self.check_record_progress(context) =>
+            {
+                self.calls.awaiting_store.push_back(Call { caller, request })
+            }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
-            Request::Get(_) | Request::Read(_) | Request::Scan(_) => self.start_read(Call { caller, request }),
+            Request::Get(_) | Request::Read(_) | Request::Scan(_) => self.start_read(context, Call { caller, request }),
         }
     }
 
     /// Serves, refuses or keeps each waiting call, as the replica's state now allows.
     pub fn resume_calls(&mut self, context: &mut ShardContext) {
+        if !self.calls.awaiting_store.is_empty() && self.check_record_progress(context) {
+            self.park_calls_awaiting_store();
+        }
         while !self.calls.parked.is_empty() && self.can_serve_calls(context) {
             if let Some(call) = self.calls.parked.pop_front() {
                 self.serve_call(context, call);
@@ -84,6 +91,11 @@ impl Group {
         if self.calls.has_new_proof {
             self.release_proven_replies(context);
         }
+    }
+
+    fn park_calls_awaiting_store(&mut self) {
+        self.calls.awaiting_store.append(&mut self.calls.parked);
+        mem::swap(&mut self.calls.awaiting_store, &mut self.calls.parked);
     }
 
     /// Returns whether this replica may serve calls soon, or soon know which one does.
@@ -113,6 +125,7 @@ impl Group {
     /// Ends the calls of a leader that has stepped down. Those that are not logged wait for the next leader.
     pub fn abandon_leader_calls(&mut self, context: &mut ShardContext) {
         self.abandon_pending_replies(context);
+        self.park_calls_awaiting_store();
         let reads = self.take_waiting_reads();
         let mut calls = mem::take(&mut self.calls.awaiting_predecessor);
         calls.extend(reads.chain(self.calls.parked.drain(..)));
@@ -123,13 +136,15 @@ impl Group {
         let now = context.now.monotonic;
         let expiry = Expiry { now, is_cut_off: self.is_cut_off(context) };
         let mut callers = self.take_expired_reads(context, expiry);
-        for queue in [&mut self.calls.parked, &mut self.calls.awaiting_predecessor] {
+        for queue in [&mut self.calls.parked, &mut self.calls.awaiting_store, &mut self.calls.awaiting_predecessor] {
             callers.extend(queue.iter().map(|call| call.caller).filter(|caller| expiry.ends_call(caller)));
             queue.retain(|call| !expiry.ends_call(&call.caller));
         }
         if !callers.is_empty() {
             let cause = if expiry.is_cut_off {
                 "reaches neither its peer nor the witness store for"
+            } else if self.is_solo() {
+                "has no peer, and got no confirmation from the witness in time for"
             } else {
                 "could not serve the call in time for"
             };

@@ -19,21 +19,19 @@ mod readiness;
 mod release;
 mod scan;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime};
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, RecordRound};
 use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply};
 use twinlog_state_machine::CommandEncoder;
 pub(crate) use twinlog_state_machine::LogTail;
 use twinlog_storage::ReadId;
-use twinlog_witness_scheduler::ProbeSequence;
 
 use self::disk_reads::DiskRead;
 use self::read::{LongPoll, UnconfirmedRead};
 pub use self::read_reply::UnbuiltReadReply;
 pub use self::readiness::UnreadyReason;
-pub(crate) use self::release::CopyIndexes;
 use self::release::PendingReply;
 use crate::context::ShardContext;
 use crate::{AdminReply, ClientId, Output};
@@ -48,8 +46,8 @@ pub(crate) struct Caller {
     deadline: MonotonicTime,
     /// The call's share of `max_pending_call_bytes`.
     charged_bytes: usize,
-    /// Taken at the call's arrival (R9).
-    probe_sequence: ProbeSequence,
+    /// Taken at the call's arrival (R8).
+    record_round: RecordRound,
     /// True once the keys of an append that waits for its predecessor have been requested from the disk.
     has_prefetched_keys: bool,
     /// True unless the request has `no_forward`. Such a caller does not watch the other replica, so a replica that is
@@ -86,9 +84,6 @@ pub(crate) struct NodeCalls {
     disk_reads: BTreeMap<ReadId, (GroupId, DiskRead)>,
     /// The groups that have had a waiting call since the last tick.
     waiting_groups: Vec<GroupId>,
-    /// The groups in which a write waits for a probe (R9).
-    probe_groups: BTreeSet<GroupId>,
-    proven_sequence: Option<ProbeSequence>,
     /// As of the last tick.
     unready_reason: Option<UnreadyReason>,
     contact_check: Option<readiness::ContactCheck>,
@@ -107,16 +102,18 @@ impl NodeCalls {
 #[derive(Default)]
 pub(crate) struct GroupCalls {
     parked: VecDeque<Call>,
+    /// Writes that a solo leader does not log, because the store confirms no record of the node.
+    awaiting_store: VecDeque<Call>,
     /// Appends whose `after_sequence` may belong to an append that waits for a disk read.
     awaiting_predecessor: VecDeque<Call>,
     append_disk_read_count: usize,
     /// In ascending order of index.
     awaiting_commit: VecDeque<PendingReply>,
-    /// Committed, and waiting for a probe, a second copy or a proof of leadership.
+    /// Committed, and waiting for a second copy or a proof of leadership.
     awaiting_proof: Vec<PendingReply>,
     /// Set if a reply in `awaiting_proof` may have become releasable. An isolated leader holds thousands of them.
     pub has_new_proof: bool,
-    copy_indexes: CopyIndexes,
+    two_copy_index: LogIndex,
     unconfirmed_reads: VecDeque<UnconfirmedRead>,
     long_polls: Vec<LongPoll>,
     is_in_waiting_groups: bool,
@@ -127,6 +124,7 @@ impl GroupCalls {
     pub fn is_empty(&self) -> bool {
         self.awaiting_commit.is_empty()
             && self.parked.is_empty()
+            && self.awaiting_store.is_empty()
             && self.awaiting_predecessor.is_empty()
             && self.awaiting_proof.is_empty()
             && self.unconfirmed_reads.is_empty()
@@ -141,6 +139,7 @@ impl GroupCalls {
     /// Frees the capacity that a burst of calls has left.
     pub fn release_unused_memory(&mut self) {
         self.parked.shrink_to_fit();
+        self.awaiting_store.shrink_to_fit();
         self.awaiting_predecessor.shrink_to_fit();
         self.awaiting_commit.shrink_to(4);
         self.awaiting_proof.shrink_to_fit();
@@ -158,7 +157,7 @@ impl ShardContext {
             arrived_at: self.now.monotonic,
             deadline,
             charged_bytes: 0,
-            probe_sequence: self.probes.take_sequence(),
+            record_round: self.record_waits.next_round,
             has_prefetched_keys: false,
             is_redirectable: false,
         }

@@ -92,17 +92,30 @@ impl ShardContext {
 }
 
 impl Group {
-    pub(super) fn start_read(&mut self, call: Call) {
-        let read_round = self.replica.start_read().expect("only a leader serves calls");
+    pub(super) fn start_read(&mut self, context: &mut ShardContext, call: Call) {
+        let read_round = self.start_leadership_proof(context, call.caller);
         self.calls.unconfirmed_reads.push_back(UnconfirmedRead { read_round, call });
+    }
+
+    pub(super) fn start_leadership_proof(&mut self, context: &mut ShardContext, caller: Caller) -> ReadRound {
+        if self.is_solo() {
+            context.record_waits.require_round(self.id, caller.record_round);
+        }
+        self.replica.start_read().expect("only a leader serves calls")
+    }
+
+    /// Returns whether the leader was current after the call of `caller` arrived, and otherwise requests that proof.
+    pub(super) fn check_leadership_proof(&self, context: &mut ShardContext, caller: &Caller, round: ReadRound) -> bool {
+        self.replica.get_read_status(round) == ReadStatus::Confirmed
+            && (!self.is_solo() || context.record_waits.require_round(self.id, caller.record_round))
     }
 
     /// Serves the reads that have their proof, and the long polls whose record has committed.
     pub(super) fn serve_confirmed_reads(&mut self, context: &mut ShardContext) {
-        while let Some(UnconfirmedRead { call: Call { caller, request }, .. }) = self
-            .calls
-            .unconfirmed_reads
-            .pop_front_if(|read| self.replica.get_read_status(read.read_round) == ReadStatus::Confirmed)
+        while let Some(read) = self.calls.unconfirmed_reads.front()
+            && self.check_leadership_proof(context, &read.call.caller, read.read_round)
+            && let Some(UnconfirmedRead { call: Call { caller, request }, .. }) =
+                self.calls.unconfirmed_reads.pop_front()
         {
             match request {
                 Request::Get(request) => self.serve_get(context, Call { caller, request }),

@@ -24,6 +24,8 @@ pub(super) struct ContactCheck {
     started_at: MonotonicTime,
     /// As of the last tick.
     is_overdue: bool,
+    /// Whether several calls on the node's record have failed, as of the last tick.
+    is_record_unanswered: bool,
 }
 
 impl Shard {
@@ -33,7 +35,8 @@ impl Shard {
     }
 
     pub(super) fn update_unready_reason(&mut self) {
-        self.context.update_contact_check();
+        let unanswered_call_count = self.get_counter_writer().count_unanswered_calls();
+        self.context.update_contact_check(unanswered_call_count);
         let context = &self.context;
         // A move leaves a link within the rack, which survives a cut and lets no group commit.
         let get_rack = |node_id: NodeId| context.metadata.find_node(node_id.0).map(|node| &node.rack);
@@ -46,23 +49,31 @@ impl Shard {
 }
 
 impl ShardContext {
-    /// Keeps one check in progress while a peer is suspected and register calls are unanswered.
-    fn update_contact_check(&mut self) {
+    /// Keeps one check in progress while a peer is suspected and calls on registers or on the record are unanswered.
+    fn update_contact_check(&mut self, unanswered_record_call_count: u8) {
         let (now, delay) = (self.now.monotonic, self.config.fence_timeout / 4);
         let previous_check = self.calls.contact_check.take();
-        if self.registers.is_store_answering(now, delay)
+        if (self.registers.is_store_answering(now, delay) && unanswered_record_call_count == 0)
             || self.peers.nodes.values().all(|peer| peer.detector.get_suspicion() == Suspicion::None)
         {
             return;
         }
-        let new_check = ContactCheck { sequence: self.probes.take_sequence(), started_at: now, is_overdue: false };
-        let proven_sequence = self.probes.get_proven_sequence(now);
+        let new_check = ContactCheck {
+            sequence: self.probes.take_sequence(),
+            started_at: now,
+            is_overdue: false,
+            is_record_unanswered: false,
+        };
+        let proven_sequence = self.probes.get_proven_sequence();
         let mut check = previous_check.filter(|check| check.sequence > proven_sequence).unwrap_or(new_check);
         check.is_overdue = now.duration_since(check.started_at) >= delay + self.probes.get_round_trip() * 2;
+        check.is_record_unanswered = unanswered_record_call_count > 1;
         self.calls.contact_check = Some(check);
     }
 
+    /// Replaces the requests for probes. The detector of rack cuts repeats its own while it needs one.
     pub(super) fn request_contact_check_probe(&mut self) {
+        self.probes.cancel_requests();
         if let Some(check) = self.calls.contact_check {
             self.probes.request_contact(check.sequence);
         }
@@ -70,8 +81,10 @@ impl ShardContext {
 
     fn is_store_silent(&self) -> bool {
         let timeout = self.config.fence_timeout.max(self.registers.get_round_trip() * 2);
-        self.calls.contact_check.is_some_and(|check| check.is_overdue)
-            && !self.registers.is_store_answering(self.now.monotonic, timeout)
+        self.calls.contact_check.is_some_and(|check| {
+            check.is_overdue
+                && (check.is_record_unanswered || !self.registers.is_store_answering(self.now.monotonic, timeout))
+        })
     }
 }
 

@@ -1,14 +1,13 @@
-//! Holds the reply to a write until it may be sent: after the commit, a proof of contact (R9), the second copy if the
-//! request asked for one, and a proof of leadership if nothing new was logged (R16).
+//! Holds the reply to a write until it may be sent: after the commit, the second copy if the request asked for one,
+//! and a proof of leadership if nothing new was logged (R16).
 
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, GroupId, LogIndex, MonotonicTime, ReadRound, ReadStatus, TwoCopyStatus};
+use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound, TwoCopyStatus};
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 
 use super::{Caller, Expiry};
-use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::stages::WriteTimes;
@@ -22,13 +21,6 @@ pub(super) enum ReplyBasis {
     NewEntry(LogIndex),
     /// The whole current log. The index is that of the request's own entry, or 0.
     ExistingEntries(LogIndex),
-}
-
-/// How far a leader's committed entries are on both replicas, and how far they count as two copies (R7).
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct CopyIndexes {
-    pub replicated_index: LogIndex,
-    pub two_copy_index: LogIndex,
 }
 
 /// A reply that is decided and not yet released.
@@ -57,43 +49,12 @@ impl PendingReply {
     }
 }
 
-impl Shard {
-    /// Releases the replies that waited for a probe which has been answered.
-    pub(crate) fn release_replies_after_probes(&mut self) {
-        let context = &mut self.context;
-        let proven_sequence = Some(context.probes.get_proven_sequence(context.now.monotonic));
-        if mem::replace(&mut context.calls.proven_sequence, proven_sequence) == proven_sequence {
-            return;
-        }
-        for group_id in mem::take(&mut context.calls.probe_groups) {
-            if let Some(group) = self.groups.get_mut(group_id) {
-                group.release_proven_replies(context);
-            }
-        }
-    }
-
-    /// Stops probing once no write waits for it.
-    pub(super) fn cancel_unneeded_probes(&mut self) {
-        let calls = &mut self.context.calls;
-        calls
-            .probe_groups
-            .retain(|&id| self.groups.get(id).is_some_and(|group| !group.calls.awaiting_proof.is_empty()));
-        let is_solo_write_waiting = |group_id: &GroupId| {
-            self.groups.get(*group_id).is_some_and(|group| {
-                !group.calls.awaiting_commit.is_empty() && group.replica.get_commit_mode() == Some(CommitMode::Solo)
-            })
-        };
-        if calls.probe_groups.is_empty() && !calls.waiting_groups.iter().any(is_solo_write_waiting) {
-            self.context.probes.cancel_requests();
-        }
-    }
-}
-
 impl Group {
     /// Returns whether a waiting call would be answered on one copy. A long poll has its proof already.
     pub fn has_call_for_single_copy(&self) -> bool {
         let calls = &self.calls;
         !calls.parked.is_empty()
+            || !calls.awaiting_store.is_empty()
             || !calls.unconfirmed_reads.is_empty()
             || calls.awaiting_commit.iter().chain(&calls.awaiting_proof).any(|pending| !pending.needs_two_copies)
     }
@@ -120,13 +81,6 @@ impl Group {
         )
     }
 
-    fn get_copy_indexes(&self) -> CopyIndexes {
-        CopyIndexes {
-            replicated_index: self.replica.get_replicated_index(),
-            two_copy_index: self.replica.get_two_copy_index(),
-        }
-    }
-
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,
@@ -138,14 +92,8 @@ impl Group {
     ) {
         let (own_index, read_round) = match basis {
             ReplyBasis::NewEntry(index) => (index, None),
-            ReplyBasis::ExistingEntries(index) => {
-                (index, Some(self.replica.start_read().expect("only a leader serves calls")))
-            }
+            ReplyBasis::ExistingEntries(index) => (index, Some(self.start_leadership_proof(context, caller))),
         };
-        // The probe runs beside the flush, and beside the fence.
-        if matches!(self.replica.get_commit_mode(), Some(CommitMode::Solo | CommitMode::Fencing)) {
-            context.probes.request_contact(caller.probe_sequence);
-        }
         let required_index = self.replica.get_log().get_last_index();
         let needs_two_copies = min_copies == 2 && matches!(reply, Reply::Append(_));
         let now = context.now.monotonic;
@@ -160,7 +108,7 @@ impl Group {
             committed_at: now,
         };
         if required_index <= self.replica.get_commit_index() {
-            self.release_or_hold(context, pending, self.get_copy_indexes());
+            self.release_or_hold(context, pending, self.replica.get_two_copy_index());
         } else {
             self.calls.awaiting_commit.push_back(pending);
         }
@@ -171,57 +119,43 @@ impl Group {
         &mut self,
         context: &mut ShardContext,
         commit_index: LogIndex,
-        copy_indexes: CopyIndexes,
+        two_copy_index: LogIndex,
     ) {
-        self.calls.has_new_proof |= mem::replace(&mut self.calls.copy_indexes, copy_indexes) != copy_indexes;
+        self.calls.has_new_proof |= mem::replace(&mut self.calls.two_copy_index, two_copy_index) != two_copy_index;
         while let Some(mut pending) =
             self.calls.awaiting_commit.pop_front_if(|pending| pending.required_index <= commit_index)
         {
             pending.committed_at = context.now.monotonic;
-            self.release_or_hold(context, pending, copy_indexes);
+            self.release_or_hold(context, pending, two_copy_index);
         }
     }
 
     /// Releases the committed replies that have all their proofs.
     pub(super) fn release_proven_replies(&mut self, context: &mut ShardContext) {
         self.calls.has_new_proof = false;
-        let copy_indexes = self.get_copy_indexes();
+        let two_copy_index = self.replica.get_two_copy_index();
         for pending in mem::take(&mut self.calls.awaiting_proof) {
-            self.release_or_hold(context, pending, copy_indexes);
+            self.release_or_hold(context, pending, two_copy_index);
         }
     }
 
-    fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, copy_indexes: CopyIndexes) {
-        let has_two_copies = pending.own_index <= copy_indexes.two_copy_index;
+    fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, two_copy_index: LogIndex) {
+        let has_two_copies = pending.own_index <= two_copy_index;
         let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || self.is_completing_move(context));
-        // The peer's answer to a new entry, or to a read round, was sent after the write arrived.
-        let has_peer_contact = match self.replica.get_commit_mode() {
-            Some(CommitMode::Paired) => pending.required_index <= copy_indexes.replicated_index,
-            _ => pending.required_index <= copy_indexes.two_copy_index && pending.read_round.is_none(),
-        };
-        let has_contact = has_peer_contact
-            || context.probes.get_proven_sequence(context.now.monotonic) >= pending.caller.probe_sequence;
-        let is_leadership_proven = pending
-            .read_round
-            .is_none_or(|read_round| self.replica.get_read_status(read_round) == ReadStatus::Confirmed);
-        if !has_contact {
-            context.probes.request_contact(pending.caller.probe_sequence);
-            context.calls.probe_groups.insert(self.id);
-        }
-        if !has_contact || !is_leadership_proven || awaits_second_copy {
+        let is_leadership_proven =
+            pending.read_round.is_none_or(|round| self.check_leadership_proof(context, &pending.caller, round));
+        if !is_leadership_proven || awaits_second_copy {
             return self.calls.awaiting_proof.push(pending);
         }
         if let Reply::Append(reply) = &mut pending.reply {
             reply.copies = if has_two_copies { 2 } else { 1 };
             context.counters.acknowledged_appends += 1;
             context.counters.single_copy_acks += u64::from(!has_two_copies);
+            context.record_waits.has_unrecorded_reply |= !has_two_copies && !self.is_solo();
             context.counters.deduplicated_appends += u64::from(reply.deduplicated);
         }
         let PendingReply { caller, logged_at, committed_at, .. } = pending;
         let now = context.now.monotonic;
-        if !has_peer_contact {
-            context.stages.record_probe_wait(now.duration_since(committed_at));
-        }
         let times = WriteTimes { arrived_at: caller.arrived_at, logged_at, committed_at };
         context.stages.record_write(now, self.id, self.replica.get_peer().map(|peer| peer.node_id), times);
         context.send_reply(caller, pending.reply);

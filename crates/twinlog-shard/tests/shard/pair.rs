@@ -69,8 +69,8 @@ impl ShardPair {
             let setup = ShardSetup {
                 config: Default::default(),
                 scheduler_config: Default::default(),
-                probe_config: twinlog_witness::ProbeConfig { contact_grace, ..Default::default() },
-                record_schedule: Default::default(),
+                probe_config: Default::default(),
+                record_schedule: twinlog_witness::RecordSchedule { contact_grace, ..Default::default() },
                 process_id,
                 random_seed: process_id.boot_id.0,
                 metadata: metadata.clone(),

@@ -48,15 +48,15 @@ pub async fn check_record_calls(witness: &Witness) {
 
 #[test]
 fn period_follows_the_backend_and_the_node_count() {
-    for (backend, node_count, expected_period_ms, expected_single_copy_period_ms) in [
-        (Backend::Cas, 8, 1000, 200),
-        (Backend::Cas, 2000, 2000, 2000),
-        (Backend::Etcd, 600, 3000, 3000),
-        (Backend::S3, 8, 5000, 1000),
-        (Backend::S3, 2000, 100_000, 100_000),
+    for (backend, node_count, expected_period_ms, expected_spacing_us) in [
+        (Backend::Cas, 8, 1000, 80),
+        (Backend::Cas, 2000, 2000, 20_000),
+        (Backend::Etcd, 600, 3000, 120_000),
+        (Backend::S3, 8, 5000, 2000),
+        (Backend::S3, 2000, 100_000, 500_000),
     ] {
         let schedule = WitnessConfig { backend, ..WitnessConfig::default() }.get_record_schedule();
         assert_eq!(schedule.get_period(node_count), Duration::from_millis(expected_period_ms));
-        assert_eq!(schedule.get_single_copy_period(node_count), Duration::from_millis(expected_single_copy_period_ms));
+        assert_eq!(schedule.get_call_spacing(node_count), Duration::from_micros(expected_spacing_us));
     }
 }

@@ -2,11 +2,13 @@
 //! store that can go back in time.
 //!
 //! The model has no clock, so every wait of the writer may end at once. It holds no replicas either: what it checks is
-//! which register replies the writer lets them see, and when it tells them to invalidate the disk.
+//! which register replies the writer lets them see, when it tells them to invalidate the disk, and when it lets a solo
+//! leader answer.
 
 mod liveness;
 mod properties;
 mod scenarios;
+mod solo_leader;
 mod world;
 
 use stateright::{Checker, Model, Property};
@@ -43,7 +45,7 @@ impl RecordScenario {
 fn take_step(world: &mut RecordWorld, action: RecordAction) -> Result<(), String> {
     match action {
         RecordAction::CheckLiveness => world.check_liveness(),
-        _ => world.apply_action(action).inspect(|()| world.sort_calls()),
+        _ => world.apply_action(action).and_then(|()| world.answer_solo_calls()).inspect(|()| world.sort_calls()),
     }
 }
 

@@ -2,7 +2,10 @@
 
 use twinlog_consensus::{DiskCheckResult, NodeRecord, RecordOutput, RecordStamp, StoreLoss};
 
-use super::world::{Call, RecordWorld, Store};
+use super::{
+    solo_leader::EntrySet,
+    world::{Call, RecordWorld, Store},
+};
 
 /// A process may go on without having written the record only after this many failed writes.
 const MIN_TIMEOUTS_WITHOUT_RECORD: u8 = 3;
@@ -16,6 +19,8 @@ pub(super) struct DiskHistory {
     seen_stamp: Option<RecordStamp>,
     /// The replicas are marked, and no register reply has let a leader refill them since.
     is_invalidated: bool,
+    /// The log of the solo leader, or `None` once an invalidation has stopped it.
+    pub entries: Option<EntrySet>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,7 +52,7 @@ impl DiskHistory {
     }
 
     pub fn invalidate_disk(&mut self) {
-        (self.is_invalidated, self.seen_stamp) = (true, None);
+        (self.is_invalidated, self.seen_stamp, self.entries) = (true, None, None);
     }
 
     pub fn forget_store(&mut self) {

@@ -11,10 +11,13 @@ use twinlog_consensus::{
     StoreId, VersionedRecord,
 };
 
-use super::properties::{DiskHistory, LandedWrite};
+use super::{
+    properties::{DiskHistory, LandedWrite},
+    solo_leader::{EntrySet, SoloCall},
+};
 
 /// The end of time, at which every wait is over.
-const NOW: MonotonicTime = MonotonicTime(u64::MAX);
+pub(super) const NOW: MonotonicTime = MonotonicTime(u64::MAX);
 const MAX_CALLS_IN_FLIGHT: usize = 3;
 
 type MachineIndex = usize;
@@ -31,6 +34,8 @@ pub enum RecordAction {
 
     /// Sends a batch of register calls, which reads the record too.
     SendBatch(MachineIndex),
+    LogEntry(MachineIndex),
+    StartRead(MachineIndex),
     /// A proxy answers the call at this index with the value that the record had after `write_count` writes. A write
     /// stays in flight.
     AnswerFromCache {
@@ -68,6 +73,8 @@ pub enum RecordAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordBudget {
     Batch,
+    Entry,
+    Read,
     CallTimeout,
     CachedReply,
     RepeatedWrite,
@@ -93,6 +100,8 @@ impl RecordAction {
             | Self::UpdateMetadata(_)
             | Self::CheckLiveness => return None,
             Self::SendBatch(_) => RecordBudget::Batch,
+            Self::LogEntry(_) => RecordBudget::Entry,
+            Self::StartRead(_) => RecordBudget::Read,
             Self::TimeOutCall(_) => RecordBudget::CallTimeout,
             Self::AnswerFromCache { .. } => RecordBudget::CachedReply,
             Self::RepeatWrite(_) => RecordBudget::RepeatedWrite,
@@ -127,6 +136,7 @@ pub(super) struct Machine {
     pub writer: CounterWriter,
     pub boot_id: BootId,
     pub timeout_count: u8,
+    pub solo_calls: Vec<SoloCall>,
     /// Unlike the boot ID, it changes when a process is resumed from a snapshot. It serves as the entropy.
     run_id: u64,
 }
@@ -182,6 +192,8 @@ pub struct RecordWorld {
     pub(super) was_store_restored: bool,
     pub(super) was_snapshot_started: bool,
     pub(super) calls: Vec<Call>,
+    pub(super) entry_count: u8,
+    pub(super) committed_entries: EntrySet,
     run_count: u64,
 }
 
@@ -195,9 +207,13 @@ impl RecordWorld {
             was_store_restored: false,
             was_snapshot_started: false,
             calls: Vec::new(),
+            entry_count: 0,
+            committed_entries: 0,
             run_count: 0,
         };
-        world.boot_machine(0, Disk::default(), true);
+        let mut disk = Disk::default();
+        disk.history.entries = Some(0);
+        world.boot_machine(0, disk, true);
         // One round reads, one proposes and one writes.
         let round_count = if starts_without_record { 1 } else { 3 };
         for _ in 0..round_count {
@@ -230,6 +246,9 @@ impl RecordWorld {
                 BeginStop(index),
             ]);
             actions.extend(machine.writer.may_call_registers().then_some(SendBatch(index)));
+            if machine.get_cached_disk().history.entries.is_some() {
+                actions.extend([LogEntry(index), StartRead(index)]);
+            }
             for kept_write_count in 0..=machine.pending_disks.len() {
                 actions.extend([false, true].map(|has_marker| Restart {
                     machine: index,
@@ -286,6 +305,8 @@ impl RecordWorld {
                 let call_id = self.get_machine(index).writer.create_call_id(NOW);
                 self.send_call(index, call_id, None);
             }
+            RecordAction::LogEntry(index) => self.log_entry(index),
+            RecordAction::StartRead(index) => self.start_read(index),
             RecordAction::TimeOutCall(index) => {
                 let machine = self.get_machine(index);
                 machine.timeout_count += 1;
@@ -330,7 +351,15 @@ impl RecordWorld {
         let writer = CounterWriter::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
         self.replace_machine(
             index,
-            Some(Machine { disk, pending_disks: Vec::new(), writer, boot_id, timeout_count: 0, run_id }),
+            Some(Machine {
+                disk,
+                pending_disks: Vec::new(),
+                writer,
+                boot_id,
+                timeout_count: 0,
+                solo_calls: Vec::new(),
+                run_id,
+            }),
         );
     }
 
@@ -460,7 +489,8 @@ fn create_config(disk: &Disk, boot_id: BootId) -> RecordConfig {
         process_id: ProcessId { replica_id: ReplicaId { node_id: NodeId(0), storage_id: StorageId(1) }, boot_id },
         store_id: disk.store_id,
         period: Duration::from_secs(1),
-        single_copy_period: Duration::from_secs(1),
+        call_spacing: Duration::ZERO,
+        contact_grace: Duration::ZERO,
     }
 }
 

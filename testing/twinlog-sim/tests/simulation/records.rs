@@ -120,15 +120,71 @@ fn fenced_replica_does_not_act_on_a_restored_register() {
 }
 
 #[test]
-fn survivor_keeps_acknowledging_while_no_record_write_is_answered() {
+fn survivor_serves_nothing_while_no_call_on_its_record_is_answered() {
+    for fault in [
+        Fault::WitnessDelay { delay: SECOND, reply_loss: 1.0 },
+        Fault::Cut { from: Target::AllNodes, to: Target::Witness },
+    ] {
+        run_script(|simulation| {
+            simulation.start_fault(RACK_CUT);
+            wait_until_solo(simulation, NODE_A)?;
+            let fault_id = simulation.start_fault(fault);
+            assert_refuses_service(simulation, NODE_A)?;
+            simulation.run_for(SECOND * 2)?;
+            let get_last_index =
+                |simulation: &Simulation| simulation.get_replica(NODE_A, 0).unwrap().get_log().get_last_index().0;
+            let last_index = get_last_index(simulation);
+            simulation.run_for(SECOND * 10)?;
+            assert!(
+                get_last_index(simulation) <= last_index + 2,
+                "only the maintenance may extend the uncommitted tail"
+            );
+            simulation.end_fault(fault_id);
+            simulation.run_for(SECOND * 3 / 2)?;
+            assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn record_shows_every_backup_that_lacks_a_write_on_one_copy() {
     run_script(|simulation| {
         simulation.start_fault(RACK_CUT);
         wait_until_solo(simulation, NODE_A)?;
-        simulation.start_fault(Fault::WitnessDelay { delay: SECOND, reply_loss: 1.0 });
-        simulation.run_for(SECOND * 10)?;
-        assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
-        Ok(())
+        for _ in 0..20 {
+            simulation.back_up_disk(NODE_A);
+            assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
+            assert!(simulation.is_backup_outdated(NODE_A));
+        }
+        let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
+        simulation.run_for(SECOND * 5)?;
+        assert_refuses_service(simulation, NODE_A)?;
+        simulation.end_fault(swap);
+        wait_until_solo(simulation, NODE_A)
     });
+}
+
+#[test]
+fn slow_store_gets_one_record_call_per_round_trip_from_a_survivor() -> TestResult {
+    for delay in [SECOND / 10, SECOND, SECOND * 3] {
+        let mut simulation = start_cluster(SimulationConfig::new(0, 2, 20))?;
+        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        wait_until_solo(&mut simulation, NODE_A)?;
+        simulation.run_for(SECOND * 2)?;
+        simulation.start_fault(Fault::WitnessDelay { delay, reply_loss: 0.0 });
+        simulation.run_for(delay * 5)?;
+        let get_counter =
+            |simulation: &Simulation| simulation.get_counter_writer(NODE_A).unwrap().get_confirmed_counter();
+        let first_counter = get_counter(&simulation);
+        simulation.take_statistics();
+        simulation.run_for(delay * 20)?;
+        let call_count = simulation.take_statistics().get_count("witness_record_calls");
+        let write_count = get_counter(&simulation) - first_counter;
+        assert!(call_count <= 21 && write_count >= 15, "{delay:?}: {call_count} calls, {write_count} writes");
+        simulation.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

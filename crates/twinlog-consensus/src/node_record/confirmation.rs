@@ -1,0 +1,131 @@
+//! The writes and the readings of the record for which solo leaders wait (R8, R9).
+
+use std::time::Duration;
+
+use super::{CounterWriter, calls::MIN_RETRY_DELAY, writer::Standing};
+use crate::{MonotonicTime, StoreId};
+
+/// A repeated call waits for at most this multiple of [`MIN_RETRY_DELAY`].
+const MAX_RETRY_DELAY_FACTOR: u32 = 4;
+
+/// Stands for every stamp that is proposed after a call of [`CounterWriter::request_write`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct WriteRequestId {
+    store_id: StoreId,
+    min_counter: u64,
+    /// An earlier read can show the write, but only the reply to a later call proves contact (promise 4).
+    round: RecordRound,
+}
+
+/// Numbers the calls on the record for which reads wait. Many reads share one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordRound(u64);
+
+/// What solo leaders wait for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Requests {
+    /// The lowest counter whose confirmation satisfies every request for a write.
+    pub min_counter: u64,
+    pub requested_round: RecordRound,
+    /// The highest round that any call carries.
+    pub started_round: RecordRound,
+    pub confirmed_round: RecordRound,
+}
+
+impl CounterWriter {
+    /// Requests a write whose stamp follows everything that is now in the WAL. Once it is confirmed, the record shows
+    /// every copy of the disk that lacks any of that.
+    pub fn request_write(&mut self, now: MonotonicTime) -> WriteRequestId {
+        let (store_id, contact_grace) = (self.config.store_id, self.config.contact_grace);
+        let grace_start =
+            self.last_confirmed_at.filter(|time| now < *time + contact_grace && self.resumed_at.is_none());
+        if let Some(start_time) = grace_start {
+            self.next_write_at = self.next_write_at.min(start_time + contact_grace / 2);
+            return WriteRequestId { store_id, min_counter: 0, round: RecordRound(0) };
+        }
+        self.requests.min_counter = self.get_highest_counter().saturating_add(1);
+        let round = self.get_next_round();
+        self.request_round(round);
+        WriteRequestId { store_id, min_counter: self.requests.min_counter, round }
+    }
+
+    /// Returns whether the store has confirmed the write of `request_id`, or a later one.
+    pub fn is_write_confirmed(&self, request_id: WriteRequestId) -> bool {
+        // Every stamp of a later store identity was proposed after the request.
+        let is_reached =
+            request_id.store_id != self.config.store_id || self.get_confirmed_counter() >= request_id.min_counter;
+        is_reached && request_id.round <= self.requests.confirmed_round && self.owns_record()
+    }
+
+    /// Returns the round of a read that arrives now. No call that has been sent carries it.
+    pub fn get_next_round(&self) -> RecordRound {
+        RecordRound(self.requests.started_round.0 + 1)
+    }
+
+    /// Requests a call that carries `round`.
+    pub fn request_round(&mut self, round: RecordRound) {
+        self.requests.requested_round = self.requests.requested_round.max(round);
+    }
+
+    /// Returns the highest round in which the store still held a record of this process. No other copy of the disk had
+    /// committed alone before that round started.
+    pub fn get_confirmed_round(&self) -> RecordRound {
+        self.requests.confirmed_round
+    }
+
+    /// Returns when [`Self::start_due_work`] or [`Self::handle_timeout`] next acts for a request.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        match self.call {
+            Some(call) => self.has_request().then_some(call.deadline),
+            None => self.get_requested_proposal_time().into_iter().chain(self.get_requested_read_time()).min(),
+        }
+    }
+
+    /// Returns whether a request waits that a call can satisfy.
+    pub(super) fn has_request(&self) -> bool {
+        (self.is_write_requested() || self.is_round_requested()) && self.is_claim_settled() && self.store_loss.is_none()
+    }
+
+    /// Returns when a request needs the next stamp.
+    pub(super) fn get_requested_proposal_time(&self) -> Option<MonotonicTime> {
+        let is_due =
+            self.has_request() && self.is_write_requested() && self.is_observation_current && self.proposal.is_none();
+        let retry_delay = compute_retry_delay(self.unconfirmed_proposal_count.saturating_sub(1));
+        is_due.then(|| self.get_spaced_time().max(self.last_proposal_at + retry_delay.max(self.get_back_off())))
+    }
+
+    /// Returns when a request needs the next read.
+    pub(super) fn get_requested_read_time(&self) -> Option<MonotonicTime> {
+        let earliest_time = match self.proposal {
+            _ if !self.has_request() => return None,
+            _ if !self.is_observation_current => {
+                self.last_call_at + compute_retry_delay(u32::from(self.failure_count).pow(2).max(1))
+            }
+            _ if !self.is_round_requested() || !self.owns_record() => return None,
+            // The write carries the round, unless the disk delays it.
+            Some(_) => self.last_proposal_at + MIN_RETRY_DELAY,
+            None => self.last_call_at,
+        };
+        Some(earliest_time.max(self.get_spaced_time()))
+    }
+
+    pub(super) fn owns_record(&self) -> bool {
+        self.standing == Standing::Claimed && self.store_loss.is_none()
+    }
+
+    fn get_spaced_time(&self) -> MonotonicTime {
+        self.last_call_at + self.config.call_spacing
+    }
+
+    fn is_write_requested(&self) -> bool {
+        self.requests.min_counter > self.get_confirmed_counter()
+    }
+
+    fn is_round_requested(&self) -> bool {
+        self.requests.requested_round > self.requests.confirmed_round
+    }
+}
+
+fn compute_retry_delay(factor: u32) -> Duration {
+    MIN_RETRY_DELAY * factor.min(MAX_RETRY_DELAY_FACTOR)
+}
