@@ -3,6 +3,9 @@
 //! A value is a layout version (1 byte), a random nonce (16 bytes), the postcard encoding of the
 //! contents, and the little-endian XXH3-64 checksum of all that. The nonce keeps the bytes, and
 //! with them an object store's ETag, from ever repeating.
+//!
+//! The nonce of a *bound* value starts with [`BINDING_MARK`] and a hash of its key, so that a misdirected write is invalid.
+//! Release 0.3.0 and earlier ones take those for random bytes.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,27 +17,47 @@ const LAYOUT_VERSION: u8 = 1;
 /// The same layout under a number that releases 0.1 and 0.2 refuse to read.
 const GUARDED_LAYOUT_VERSION: u8 = 3;
 const NONCE_BYTES: usize = 16;
+const BINDING_MARK: &[u8] = b"bound";
 
 /// Encodes `contents` with a fresh nonce.
 pub(crate) fn encode_value<T: Serialize>(contents: &T) -> Bytes {
-    encode_with_layout(LAYOUT_VERSION, contents)
+    encode_with_layout(LAYOUT_VERSION, &[], contents)
+}
+
+/// Like [`encode_value`], for a value that is valid only under `key`. For keys that differ from others in a single bit.
+pub(crate) fn encode_bound_value<T: Serialize>(key: &Key, contents: &T) -> Bytes {
+    encode_with_layout(LAYOUT_VERSION, &compute_binding(key), contents)
+}
+
+fn compute_binding(key: &Key) -> Vec<u8> {
+    [BINDING_MARK, &xxh3_64(key.to_string().as_bytes()).to_le_bytes()[..4]].concat()
 }
 
 /// Like [`encode_value`], for a value that no program of a release before 0.3 may read, and therefore replace.
 pub(crate) fn encode_guarded_value<T: Serialize>(contents: &T) -> Bytes {
-    encode_with_layout(GUARDED_LAYOUT_VERSION, contents)
+    encode_with_layout(GUARDED_LAYOUT_VERSION, &[], contents)
 }
 
-fn encode_with_layout<T: Serialize>(layout_version: u8, contents: &T) -> Bytes {
+fn encode_with_layout<T: Serialize>(layout_version: u8, nonce_prefix: &[u8], contents: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(96);
     buffer.push(layout_version);
-    buffer.extend(rand::random::<[u8; NONCE_BYTES]>());
+    buffer.extend(nonce_prefix);
+    buffer.extend(&rand::random::<[u8; NONCE_BYTES]>()[nonce_prefix.len()..]);
     let mut buffer = postcard::to_extend(contents, buffer).expect("plain structures are encodable into a vector");
     buffer.extend(xxh3_64(&buffer).to_le_bytes());
     buffer.into()
 }
 
-pub(crate) fn has_valid_checksum(value: &[u8]) -> bool {
+/// Returns false if `value` is corrupt, or was written for another key than `key`.
+pub(crate) fn is_intact_value(key: &Key, value: &[u8]) -> bool {
+    key.is_metadata_chunk() || (has_valid_checksum(value) && !is_bound_to_other_key(key, value))
+}
+
+fn is_bound_to_other_key(key: &Key, value: &[u8]) -> bool {
+    value[1..].starts_with(BINDING_MARK) && !value[1..].starts_with(&compute_binding(key))
+}
+
+fn has_valid_checksum(value: &[u8]) -> bool {
     value.split_last_chunk().is_some_and(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(*checksum))
 }
 
@@ -51,6 +74,9 @@ pub(crate) fn decode_value<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Resu
     }
     if !has_valid_checksum(value) {
         return Err(create_error("its checksum does not match".into()));
+    }
+    if is_bound_to_other_key(key, value) {
+        return Err(create_error("it was written for another key".into()));
     }
     postcard::from_bytes(&body[1 + NONCE_BYTES..]).map_err(|error| create_error(error.to_string()))
 }

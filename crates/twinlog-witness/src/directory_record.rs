@@ -9,7 +9,7 @@ use twinlog_consensus::StorageId;
 
 use crate::{
     Key, Operation, Outcome, Store, StoreError, Witness,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, encode_bound_value},
 };
 
 /// The data directory on which a node last ran.
@@ -32,7 +32,8 @@ impl Witness {
 
     /// Replaces the record of `node_id`.
     pub async fn write_directory_record(&self, node_id: u32, record: &DirectoryRecord) -> Result<(), StoreError> {
-        self.replace_value(get_directory_key(node_id), encode_value(record)).await
+        let key = get_directory_key(node_id);
+        self.replace_value(key.clone(), encode_bound_value(&key, record)).await
     }
 
     /// Returns a client of the same store whose requests wait until `permission` is set.

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Key, Operation, Outcome, StoreError, StoredValue, Witness,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, encode_bound_value, encode_value},
     witness::convert_call,
 };
 
@@ -40,7 +40,10 @@ fn find_position(group_id: GroupId, value: &[u8]) -> Option<ChainPosition> {
 fn encode_successor(group_id: GroupId, previous_value: &[u8], register: &Register) -> Bytes {
     let previous = find_position(group_id, previous_value);
     let previous = previous.unwrap_or(ChainPosition { chain_id: xxh3_64(previous_value), sequence: 0 });
-    encode_value(&(register, ChainPosition { sequence: previous.sequence + 1, ..previous }))
+    encode_bound_value(
+        &Key::Register(group_id),
+        &(register, ChainPosition { sequence: previous.sequence + 1, ..previous }),
+    )
 }
 
 impl Witness {

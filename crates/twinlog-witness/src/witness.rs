@@ -17,7 +17,7 @@ use twinlog_net::Network;
 
 use crate::{
     BatchResult, Key, Operation, Outcome, ProbeRoute, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, encode_bound_value, encode_value},
     node_record::{convert_record_outcomes, list_record_operations},
     relay_client::RelayClient,
     write_check::ObservedStore,
@@ -163,7 +163,7 @@ impl Witness {
     pub async fn create_registers(&self, registers: &[(GroupId, Register)]) -> Result<Vec<bool>, WitnessError> {
         self.create_identities(registers.iter().map(|(_, register)| register.store_id)).await?;
         let operations = registers.iter().map(|(group_id, register)| {
-            (Key::Register(*group_id), Operation::Create { value: encode_value(register) })
+            (Key::Register(*group_id), Operation::Create { value: encode_register(*group_id, register) })
         });
         let outcomes = self.execute_with_retries(operations.collect()).await?;
         Ok(outcomes.iter().map(|outcome| matches!(outcome, Outcome::Written(_))).collect())
@@ -190,7 +190,7 @@ impl Witness {
                 _ => (None, None),
             };
             if may_replace(previous, register) {
-                writes.push((key, Operation::new_conditional_write(version, encode_value(register))));
+                writes.push((key, Operation::new_conditional_write(version, encode_register(*group_id, register))));
             }
         }
         self.execute_with_retries(writes).await?;
@@ -365,13 +365,17 @@ pub(crate) fn get_identity_key(store_id: StoreId) -> Key {
     Key::Named(format!("identity/{:016x}", store_id.0))
 }
 
+fn encode_register(group_id: GroupId, register: &Register) -> Bytes {
+    encode_bound_value(&Key::Register(group_id), register)
+}
+
 pub(crate) fn convert_call((group_id, request): &(GroupId, RegisterRequest)) -> (Key, Operation) {
     let operation = match request {
         RegisterRequest::Read => Operation::Read,
-        RegisterRequest::Create { register } => Operation::Create { value: encode_value(register) },
+        RegisterRequest::Create { register } => Operation::Create { value: encode_register(*group_id, register) },
         RegisterRequest::CompareAndSwap { expected_version, register } => Operation::CompareAndSwap {
             expected_version: ValueVersion(expected_version.0.clone()),
-            value: encode_value(register),
+            value: encode_register(*group_id, register),
         },
     };
     (Key::Register(*group_id), operation)

@@ -3,6 +3,7 @@
 //! The tests that need `etcd`, `etcdctl`, `openssl` or `minio` on `PATH` are ignored by default, and start those
 //! programs on loopback. `.ci/install-stores` installs them.
 
+mod bit_flips;
 mod conformance;
 mod defective_stores;
 mod etcd;

@@ -82,7 +82,7 @@ impl EtcdClient {
 
     /// Returns the current revision. Fails if `revision` is neither 0 nor in etcd's history.
     pub async fn read_at_revision(&self, connection: &EtcdConnection, revision: i64) -> Result<i64, StoreError> {
-        let request = RangeRequest { key: self.probe_key.clone(), revision };
+        let request = RangeRequest { key: self.probe_key.clone(), limit: 0, revision };
         let response: RangeResponse = self.send_request(connection, RANGE_PATH, request).await?;
         Ok(response.header.map_or(0, |header| header.revision))
     }
@@ -126,7 +126,8 @@ impl EtcdClient {
             if login.token.is_none() {
                 continue;
             }
-            let (start_time, request) = (Instant::now(), RangeRequest { key: self.probe_key.clone(), revision: 0 });
+            let (start_time, request) =
+                (Instant::now(), RangeRequest { key: self.probe_key.clone(), limit: 0, revision: 0 });
             let result = call_method::<_, RangeResponse>(connection, RANGE_PATH, request, None).await;
             if result.err().is_none_or(|status| Login::default().is_rejected_by(&status)) {
                 sleep(start_time.elapsed().max(TOKEN_CHECK_DELAY)).await;

@@ -18,6 +18,8 @@ pub const TARGET_VALUE: i32 = 3;
 pub struct RangeRequest {
     #[prost(string, tag = "1")]
     pub key: String,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
     /// 0 selects the current revision. The read is linearizable.
     #[prost(int64, tag = "4")]
     pub revision: i64,
@@ -45,6 +47,8 @@ pub struct CompactionRequest {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct KeyValue {
+    #[prost(string, tag = "1")]
+    pub key: String,
     #[prost(bytes = "bytes", tag = "5")]
     pub value: Bytes,
 }
@@ -55,6 +59,20 @@ pub struct PutRequest {
     pub key: String,
     #[prost(bytes = "bytes", tag = "2")]
     pub value: Bytes,
+    #[prost(bool, tag = "4")]
+    pub returns_previous_entry: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct PutResponse {
+    #[prost(message, optional, tag = "2")]
+    pub previous_entry: Option<KeyValue>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct DeleteRangeResponse {
+    #[prost(message, repeated, tag = "3")]
+    pub previous_entries: Vec<KeyValue>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -118,11 +136,15 @@ pub struct TransactionResponse {
     pub responses: Vec<ResponseOperation>,
 }
 
-/// Both fields are absent in the response to a put or a delete.
+/// Exactly one field is present.
 #[derive(Clone, PartialEq, Message)]
 pub struct ResponseOperation {
     #[prost(message, optional, tag = "1")]
     pub range: Option<RangeResponse>,
+    #[prost(message, optional, tag = "2")]
+    pub put: Option<PutResponse>,
+    #[prost(message, optional, tag = "3")]
+    pub delete: Option<DeleteRangeResponse>,
     #[prost(message, optional, tag = "4")]
     pub transaction: Option<TransactionResponse>,
 }

@@ -5,6 +5,7 @@
 mod client;
 mod compaction;
 mod messages;
+mod transaction;
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,21 +14,15 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use twinlog_net::Network;
 
+pub(crate) use self::transaction::MAX_TRANSACTION_OPERATIONS;
 use self::{
     client::EtcdClient,
     compaction::HistoryCompactor,
-    messages::{
-        Compare, DeleteRangeRequest, PutRequest, RangeRequest, Request, ResponseOperation, TARGET_CREATE_REVISION,
-        TARGET_VALUE, TRANSACTION_PATH, TransactionRequest, TransactionResponse,
-    },
+    messages::{TRANSACTION_PATH, TransactionResponse},
+    transaction::{decode_outcome, encode_transaction, find_repair},
 };
 use super::failover::Failover;
-use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, config::Credentials,
-};
-
-/// etcd allows 128 operations by default, and a nested transaction needs one of them for itself.
-pub(crate) const MAX_TRANSACTION_OPERATIONS: usize = 127;
+use crate::{Key, Operation, Outcome, Store, StoreError, WitnessConfig, codec::is_intact_value, config::Credentials};
 
 pub(crate) struct EtcdStore {
     prefix: String,
@@ -48,20 +43,58 @@ impl EtcdStore {
         Self { prefix: prefix.into(), operation_link: create_link(), probe_link: create_link(), client, compactor }
     }
 
-    async fn execute_transaction(&self, operations: &[(Key, Operation)]) -> Vec<Outcome> {
-        let requests =
-            operations.iter().map(|(key, operation)| encode_operation(key.get_path(&self.prefix), operation).into());
-        let request = TransactionRequest { on_success: requests.collect(), ..TransactionRequest::default() };
-        let call = |connection| async move { self.client.send_request(&connection, TRANSACTION_PATH, request).await };
-        match self.operation_link.run_call::<TransactionResponse, _>(call).await {
-            Ok(response) => {
-                let mut responses = response.responses.into_iter();
-                let mut decode_next = |operation| decode_outcome(operation, responses.next()?);
-                let create_error = || Outcome::Unknown(StoreError::new_mismatch());
-                operations.iter().map(|(_, operation)| decode_next(operation).unwrap_or_else(create_error)).collect()
+    /// A corrupt message can make a key seem absent or its value invalid, so a second read must repeat such an outcome.
+    async fn execute_verified(&self, operations: &[(Key, Operation)]) -> Vec<Outcome> {
+        let mut outcomes = self.execute_transaction(operations).await;
+        let (mut reads, mut unverified_outcomes) = (Vec::new(), Vec::new());
+        for ((key, _), outcome) in operations.iter().zip(&mut outcomes) {
+            if *outcome == Outcome::Absent
+                || matches!(outcome, Outcome::Found(stored) if !is_intact_value(key, &stored.value))
+            {
+                reads.push((key.clone(), Operation::Read));
+                unverified_outcomes.push(outcome);
             }
-            Err(error) => vec![Outcome::Unknown(error); operations.len()],
         }
+        if !reads.is_empty() {
+            for (outcome, second_outcome) in unverified_outcomes.into_iter().zip(self.execute_transaction(&reads).await)
+            {
+                if matches!(second_outcome, Outcome::Unknown(_)) {
+                    *outcome = second_outcome;
+                } else if second_outcome != *outcome {
+                    *outcome = Outcome::Unknown(StoreError::Unavailable("a second read has another result".into()));
+                }
+            }
+        }
+        outcomes
+    }
+
+    async fn execute_transaction(&self, operations: &[(Key, Operation)]) -> Vec<Outcome> {
+        let operations: Vec<_> =
+            operations.iter().map(|(key, operation)| (key.get_path(&self.prefix), operation.clone())).collect();
+        let responses = match self.send_transaction(&operations).await {
+            Ok(response) if response.responses.len() == operations.len() => response.responses,
+            result => {
+                return vec![Outcome::Unknown(result.err().unwrap_or_else(StoreError::new_mismatch)); operations.len()];
+            }
+        };
+        let (mut outcomes, mut repairs) = (Vec::new(), Vec::new());
+        for ((path, operation), response) in operations.iter().zip(&responses) {
+            outcomes.push(decode_outcome(path, operation, response).unwrap_or_else(|| {
+                repairs.extend(find_repair(path, operation, response));
+                Outcome::Unknown(StoreError::new_mismatch())
+            }));
+        }
+        if let Some((path, _)) = repairs.first() {
+            let error = self.send_transaction(&repairs).await.err().map(tracing::field::display);
+            tracing::warn!(path, error, "repairing a key after a corrupt message to or from etcd; TLS prevents those");
+        }
+        outcomes
+    }
+
+    async fn send_transaction(&self, operations: &[(String, Operation)]) -> Result<TransactionResponse, StoreError> {
+        let request = encode_transaction(operations);
+        let call = |connection| async move { self.client.send_request(&connection, TRANSACTION_PATH, request).await };
+        self.operation_link.run_call(call).await
     }
 }
 
@@ -69,7 +102,7 @@ impl EtcdStore {
 impl Store for EtcdStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         self.probe_link.prepare_connection();
-        Ok(join_all(operations.chunks(MAX_TRANSACTION_OPERATIONS).map(|chunk| self.execute_transaction(chunk)))
+        Ok(join_all(operations.chunks(MAX_TRANSACTION_OPERATIONS).map(|chunk| self.execute_verified(chunk)))
             .await
             .concat())
     }
@@ -86,44 +119,4 @@ impl Store for EtcdStore {
         }
         self.operation_link.run_call(|connection| compactor.compact_history(&self.client, connection)).await
     }
-}
-
-fn encode_operation(key: String, operation: &Operation) -> Request {
-    let read = Request::Range(RangeRequest { key: key.clone(), revision: 0 });
-    let (condition, value) = match operation {
-        Operation::Read => return read,
-        Operation::Delete => return Request::DeleteRange(DeleteRangeRequest { key }),
-        Operation::Create { value } => {
-            (Compare { target: TARGET_CREATE_REVISION, create_revision: Some(0), ..Compare::default() }, value)
-        }
-        Operation::CompareAndSwap { expected_version, value } => {
-            (Compare { target: TARGET_VALUE, value: Some(expected_version.0.clone()), ..Compare::default() }, value)
-        }
-    };
-    Request::Transaction(TransactionRequest {
-        conditions: vec![Compare { key: key.clone(), ..condition }],
-        on_success: vec![Request::Put(PutRequest { key, value: value.clone() }).into()],
-        on_failure: vec![read.into()],
-    })
-}
-
-/// Returns `None` if `response` does not have the shape that `operation` requires.
-fn decode_outcome(operation: &Operation, response: ResponseOperation) -> Option<Outcome> {
-    let mut range = match operation {
-        Operation::Read => response.range?,
-        Operation::Delete => return Some(Outcome::Absent),
-        Operation::Create { value } | Operation::CompareAndSwap { value, .. } => {
-            let mut transaction = response.transaction?;
-            if transaction.succeeded {
-                return Some(Outcome::Written(ValueVersion(value.clone())));
-            }
-            transaction.responses.pop()?.range?
-        }
-    };
-    Some(
-        range
-            .entries
-            .pop()
-            .map_or(Outcome::Absent, |entry| Outcome::Found(StoredValue::new_self_versioned(entry.value))),
-    )
 }

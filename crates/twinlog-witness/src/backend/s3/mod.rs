@@ -33,7 +33,7 @@ use self::{
 };
 use super::describe_error;
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, codec::has_valid_checksum,
+    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, codec::is_intact_value,
     config::Credentials,
 };
 
@@ -176,8 +176,7 @@ impl S3Store {
         let path = self.get_path(key);
         let outcome = self.get_object(&path).await?;
         if let Outcome::Found(stored) = &outcome
-            && !key.is_metadata_chunk()
-            && !has_valid_checksum(&stored.value)
+            && !is_intact_value(key, &stored.value)
         {
             if !ContentDigest::new(&stored.value).matches_e_tag(&stored.version.0) {
                 return Err(StoreError::Unavailable(format!(
