@@ -8,7 +8,8 @@
 //!
 //! A node can use the format versions from that of its cluster metadata to the newest one of its release. Its hello
 //! names the lower bound, and the receiver checks that against its own upper bound. So a connection exists only if the
-//! two ranges overlap.
+//! two ranges overlap. From version 4 on, a hello ends with its checksum. No single flipped bit turns that version into an
+//! earlier one that is supported.
 
 use std::io;
 
@@ -17,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use twinlog_consensus::{BootId, NodeId, StorageId};
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_shard::ConnectionKind;
+use twinlog_storage::compute_checksum;
 
 const MAGIC: [u8; 8] = *b"TWINPEER";
 /// The version of the handshake and of the length prefix.
@@ -61,18 +63,25 @@ pub(crate) enum HandshakeError {
     DuplicateNodeId(NodeId),
     #[error("the peer sent the invalid handshake byte {0:#04x}")]
     InvalidByte(u8),
+    #[error("the checksum of the peer's hello does not match")]
+    ChecksumMismatch,
+}
+
+fn encode_header(format_version: FormatVersion) -> Vec<u8> {
+    [&MAGIC[..], &TRANSPORT_VERSION.to_be_bytes(), &format_version.get_number().to_be_bytes()].concat()
 }
 
 impl Hello {
     async fn send_to(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let mut bytes = MAGIC.to_vec();
-        bytes.put_u32(TRANSPORT_VERSION);
-        bytes.put_u32(self.format_version.get_number());
+        let mut bytes = encode_header(self.format_version);
         bytes.put_u64(self.identity.cluster_id);
         bytes.put_u32(self.identity.node_id.0);
         bytes.put_u64(self.identity.storage_id.0);
         bytes.put_u64(self.identity.boot_id.0);
         bytes.put_u8(u8::from(self.kind == ConnectionKind::Bulk));
+        if self.format_version >= FormatVersion::V4 {
+            bytes.put_u32(compute_checksum(&bytes));
+        }
         send_bytes(stream, &bytes).await
     }
 
@@ -88,6 +97,11 @@ impl Hello {
         let mut body = [0; HELLO_BODY_BYTES];
         stream.read_exact(&mut body).await?;
         let mut body = &body[..];
+        if format_version >= FormatVersion::V4
+            && stream.read_u32().await? != compute_checksum(&[&encode_header(format_version), body].concat())
+        {
+            return Err(HandshakeError::ChecksumMismatch);
+        }
         let identity = PeerIdentity {
             cluster_id: body.get_u64(),
             node_id: NodeId(body.get_u32()),

@@ -1,4 +1,7 @@
 //! The frames of one established peer connection. Each has a 4-byte big-endian length prefix.
+//!
+//! A frame's own checksum is verified only once the frame is complete, and a corrupt length could delay that for hours. So
+//! from format version 4 on, the upper bits of the prefix check the length. They are 0 before.
 
 use std::{
     collections::VecDeque,
@@ -13,16 +16,33 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut, buf::Chain};
 use futures::StreamExt;
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
-use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::{Decoder, FramedRead};
 use twinlog_net::Connection;
+use twinlog_proto::format::FormatVersion;
 use twinlog_shard::{ConnectionKind, Input, LinkId, MAX_FRAME_BYTES};
 
 use super::{PeerEvent, handshake::announce_adoption};
 use crate::event::{Event, EventSender};
 
+const LENGTH_BITS: u32 = 27;
+const _: () = assert!(MAX_FRAME_BYTES < 1 << LENGTH_BITS);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A frame that keeps arriving is reported to the shard at this interval.
 const PARTIAL_FRAME_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+fn encode_checked_length(length: u32) -> u32 {
+    // The largest prime below 32 in which no two of the length's bits have the same remainder.
+    (1 + length % 29) << LENGTH_BITS | length
+}
+
+fn decode_length(prefix: u32) -> io::Result<usize> {
+    let length = prefix % (1 << LENGTH_BITS);
+    if length as usize > MAX_FRAME_BYTES || ![length, encode_checked_length(length)].contains(&prefix) {
+        let reason = format!("the length prefix {prefix:#010x} is corrupt or above {MAX_FRAME_BYTES} bytes");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+    }
+    Ok(length as usize)
+}
 
 /// The sending half of a link. The caller writes to the socket, and the link's task only continues a blocked write.
 #[derive(Clone, Default)]
@@ -40,10 +60,11 @@ struct SenderState {
 
 impl FrameSender {
     /// Sends `frame`, and queues the part for which the socket has no capacity.
-    pub fn send_frame(&self, frame: Bytes) {
+    pub fn send_frame(&self, frame: Bytes, format_version: FormatVersion) {
         let length = u32::try_from(frame.len()).expect("a frame has at most MAX_FRAME_BYTES");
+        let prefix = if format_version >= FormatVersion::V4 { encode_checked_length(length) } else { length };
         let mut state = self.lock_state();
-        state.frames.push_back(Cursor::new(length.to_be_bytes()).chain(frame));
+        state.frames.push_back(Cursor::new(prefix.to_be_bytes()).chain(frame));
         state.write_frames();
     }
 
@@ -114,9 +135,20 @@ impl LinkTask {
     }
 }
 
+/// Removes the first frame from `buffer`, or reserves the space for its remainder.
+fn split_frame(buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+    let Some(&prefix) = buffer.first_chunk() else { return Ok(None) };
+    let length = decode_length(u32::from_be_bytes(prefix))?;
+    if buffer.len() < prefix.len() + length {
+        buffer.reserve(prefix.len() + length - buffer.len());
+        return Ok(None);
+    }
+    buffer.advance(prefix.len());
+    Ok(Some(buffer.split_to(length)))
+}
+
 /// Splits bytes into frames, and reports the progress of a frame that takes long.
 struct FrameDecoder<'a> {
-    codec: LengthDelimitedCodec,
     link_id: LinkId,
     events: &'a EventSender,
     /// Set while a frame is incomplete.
@@ -128,7 +160,7 @@ impl Decoder for FrameDecoder<'_> {
     type Error = io::Error;
 
     fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
-        let frame = self.codec.decode(buffer)?;
+        let frame = split_frame(buffer)?;
         if frame.is_some() || buffer.is_empty() {
             self.next_report_time = None;
             return Ok(frame);
@@ -148,8 +180,7 @@ async fn read_frames(
     kind: ConnectionKind,
     events: &EventSender,
 ) -> io::Result<()> {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    let decoder = FrameDecoder { codec, link_id, events, next_report_time: None };
+    let decoder = FrameDecoder { link_id, events, next_report_time: None };
     let mut frames = FramedRead::with_capacity(reader, decoder, READ_BUFFER_BYTES);
     while let Some(frame) = frames.next().await {
         events.send_event(Event::Input(Input::Frame { link_id, frame: frame?.freeze() }));

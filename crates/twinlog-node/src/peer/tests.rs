@@ -210,7 +210,7 @@ async fn frames_beyond_the_socket_buffer_arrive_whole_and_in_order() {
         peer.transport.send_frame(link_id, vec![number; FRAME_BYTES].into());
     }
     for number in 0..32 {
-        let mut frame = vec![0; socket.read_u32().await.unwrap() as usize];
+        let mut frame = vec![0; socket.read_u32().await.unwrap() as usize % (1 << 27)];
         socket.read_exact(&mut frame).await.unwrap();
         assert!(frame == vec![number; FRAME_BYTES], "frame {number} differs");
     }
@@ -223,6 +223,35 @@ async fn oversized_length_prefix_closes_the_link() {
     socket.write_u32(MAX_FRAME_BYTES as u32 + 1).await.unwrap();
     assert!(matches!(peer.receive_input().await, Input::LinkClosed { link_id } if link_id == expected_link_id));
     assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn no_flipped_bit_in_a_length_prefix_blocks_the_link() {
+    let mut peer = TestPeer::start(1).await;
+    for bit_index in 0..32 {
+        let (mut socket, link_id) = peer.accept_socket(2).await;
+        peer.transport.send_frame(link_id, "frame".into());
+        let prefix = socket.read_u32().await.unwrap() ^ (1 << bit_index);
+        socket.write_all(&[&prefix.to_be_bytes()[..], b"frame"].concat()).await.unwrap();
+        let input = timeout(Duration::from_secs(60), peer.receive_input()).await;
+        assert!(matches!(input, Ok(Input::LinkClosed { .. })), "bit_index {bit_index}");
+    }
+}
+
+#[tokio::test]
+async fn hello_with_any_flipped_bit_is_refused() {
+    let hello = Hello { format_version: FormatVersion::NEWEST, ..create_hello(2) };
+    let valid_bytes = encode_hello(hello).await;
+    let accept_hello = async |bytes: &[u8]| {
+        let mut stream = tokio::io::join(bytes.chain(&b"R"[..]), Vec::new());
+        accept_handshake(&mut stream, create_identity(1), FormatVersion::NEWEST).await.ok()
+    };
+    assert_eq!(accept_hello(&valid_bytes).await, Some(hello));
+    for bit_index in 0..valid_bytes.len() * 8 {
+        let mut bytes = valid_bytes.clone();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert_eq!(accept_hello(&bytes).await, None, "bit_index {bit_index}");
+    }
 }
 
 #[tokio::test]

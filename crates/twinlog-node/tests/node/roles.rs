@@ -34,6 +34,7 @@ async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
     let versions = [1, cluster.metadata.format_version].map(u32::to_be_bytes).concat();
     let hello =
         [b"TWINPEER", &versions[..], &cluster.metadata.cluster_id.to_be_bytes(), &[0, 0, 0, 9], &[0; 17]].concat();
+    let hello = [&hello[..], &twinlog_storage::compute_checksum(&hello).to_be_bytes()].concat();
     connection.write_all(&hello).await.is_ok() && connection.flush().await.is_ok() && connection.read_u8().await.is_ok()
 }
 
