@@ -10,12 +10,16 @@
   counts as a missing register. Recording only the term was rejected, because a delayed vote has a higher term than the fence that
   beat it. One key per write was rejected, because none could ever be deleted. The position follows the register in its value,
   where earlier releases ignore it, and a value without one starts a new chain. So the format version is unchanged, and a group is
-  protected once both its nodes run this release. Deleting both keys during the delay still goes unnoticed, as it would with any
-  further key.
+  protected once both its nodes run this release. Since pass 2 the chain's key is created before its first value, so
+  nothing counts once it is deleted, and the metadata head has a chain too. A write still counts twice if its request to the chain
+  is delayed as well, and that key is deleted during this second delay. Its writer gets the same replies as without any deletion.
 - **Tests:** `register_chains::delayed_write_of_a_deleted_register_counts_for_nobody`,
+  `register_chains::delayed_edit_of_deleted_metadata_counts_for_nobody`,
+  `register_chains::failed_read_of_one_register_fails_no_other_write_of_its_batch`,
   `register_chains::write_whose_reply_is_overtaken_leaves_the_register_valid`, and the reproduction
   `minio_deleted_register_admits_stale_fence`.
 - **Cost:** Only on such stores: two more `GET`s and one more `PUT` per write of a register, and one more `GET` per read.
+  The first write of a chain takes a further `PUT`, which the next figures lack.
   `measure_store` wrote 1,000 registers on MinIO nine times per build, in three alternating runs, with the dev profile on a busy
   machine. That took 1.4 to 3.6 s before (median 2.5 s), and 2.6 to 5.6 s after (median 3.9 s). Up to 8 writes of a storm were not
   confirmed at the first attempt before, and up to 128 after.

@@ -16,7 +16,7 @@ use twinlog_proto::v1::ClusterMetadata;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Key, Operation, Outcome, ValueVersion, Witness, WitnessError,
+    Key, Operation, Outcome, StoredValue, Witness, WitnessError,
     codec::{decode_value, encode_guarded_value, encode_value},
     witness::get_identity_key,
 };
@@ -65,7 +65,7 @@ struct MetadataSummaryV1 {
 
 /// The stored head. The order of its fields is the encoding, and is frozen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Head {
+pub(crate) struct Head {
     #[serde(with = "MetadataSummaryV1")]
     summary: MetadataSummary,
     /// Drawn for each update, so that concurrent updates write distinct chunks.
@@ -77,7 +77,7 @@ struct Head {
 #[derive(Clone, Debug, PartialEq)]
 struct StoredHead {
     head: Head,
-    version: ValueVersion,
+    stored: StoredValue,
 }
 
 impl Head {
@@ -101,6 +101,14 @@ impl Key {
     /// A chunk has no checksum of its own. The head has that of all chunks.
     pub(crate) fn is_metadata_chunk(&self) -> bool {
         matches!(self, Self::Named(name) if name.starts_with(CHUNK_KEY_PREFIX))
+    }
+}
+
+fn encode_head(metadata: &ClusterMetadata, contents: &impl Serialize) -> Bytes {
+    if metadata.allows_format_version(FormatVersion::V3) {
+        encode_guarded_value(contents)
+    } else {
+        encode_value(contents)
     }
 }
 
@@ -145,22 +153,44 @@ impl Witness {
             // A concurrent update deletes the chunks, but only after it has replaced the head.
             current_head = self.read_head().await?;
             if current_head.as_ref() == Some(&head) {
-                let reason = "a chunk of the metadata is missing or damaged".into();
-                return Err(WitnessError::InvalidValue { key: get_head_key(), reason });
+                return Err(WitnessError::DamagedChunk { upload_id: head.head.upload_id });
             }
         }
         Ok(None)
     }
 
+    /// If the store has a head of the cluster of `cached` without its chunks, returns `cached` with that head's identity and
+    /// version, so that [`Self::replace_metadata`] can replace it.
+    pub async fn find_damaged_metadata(
+        &self,
+        cached: &ClusterMetadata,
+    ) -> Result<Option<StoredMetadata>, WitnessError> {
+        let upload_id = match self.get_metadata().await {
+            Err(WitnessError::DamagedChunk { upload_id }) => upload_id,
+            result => return result.map(|_| None),
+        };
+        let is_damaged = |StoredHead { head, .. }: &StoredHead| {
+            (head.upload_id, head.summary.cluster_id) == (upload_id, cached.cluster_id)
+        };
+        Ok(self.read_head().await?.filter(is_damaged).map(|head| {
+            let MetadataSummary { store_id: StoreId(store_id), version, .. } = head.head.summary;
+            StoredMetadata {
+                metadata: ClusterMetadata { store_id, version, ..cached.clone() },
+                head,
+                unknown_field_bytes: 0,
+            }
+        }))
+    }
+
     /// Stores the first metadata of a store identity. Returns `None` if the store has metadata.
     pub async fn create_metadata(&self, metadata: ClusterMetadata) -> Result<Option<StoredMetadata>, WitnessError> {
         // A head without its identity key is a leftover of a stale writer, and is overwritten.
-        let leftover_version = match self.read_value(get_head_key()).await? {
+        let leftover = match self.read_value(get_head_key()).await? {
             Some(_) if self.read_head().await?.is_some() => return Ok(None),
-            stored => stored.map(|stored| stored.version),
+            stored => stored,
         };
         self.create_identities([StoreId(metadata.store_id)].into_iter()).await?;
-        self.write_metadata(leftover_version, metadata).await
+        self.write_metadata(leftover.as_ref(), false, metadata).await
     }
 
     /// Replaces `expected` with `metadata`, whose `version` the caller has increased. After `None`
@@ -175,16 +205,18 @@ impl Witness {
         if store_id != expected.head.head.summary.store_id {
             self.create_identities([store_id].into_iter()).await?;
         }
-        let stored = self.write_metadata(Some(expected.head.version.clone()), metadata).await?;
+        let stored = self.write_metadata(Some(&expected.head.stored), true, metadata).await?;
         if stored.is_some() {
             self.delete_chunks(&expected.head.head).await;
         }
         Ok(stored)
     }
 
+    /// Replaces the head `previous`. Unless that `is_valid`, the new one belongs to no chain.
     async fn write_metadata(
         &self,
-        expected_version: Option<ValueVersion>,
+        previous: Option<&StoredValue>,
+        is_valid: bool,
         metadata: ClusterMetadata,
     ) -> Result<Option<StoredMetadata>, WitnessError> {
         let encoded = Bytes::from(metadata.encode_to_vec());
@@ -203,13 +235,20 @@ impl Witness {
         for (key, chunk) in head.list_chunk_keys().zip(encoded.chunks(CHUNK_BYTES)) {
             self.execute_with_retries(vec![(key, Operation::Create { value: encoded.slice_ref(chunk) })]).await?;
         }
-        let is_guarded = metadata.allows_format_version(FormatVersion::V3);
-        let value = if is_guarded { encode_guarded_value(&head) } else { encode_value(&head) };
-        let operation = Operation::new_conditional_write(expected_version, value);
+        let value = match previous {
+            Some(previous) if is_valid && !self.get_store().refuses_cas_on_absent_key().await => {
+                encode_head(&metadata, &(&head, self.prepare_successor(&get_head_key(), &previous.value).await?))
+            }
+            _ => encode_head(&metadata, &head),
+        };
+        let operation = Operation::new_conditional_write(previous.map(|stored| stored.version.clone()), value.clone());
         // After an error the head may still be written, so the chunks must stay.
         match self.execute_with_retries(vec![(get_head_key(), operation)]).await?.pop() {
-            Some(Outcome::Written(version)) if self.check_identity(store_id).await? => {
-                Ok(Some(StoredMetadata { metadata, head: StoredHead { head, version }, unknown_field_bytes: 0 }))
+            Some(Outcome::Written(version))
+                if self.record_value(&get_head_key(), &value).await? && self.check_identity(store_id).await? =>
+            {
+                let head = StoredHead { head, stored: StoredValue { value, version } };
+                Ok(Some(StoredMetadata { metadata, head, unknown_field_bytes: 0 }))
             }
             Some(Outcome::Found(stored)) if head.is_superseded_by(&stored.value) => {
                 self.delete_chunks(&head).await;
@@ -221,9 +260,14 @@ impl Witness {
 
     async fn read_head(&self) -> Result<Option<StoredHead>, WitnessError> {
         let Some(stored) = self.read_value(get_head_key()).await? else { return Ok(None) };
+        let mut outcome = Outcome::Found(stored);
+        if !self.get_store().refuses_cas_on_absent_key().await {
+            self.check_read(get_head_key(), &mut outcome).await?;
+        }
+        let Outcome::Found(stored) = outcome else { return Ok(None) };
         let head: Head = decode_value(&get_head_key(), &stored.value)?;
         let is_valid = self.check_identity(head.summary.store_id).await?;
-        Ok(is_valid.then_some(StoredHead { head, version: stored.version }))
+        Ok(is_valid.then_some(StoredHead { head, stored }))
     }
 
     /// Returns `None` if a chunk is missing or damaged.
@@ -279,7 +323,10 @@ mod tests {
             let head = Head { upload_id: 1, checksum: xxh3_64(&encoded), ..stored.head.head };
             let operations = vec![
                 (head.list_chunk_keys().next().unwrap(), Operation::Create { value: encoded.into() }),
-                (get_head_key(), Operation::new_conditional_write(Some(stored.head.version), encode_value(&head))),
+                (
+                    get_head_key(),
+                    Operation::new_conditional_write(Some(stored.head.stored.version), encode_value(&head)),
+                ),
             ];
             witness.execute_with_retries(operations).await.unwrap();
             assert_replacement_refused(&witness, "2 bytes of unknown fields").await;

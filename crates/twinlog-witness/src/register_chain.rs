@@ -2,25 +2,26 @@
 //!
 //! If a register is deleted there, a delayed write succeeds although another has won. So each written value names its
 //! position in a *chain* of successors, and counts only once a second key has recorded it for that position. A value
-//! without a position, which a create or release 0.3.0 or an earlier one has written, starts a new chain.
+//! without a position, which a create or release 0.3.0 or an earlier one has written, starts a new chain. The key of
+//! a chain is created before its first value, so no value counts once that key is deleted. The metadata head has chains too.
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use twinlog_consensus::{GroupId, Register, RegisterRequest};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Key, Operation, Outcome, StoreError, StoredValue, Witness,
     codec::{decode_value, encode_bound_value, encode_value},
+    metadata::Head,
     witness::convert_call,
 };
 
 const MAX_CONCURRENT_CHECKS: usize = 16;
 
-/// Follows the register in its stored value, where earlier releases ignore it. The order of its fields is the encoding.
+/// Follows the contents in its stored value, where earlier releases ignore it. The order of its fields is the encoding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct ChainPosition {
+pub(crate) struct ChainPosition {
     /// The hash of the value that precedes the chain.
     chain_id: u64,
     sequence: u64,
@@ -33,17 +34,25 @@ struct ChainHead {
     value_hash: u64,
 }
 
-fn find_position(group_id: GroupId, value: &[u8]) -> Option<ChainPosition> {
-    decode_value::<(Register, _)>(&Key::Register(group_id), value).ok().map(|(_, position)| position)
+impl ChainPosition {
+    /// Returns the key that records this chain of the values of `key`.
+    fn get_chain_key(self, key: &Key) -> Key {
+        let name: &dyn std::fmt::Display = match key {
+            Key::Register(group_id) => group_id,
+            Key::Named(name) => name,
+        };
+        Key::Named(format!("chains/{name}-{:016x}", self.chain_id))
+    }
 }
 
-fn encode_successor(group_id: GroupId, previous_value: &[u8], register: &Register) -> Bytes {
-    let previous = find_position(group_id, previous_value);
-    let previous = previous.unwrap_or(ChainPosition { chain_id: xxh3_64(previous_value), sequence: 0 });
-    encode_bound_value(
-        &Key::Register(group_id),
-        &(register, ChainPosition { sequence: previous.sequence + 1, ..previous }),
-    )
+fn find_position(key: &Key, value: &[u8]) -> Option<ChainPosition> {
+    fn decode_position<T: DeserializeOwned>(key: &Key, value: &[u8]) -> Option<ChainPosition> {
+        decode_value::<(T, _)>(key, value).ok().map(|(_, position)| position)
+    }
+    match key {
+        Key::Register(_) => decode_position::<Register>(key, value),
+        Key::Named(_) => decode_position::<Head>(key, value),
+    }
 }
 
 impl Witness {
@@ -57,12 +66,17 @@ impl Witness {
         if store.refuses_cas_on_absent_key().await {
             return store.execute(calls.iter().map(convert_call).chain(extra_operations).collect()).await;
         }
-        let operations = run_concurrently(calls.iter().map(|call| self.create_chained_operation(call)).collect()).await;
-        let operations = operations.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let results = run_concurrently(calls.iter().map(|call| self.create_chained_operation(call)).collect()).await;
+        let operations: Vec<_> = results.iter().flatten().cloned().collect();
         let mut outcomes = store.execute([operations.clone(), extra_operations].concat()).await?;
         let checks =
             operations.iter().zip(&mut outcomes).map(|(operation, outcome)| self.check_write(operation, outcome));
         run_concurrently(checks.collect()).await;
+        for (index, result) in results.into_iter().enumerate() {
+            if let Err(error) = result {
+                outcomes.insert(index, Outcome::Unknown(error));
+            }
+        }
         Ok(outcomes)
     }
 
@@ -75,7 +89,10 @@ impl Witness {
         if self.get_store().refuses_cas_on_absent_key().await {
             return Ok(());
         }
-        let checks = group_ids.into_iter().zip(outcomes).map(|(group_id, outcome)| self.check_read(group_id, outcome));
+        let checks = group_ids
+            .into_iter()
+            .zip(outcomes)
+            .map(|(group_id, outcome)| self.check_read(Key::Register(group_id), outcome));
         run_concurrently(checks.collect()).await.into_iter().collect()
     }
 
@@ -89,9 +106,10 @@ impl Witness {
         let key = Key::Register(*group_id);
         let operation = match self.get_store().execute(vec![(key.clone(), Operation::Read)]).await?.pop() {
             Some(Outcome::Found(StoredValue { value, version })) if version.0 == expected_version.0 => {
+                let position = self.prepare_successor(&key, &value).await?;
                 Operation::CompareAndSwap {
                     expected_version: version,
-                    value: encode_successor(*group_id, &value, register),
+                    value: encode_bound_value(&key, &(register, position)),
                 }
             }
             Some(Outcome::Unknown(error)) => return Err(error),
@@ -100,13 +118,28 @@ impl Witness {
         Ok((key, operation))
     }
 
+    /// Returns the position that follows `previous_value` of `key`, and creates the chain if that is its first.
+    pub(crate) async fn prepare_successor(
+        &self,
+        key: &Key,
+        previous_value: &[u8],
+    ) -> Result<ChainPosition, StoreError> {
+        if let Some(previous) = find_position(key, previous_value) {
+            return Ok(ChainPosition { sequence: previous.sequence + 1, ..previous });
+        }
+        let position = ChainPosition { chain_id: xxh3_64(previous_value), sequence: 1 };
+        let value = encode_value(&ChainHead { sequence: 0, value_hash: position.chain_id });
+        self.execute_with_retries(vec![(position.get_chain_key(key), Operation::Create { value })]).await?;
+        Ok(position)
+    }
+
     async fn check_write(&self, operation: &(Key, Operation), outcome: &mut Outcome) {
-        let ((Key::Register(group_id), Operation::CompareAndSwap { value, .. }), Outcome::Written(_)) =
+        let ((key @ Key::Register(group_id), Operation::CompareAndSwap { value, .. }), Outcome::Written(_)) =
             (operation, &outcome)
         else {
             return;
         };
-        *outcome = Outcome::Unknown(match self.record_value(*group_id, value).await {
+        *outcome = Outcome::Unknown(match self.record_value(key, value).await {
             Ok(true) => return,
             Ok(false) => {
                 StoreError::Unavailable(format!("another write of the register of group {group_id} is recorded"))
@@ -115,14 +148,13 @@ impl Witness {
         });
     }
 
-    async fn check_read(&self, group_id: GroupId, outcome: &mut Outcome) -> Result<(), StoreError> {
+    pub(crate) async fn check_read(&self, key: Key, outcome: &mut Outcome) -> Result<(), StoreError> {
         while let Outcome::Found(stored) = outcome
-            && !self.record_value(group_id, &stored.value).await?
+            && !self.record_value(&key, &stored.value).await?
         {
-            let current =
-                self.read_value(Key::Register(group_id)).await?.filter(|current| current.value != stored.value);
+            let current = self.read_value(key.clone()).await?.filter(|current| current.value != stored.value);
             if current.is_none() {
-                tracing::error!(%group_id, "a register has lost a write, and is treated as missing");
+                tracing::error!(%key, "a key has lost a write, and is treated as missing");
             }
             *outcome = current.map_or(Outcome::Absent, Outcome::Found);
         }
@@ -130,23 +162,25 @@ impl Witness {
     }
 
     /// Makes `value` the head of its chain, unless another has its position or a later one. Returns whether it counts.
-    async fn record_value(&self, group_id: GroupId, value: &[u8]) -> Result<bool, StoreError> {
-        let Some(ChainPosition { chain_id, sequence }) = find_position(group_id, value) else { return Ok(true) };
-        let key = Key::Named(format!("chains/{group_id}-{chain_id:016x}"));
-        let own_head = ChainHead { sequence, value_hash: xxh3_64(value) };
-        let mut stored = self.read_value(key.clone()).await?;
-        loop {
-            let head = stored.as_ref().and_then(|stored| decode_value::<ChainHead>(&key, &stored.value).ok());
-            if let Some(head) = head.filter(|head| head.sequence >= sequence) {
+    pub(crate) async fn record_value(&self, value_key: &Key, value: &[u8]) -> Result<bool, StoreError> {
+        let Some(position) = find_position(value_key, value) else { return Ok(true) };
+        let key = position.get_chain_key(value_key);
+        let own_head = ChainHead { sequence: position.sequence, value_hash: xxh3_64(value) };
+        let mut current = self.read_value(key.clone()).await?;
+        while let Some(stored) = current
+            && let Ok(head) = decode_value::<ChainHead>(&key, &stored.value)
+        {
+            if head.sequence >= position.sequence {
                 return Ok(head == own_head);
             }
-            let write = Operation::new_conditional_write(stored.map(|stored| stored.version), encode_value(&own_head));
-            stored = match self.execute_with_retries(vec![(key.clone(), write)]).await?.pop() {
+            let write = Operation::CompareAndSwap { expected_version: stored.version, value: encode_value(&own_head) };
+            current = match self.execute_with_retries(vec![(key.clone(), write)]).await?.pop() {
                 Some(Outcome::Written(_)) => return Ok(true),
-                Some(Outcome::Found(current)) => Some(current),
+                Some(Outcome::Found(stored)) => Some(stored),
                 _ => None,
             };
         }
+        Ok(false)
     }
 }
 

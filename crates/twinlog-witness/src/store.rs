@@ -139,6 +139,11 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Fails if a process of the store runs an earlier release of twinlog, which misses some rollbacks of the store.
+    async fn check_release(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Returns whether a compare-and-swap on an absent key is certain to write nothing. Otherwise
     /// [`crate::Witness`] checks the store's identity after every request.
     async fn refuses_cas_on_absent_key(&self) -> bool {

@@ -42,6 +42,10 @@ pub enum WitnessError {
     InvalidConfig(String),
     #[error("the witness store holds an invalid value under key {key}: {reason}")]
     InvalidValue { key: Key, reason: String },
+    #[error(
+        "a chunk of the metadata is missing or damaged (upload {upload_id:032x}); run `twinlog cluster rebuild-store`"
+    )]
+    DamagedChunk { upload_id: u128 },
     #[error("the witness store does not honour conditional writes: {0}")]
     ConditionIgnored(String),
     #[error("the metadata is not edited, because that would drop the fields of a later release: {0}")]
@@ -94,6 +98,11 @@ impl Witness {
     /// Returns the underlying store.
     pub fn get_store(&self) -> &Arc<dyn Store> {
         &self.store
+    }
+
+    /// See [`Store::check_release`].
+    pub async fn check_release(&self) -> Result<(), WitnessError> {
+        Ok(self.store.check_release().await?)
     }
 
     /// Executes a batch of the scheduler. A failure yields [`RegisterReply::Unknown`].

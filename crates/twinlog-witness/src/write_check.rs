@@ -73,6 +73,10 @@ impl Store for ObservedStore {
         self.store.compact_history(min_age).await
     }
 
+    async fn check_release(&self) -> Result<(), StoreError> {
+        self.store.check_release().await
+    }
+
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.store.refuses_cas_on_absent_key().await
     }

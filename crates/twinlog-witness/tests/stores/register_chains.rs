@@ -3,12 +3,14 @@
 use async_trait::async_trait;
 use tokio::sync::Barrier;
 use twinlog_consensus::{GroupId, RegisterReply, RegisterRequest, RegisterVersion, Term};
-use twinlog_witness::{Key, Operation, Outcome, Store};
+use twinlog_proto::v1::ClusterMetadata;
+use twinlog_witness::{BatchId, Key, Operation, Outcome, RegisterBatch, Store};
 
 use super::*;
 use crate::conformance::{create_cas, create_register, execute_call, initialize_register, read_register};
 
 const GROUP_ID: GroupId = GroupId(0);
+const UNREADABLE_GROUP_ID: GroupId = GroupId(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Delay {
@@ -17,14 +19,22 @@ enum Delay {
     Reply,
 }
 
-/// Delays each compare-and-swap of a register until the test has passed `barrier` twice.
+/// Delays each compare-and-swap of a register or of the metadata head until the test has passed `barrier` twice.
 struct CreatingStore {
     inner: MemoryStore,
     delay: Delay,
     barrier: Barrier,
+    chain_keys: std::sync::Mutex<Vec<Key>>,
 }
 
 impl CreatingStore {
+    async fn delete_key(&self, key: Key, deletes_chains: bool) {
+        let chain_keys = self.chain_keys.lock().unwrap().clone();
+        for key in chain_keys.into_iter().filter(|_| deletes_chains).chain([key]) {
+            self.inner.execute(vec![(key, Operation::Delete)]).await.unwrap();
+        }
+    }
+
     async fn pause_if(&self, condition: bool) {
         if condition {
             self.barrier.wait().await;
@@ -36,15 +46,20 @@ impl CreatingStore {
 #[async_trait]
 impl Store for CreatingStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        let [(key @ Key::Register(_), Operation::CompareAndSwap { value, .. })] = &operations[..] else {
+        if operations == [(Key::Register(UNREADABLE_GROUP_ID), Operation::Read)] {
+            return Ok(vec![Outcome::Unknown(StoreError::Unavailable("test".into()))]);
+        }
+        let [(key, Operation::CompareAndSwap { value, .. })] = &operations[..] else {
             return self.inner.execute(operations).await;
         };
-        self.pause_if(self.delay == Delay::Request).await;
+        let is_chain = key.to_string().starts_with("chains/");
+        self.chain_keys.lock().unwrap().extend(is_chain.then(|| key.clone()));
+        self.pause_if(!is_chain && self.delay == Delay::Request).await;
         let mut outcomes = self.inner.execute(operations.clone()).await?;
         if outcomes == [Outcome::Absent] {
             outcomes = self.inner.execute(vec![(key.clone(), Operation::Create { value: value.clone() })]).await?;
         }
-        self.pause_if(self.delay == Delay::Reply).await;
+        self.pause_if(!is_chain && self.delay == Delay::Reply).await;
         Ok(outcomes)
     }
 
@@ -58,7 +73,7 @@ impl Store for CreatingStore {
 }
 
 fn create_store(inner: &MemoryStore, delay: Delay) -> Arc<CreatingStore> {
-    Arc::new(CreatingStore { inner: inner.clone(), delay, barrier: Barrier::new(2) })
+    Arc::new(CreatingStore { inner: inner.clone(), delay, barrier: Barrier::new(2), chain_keys: Default::default() })
 }
 
 /// Returns the reply to a write of term 7 on the condition of `version`, during whose `delay` the `interference` runs.
@@ -88,9 +103,12 @@ async fn write_term(witness: &Witness, term: u64) -> RegisterVersion {
 
 #[tokio::test]
 async fn delayed_write_of_a_deleted_register_counts_for_nobody() {
-    for (earlier_write_count, later_write_count) in [(0, 1), (2, 1), (2, 3)] {
+    for (earlier_write_count, later_write_count, deletes_chains) in
+        [(0, 1, false), (2, 1, false), (2, 3, false), (0, 1, true), (2, 3, true)]
+    {
         let inner = MemoryStore::default();
-        let witness = Witness::new(create_store(&inner, Delay::None));
+        let store = create_store(&inner, Delay::None);
+        let witness = Witness::new(store.clone());
         let mut version = initialize_register(&witness, GROUP_ID).await;
         for _ in 0..earlier_write_count {
             version = write_term(&witness, 1).await;
@@ -99,7 +117,7 @@ async fn delayed_write_of_a_deleted_register_counts_for_nobody() {
             for _ in 0..later_write_count {
                 write_term(&witness, 2).await;
             }
-            inner.execute(vec![(Key::Register(GROUP_ID), Operation::Delete)]).await.unwrap();
+            store.delete_key(Key::Register(GROUP_ID), deletes_chains).await;
         };
         assert_eq!(write_with_delay(&inner, &version, Delay::Request, win_and_delete).await, RegisterReply::Unknown);
         assert_eq!(execute_call(&witness, GROUP_ID, RegisterRequest::Read).await, RegisterReply::Missing);
@@ -130,4 +148,38 @@ async fn write_whose_reply_is_overtaken_leaves_the_register_valid() {
         assert!(matches!(reply, RegisterReply::Written(_) | RegisterReply::Unknown), "{reply:?}");
         assert_eq!(read_register(&witness, GROUP_ID).await.unwrap().register.term, Term(9));
     }
+}
+
+#[tokio::test]
+async fn delayed_edit_of_deleted_metadata_counts_for_nobody() {
+    let create_metadata = |version| ClusterMetadata { version, ..ClusterMetadata::default() };
+    for deletes_chains in [false, true] {
+        let inner = MemoryStore::default();
+        let [store, delayed_store] = [Delay::None, Delay::Request].map(|delay| create_store(&inner, delay));
+        let (witness, delayed_witness) = (Witness::new(store.clone()), Witness::new(delayed_store.clone()));
+        let first = witness.create_metadata(create_metadata(1)).await.unwrap().unwrap();
+        let win_and_delete = async {
+            delayed_store.barrier.wait().await;
+            witness.replace_metadata(&first, create_metadata(2)).await.unwrap().unwrap();
+            store.delete_key(Key::Named("metadata".into()), deletes_chains).await;
+            delayed_store.barrier.wait().await;
+        };
+        assert_eq!(
+            tokio::join!(delayed_witness.replace_metadata(&first, create_metadata(2)), win_and_delete).0,
+            Ok(None)
+        );
+        assert_eq!(witness.get_metadata().await, Ok(None));
+        let rebuilt = witness.create_metadata(create_metadata(3)).await.unwrap().unwrap();
+        let edited = witness.replace_metadata(&rebuilt, create_metadata(4)).await.unwrap().unwrap();
+        assert_eq!(delayed_witness.get_metadata().await, Ok(Some(edited)));
+    }
+}
+
+#[tokio::test]
+async fn failed_read_of_one_register_fails_no_other_write_of_its_batch() {
+    let witness = Witness::new(create_store(&MemoryStore::default(), Delay::None));
+    let write = create_cas(&initialize_register(&witness, GROUP_ID).await, 1);
+    let calls = vec![(UNREADABLE_GROUP_ID, write.clone()), (GROUP_ID, write)];
+    let replies = witness.execute_batch(RegisterBatch { id: BatchId(0), calls }).await.replies;
+    assert!(matches!(replies[..], [RegisterReply::Unknown, RegisterReply::Written(_)]), "{replies:?}");
 }
