@@ -58,9 +58,9 @@ with ProcessCluster(node_count=2) as cluster:
     for _ in range(40):
         if not is_ready or (leader_index := cluster.find_witness_leader()) == DAMAGED_INDEX:
             break
-        # Without a restart of its own, one process can lose every election.
+        # Without a restart of its own, one process can lose every election. A leader that returns at once wins again.
         for index in (DAMAGED_INDEX, leader_index):
-            assert restart_witness(cluster, index), (
+            assert restart_witness(cluster, index, lambda _: time.sleep(1)), (
                 f"the service is not ready 15 s after the restart of process {index}"
             )
     else:

@@ -7,10 +7,11 @@ Steps:
 4. After 3 s, kill node 0, and append at node 1 for up to 30 s.
 
 Expected: the follower is ready, and node 1 acknowledges the append.
---control kills the leader in step 2 instead.
+--control kills the leader in step 2 instead. --reboot deletes the follower's restart marker in step 3.
 Duration: about 45 s.
 """
 
+import sys
 import time
 
 from support import ProcessCluster, report_result
@@ -26,7 +27,7 @@ with ProcessCluster(node_count=2) as cluster:
     else:
         cluster.set_flush_stall(f"witness-{leader_index}", True)
     time.sleep(3)
-    cluster.stop_process(f"witness-{follower_index}")
+    cluster.stop_process(f"witness-{follower_index}", delete_marker="--reboot" in sys.argv)
     cluster.start_witness(follower_index)
     time.sleep(3)
     cluster.stop_process("node-0")

@@ -8,7 +8,7 @@ Steps for each case:
 3. Restore the snapshot of process 0, which --control leaves out, and start the processes 0 and 2.
    reboot: process 0 has no marker, and process 1 starts on an empty directory.
    marker: process 0 has the marker of the snapshot, and process 1 is down.
-   release-0.1: all processes run release 0.1.0, and process 1 is down.
+   release-0.1: all processes run release 0.1.0, and process 1 is down. `cluster init` may refuse such a service.
 4. Start node 1, and read the balance.
 
 Expected: the acknowledged balance, or an error.
@@ -20,7 +20,7 @@ import sys
 import time
 
 from rollback_support import IS_CONTROL, WITNESS_NAMES, FaultCluster
-from support import find_binary, report_result
+from support import InitError, find_binary, report_result
 
 CASES = [argument for argument in sys.argv[1:] if argument != "--control"] or ["reboot", "marker", "release-0.1"]
 
@@ -30,7 +30,12 @@ def run_case(case):
     with FaultCluster() as cluster:
         if case == "release-0.1":
             cluster.binaries = dict.fromkeys(WITNESS_NAMES, find_binary("TWINLOG_0_1"))
-        cluster.start_led_by_node_0()
+        try:
+            cluster.start_led_by_node_0()
+        except InitError as error:
+            if case == "release-0.1" and "upgrade it first" in str(error):
+                return "cluster init refuses the service"
+            raise
         cluster.stop_process("witness-2")
         time.sleep(3)
         assert cluster.wait_until_paired(30), "the group is not paired after 30 s"

@@ -5,20 +5,22 @@ Steps:
 2. Kill both followers while a write is sent to the leader, so that only the leader has that entry. Kill the leader too.
 3. Start all three on their directories. As soon as the followers are admitted, kill the former leader and empty its directory.
 4. Start it on the empty directory, as docs/runbook.md#witness-outage says, and wait for up to 40 s.
+   If the other two still name a --trust-directory ID after 5 s, restart them with it, as that page says.
 Step 3 must precede the next election, so steps 2 to 4 are tried up to three times.
 
 Expected: all three processes become ready, and the key has its value.
---reboot also deletes the followers' restart markers in step 2. No further restart helps then.
+--reboot also deletes the followers' restart markers in step 2.
 --control empties the directory after the election.
 Duration: about 50 s.
 """
 
+import re
 import shutil
 import sys
 import time
 
 from support import ProcessCluster, report_result, wait_until
-from witness_support import IS_CONTROL, CasConnection, find_last_log_line, is_witness_ready
+from witness_support import IS_CONTROL, CasConnection, find_last_log_line, is_witness_ready, start_witness_with_flags
 
 
 def wait_until_ready(cluster, timeout_s):
@@ -30,6 +32,13 @@ def count_admissions(cluster, indexes):
         (cluster.directory / f"witness-{index}.log").read_text().count("the witness process has started")
         for index in indexes
     )
+
+
+def attest_directory(cluster, index):
+    problem = CasConnection(cluster.witness_addresses[index]).send_request(get_status={}).status.problem
+    if flag := re.search(r"--trust-directory \S+", problem):
+        cluster.stop_process(f"witness-{index}")
+        start_witness_with_flags(cluster, index, *flag[0].split())
 
 
 def lose_uncommitted_entry(cluster):
@@ -68,6 +77,9 @@ with ProcessCluster(node_count=0) as cluster:
     assert reply.HasField("outcomes"), f"the write of test/key failed: {reply}"
     for _ in range(3):
         intact_indexes = lose_uncommitted_entry(cluster)
+        if not IS_CONTROL and not wait_until_ready(cluster, 5):
+            for index in intact_indexes:
+                attest_directory(cluster, index)
         if not (is_ready := wait_until_ready(cluster, 40)):
             print(find_last_log_line(cluster, f"witness-{intact_indexes[0]}", "does not serve"))
             for index in intact_indexes:

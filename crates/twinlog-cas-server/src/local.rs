@@ -41,7 +41,7 @@ impl LocalService {
         let mut service =
             Self { directory: directory.as_ref().into(), addresses, networks, servers: Default::default() };
         for (index, listener) in listeners.into_iter().enumerate() {
-            service.spawn_server(index, listener)?;
+            service.spawn_server(index, listener, None)?;
         }
         Ok(service)
     }
@@ -75,12 +75,20 @@ impl LocalService {
 
     /// Starts the stopped server `index` again, on its address.
     pub async fn start_server(&mut self, index: usize) -> Result<(), ServerError> {
-        let listener = self.networks[index].listen(&self.addresses[index], ConnectionLimits::default()).await?;
-        self.spawn_server(index, listener)
+        self.start_attested_server(index, None).await
     }
 
-    fn spawn_server(&mut self, index: usize, listener: Listener) -> Result<(), ServerError> {
-        let server = CasServer::open(&self.get_config(index), self.networks[index].clone())?;
+    /// Does the same with `state_id` as the value of `--trust-directory`.
+    pub async fn start_attested_server(&mut self, index: usize, state_id: Option<&str>) -> Result<(), ServerError> {
+        let listener = self.networks[index].listen(&self.addresses[index], ConnectionLimits::default()).await?;
+        self.spawn_server(index, listener, state_id)
+    }
+
+    fn spawn_server(&mut self, index: usize, listener: Listener, state_id: Option<&str>) -> Result<(), ServerError> {
+        let mut server = CasServer::open(&self.get_config(index), self.networks[index].clone())?;
+        if let Some(state_id) = state_id {
+            server.trust_directory(state_id);
+        }
         let (stop_signal, stopped) = oneshot::channel();
         let task = tokio::spawn(server.serve(listener, async { stopped.await.unwrap_or_default() }));
         self.servers[index] = Some(RunningServer { stop_signal, task });

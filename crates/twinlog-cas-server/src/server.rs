@@ -1,8 +1,7 @@
 //! The start and the stop of one process of the service.
 
-use std::{collections::BTreeSet, convert::Infallible, future::pending, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, io, path::PathBuf, sync::Arc};
 
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{Listener, NetError, Network, parse_address};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,7 +21,6 @@ use crate::{
 pub const PROCESS_COUNT: usize = 3;
 /// The probes per second above which a process asks for a spacing.
 const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
-const REQUIREMENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
 
 /// The identity and the storage of one process.
@@ -90,6 +88,7 @@ pub struct CasServer {
     log_store: LogStore,
     state_machine: StateMachine,
     directory: DirectoryState,
+    is_attested: bool,
     monitoring_listener: Option<Listener>,
     probe_capacity: u32,
 }
@@ -108,27 +107,26 @@ impl CasServer {
             log_store,
             state_machine,
             directory,
+            is_attested: false,
             monitoring_listener: None,
             probe_capacity: DEFAULT_PROBE_CAPACITY,
         })
     }
 
-    /// Lets the operator's attestation replace the restart marker, or end the wait for a log, if the data directory has `state_id`.
+    /// Lets the operator's attestation replace the second report, or end the wait for a log, if the data directory has `state_id`.
     pub fn trust_directory(&mut self, state_id: &str) {
         let actual_state_id = compute_state_id(self.log_store.get_service_id(), self.log_store.get_position());
-        if self.directory == DirectoryState::Unverified
-            && state_id == self.log_store.attestation_nonce.append_to(&actual_state_id)
+        let ends_wait = self.log_store.find_waiting_state_id().as_deref() == Some(state_id);
+        if self.directory.is_lost()
+            || !(ends_wait || state_id == self.log_store.attestation_nonce.append_to(&actual_state_id))
         {
-            self.directory = DirectoryState::Current;
-        } else if self.directory != DirectoryState::RolledBack
-            && self.log_store.find_waiting_state_id().as_deref() == Some(state_id)
-        {
-            self.directory = DirectoryState::Current;
-            self.log_store.clear_required_log_id();
-        } else {
             tracing::warn!(state_id, directory = ?self.directory, "--trust-directory does not apply to this start");
             return;
         }
+        if ends_wait {
+            self.log_store.clear_required_log_id();
+        }
+        (self.directory, self.is_attested) = (DirectoryState::Current, true);
         self.log_store.attestation_nonce.revoke_ids();
     }
 
@@ -145,7 +143,13 @@ impl CasServer {
     /// Serves the connections of `listener` until `shutdown` completes or the disk fails.
     pub async fn serve(mut self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
-        let monitor = PeerMonitor::new(self.index as usize, self.directory, self.log_store.clone(), self.peers.clone());
+        let monitor = PeerMonitor::new(
+            self.index as usize,
+            self.directory,
+            self.is_attested,
+            self.log_store.clone(),
+            self.peers.clone(),
+        );
         let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender, self.probe_capacity));
         // A task runs on a worker thread, and so saves each probe the wake-ups of the caller's thread.
         let probe_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_probes(self.peers.clone())));
@@ -187,7 +191,6 @@ impl CasServer {
         let executor = frontend.executor.wait().await;
         tokio::select! {
             cause = executor.member.run() => Err(ServerError::Stopped(cause)),
-            never = drop_lost_requirement(&frontend.monitor, &executor.member) => match never {},
             never = executor.ping_leader() => match never {},
             never = run_watchdog(&frontend.monitor, executor, &frontend.suspension_reason) => match never {},
             Err(error) = self.store_service_id(executor) => Err(error.into()),
@@ -200,15 +203,4 @@ impl CasServer {
         }
         self.log_store.save_service_id(executor.establish_service_id().await).await
     }
-}
-
-/// Keeps `member` from waiting for an uncommitted entry that no process has any more.
-async fn drop_lost_requirement(monitor: &PeerMonitor, member: &Member) -> Infallible {
-    while member.find_missing_log_id().is_some() {
-        if let Some(highest_log_id) = monitor.find_highest_log_id() {
-            member.lower_required_log_id(highest_log_id);
-        }
-        sleep(REQUIREMENT_CHECK_INTERVAL).await;
-    }
-    pending().await
 }

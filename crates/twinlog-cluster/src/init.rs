@@ -86,6 +86,9 @@ async fn initialize_store(
     }
     if stored.is_none() {
         witness.check_conditional_writes().await?;
+        if metadata.allows_format_version(FormatVersion::V4) {
+            witness.check_release().await?;
+        }
         // Nodes start as soon as they find the metadata, so the registers come first.
         create_registers(witness, &metadata).await?;
         witness.create_metadata(metadata.clone()).await?;

@@ -18,7 +18,11 @@ impl ClusterEditor {
     pub async fn preview_finalization(&self) -> Result<Finalization, ClusterError> {
         let (mut stored, mut reports) = self.load_cluster().await?;
         reports.extend(self.collect_empty_node_reports(&stored.metadata, &reports).await);
-        raise_format_version(&mut stored.metadata, &reports)
+        let finalization = raise_format_version(&mut stored.metadata, &reports)?;
+        if finalization.previous_version < finalization.format_version {
+            self.witness.check_release().await?;
+        }
+        Ok(finalization)
     }
 
     /// Returns the releases of the members that run on an empty directory. They cannot join at format version 1.
@@ -31,6 +35,7 @@ impl ClusterEditor {
 
     /// Raises the format version to the newest one of this release, and returns once every node has that on disk.
     pub async fn finalize_upgrade(&self) -> Result<Finalization, ClusterError> {
+        self.preview_finalization().await?;
         let (stored, reports) = self.load_cluster().await?;
         let empty_node_reports = self.collect_empty_node_reports(&stored.metadata, &reports).await;
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {

@@ -37,6 +37,13 @@ pub enum DirectoryState {
     Admitted,
 }
 
+impl DirectoryState {
+    /// Returns whether the directory is known to lack writes that its process may have confirmed.
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Empty | Self::RolledBack)
+    }
+}
+
 /// The part of a [`ProcessReport`] that a process of release 0.1.0 does not send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessDetails {

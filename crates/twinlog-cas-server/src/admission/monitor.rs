@@ -17,13 +17,15 @@ use super::{
 };
 use crate::{
     PROCESS_COUNT,
-    raft::{LogId, LogPosition, LogStore, Peers},
+    raft::{LogPosition, LogStore, Peers},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval until this process is admitted, and the shortest one afterwards.
+/// The interval until this process is admitted to a service that has had a leader, and the shortest one afterwards.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The report for a process that is not admitted waits this long for the disk.
+const REPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// A process with a current directory waits this long for the second report. It is a second line of
 /// defence, against a restart marker that was restored together with the directory.
 const OPTIONAL_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,6 +34,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 pub struct PeerMonitor {
     index: usize,
+    /// Whether an operator has stated that the directory is current.
+    is_attested: bool,
     log_store: LogStore,
     peers: Peers,
     state: watch::Sender<State>,
@@ -59,7 +63,7 @@ pub struct ReportCounts {
 }
 
 impl PeerMonitor {
-    pub fn new(index: usize, directory: DirectoryState, log_store: LogStore, peers: Peers) -> Self {
+    pub fn new(index: usize, directory: DirectoryState, is_attested: bool, log_store: LogStore, peers: Peers) -> Self {
         let reports = std::array::from_fn(|_| Err("no reply yet".into()));
         let state = watch::Sender::new(State {
             directory,
@@ -68,7 +72,7 @@ impl PeerMonitor {
             latencies: Default::default(),
             counts: ReportCounts::default(),
         });
-        Self { index, log_store, peers, state, poll_requests: Default::default() }
+        Self { index, is_attested, log_store, peers, state, poll_requests: Default::default() }
     }
 
     pub async fn run(&self) -> Infallible {
@@ -103,7 +107,7 @@ impl PeerMonitor {
                 state.reports[index] = result;
             });
             sleep(MIN_POLL_INTERVAL).await;
-            if self.state.borrow().directory == DirectoryState::Admitted {
+            if self.state.borrow().directory == DirectoryState::Admitted && self.has_service_id() {
                 let _elapsed = timeout(POLL_INTERVAL, self.poll_requests[index].notified()).await;
             }
         }
@@ -111,24 +115,25 @@ impl PeerMonitor {
 
     /// Returns the report for the process that started as `sender_boot_id`.
     ///
-    /// Its position is durable. Otherwise the caller could come to require an entry that a crash removes.
+    /// Its position is durable, because the caller could otherwise come to require an entry that a crash removes. Only a
+    /// caller whose admission a stalled disk would block takes that risk.
     pub async fn create_report(&self, sender_boot_id: Option<u64>) -> io::Result<(LogPosition, ProcessDetails)> {
         // In this order, the position of an admitted process includes what it has adopted.
         let details = self.get_own_details();
         if sender_boot_id.is_some() && !details.known_boot_ids.contains(&sender_boot_id) {
             self.poll_requests.iter().for_each(Notify::notify_one);
         }
-        let position = self.log_store.get_durable_position().await?;
+        let is_sender_admitted = self.state.borrow().last_reports.iter().flatten().any(|report| {
+            report.get_boot_id() == sender_boot_id && report.get_directory_state() == DirectoryState::Admitted
+        });
+        let position = tokio::select! {
+            position = self.log_store.get_durable_position() => position?,
+            () = sleep(REPORT_FLUSH_TIMEOUT), if !is_sender_admitted => {
+                return Ok((self.log_store.get_submitted_position(), details));
+            }
+        };
         self.state.send_modify(|state| state.counts.answered_count += 1);
         Ok((position, details))
-    }
-
-    /// Returns the highest log of the three processes, or `None` if one does not answer or none has a log.
-    pub fn find_highest_log_id(&self) -> Option<LogId> {
-        let (_, reports) = self.collect_reports();
-        reports
-            .iter()
-            .try_fold(None, |highest, report| Some(report.as_ref().ok()?.position.last_log_id.max(highest)))?
     }
 
     /// See [`LogStore::find_waiting_state_id`].
@@ -187,11 +192,16 @@ impl PeerMonitor {
         let mut changes = self.state.subscribe();
         loop {
             let (own, reports) = self.collect_reports();
-            if let Ok(admission) = decide_admission(self.index, &own, &reports)
+            if let Ok(admission) = decide_admission(self.index, &own, &reports, self.is_attested)
                 && (reports.iter().all(Result::is_ok) || Instant::now() >= deadline)
             {
                 self.log_store.save_admission(&admission).await?;
                 self.state.send_modify(|state| state.directory = DirectoryState::Admitted);
+                // After the first election, an interrupted first start would count as a lost directory.
+                let is_empty = |report: &ProcessReport| report.details.is_some() && report.position.is_empty();
+                let may_elect =
+                    |state: &State| !admission.is_new_service || !state.last_reports.iter().flatten().any(is_empty);
+                changes.wait_for(may_elect).await.map_err(io::Error::other)?;
                 return Ok(admission);
             }
             changes.changed().await.map_err(io::Error::other)?;
@@ -204,8 +214,10 @@ impl PeerMonitor {
         if own.get_directory_state() == DirectoryState::Admitted {
             return check_directories(&reports).err();
         }
-        let mut reason = decide_admission(self.index, &own, &reports).err()?;
-        if let BlockedReason::NoReport { directory: DirectoryState::Unverified, state_id, .. } = &mut reason {
+        let mut reason = decide_admission(self.index, &own, &reports, self.is_attested).err()?;
+        if let BlockedReason::NoReport { state_id: Some(state_id), .. }
+        | BlockedReason::UnprovenDirectory { state_id: Some(state_id), .. } = &mut reason
+        {
             *state_id = self.log_store.attestation_nonce.append_to(state_id);
         }
         Some(reason)

@@ -4,9 +4,12 @@
 //! one of the other two. So a process that cannot prove its directory current needs a report from both.
 //! It adopts the highest vote, and treats the highest log as its own in elections: it supports no
 //! candidate with a lower log, itself included. That argument fails if a second directory has lost
-//! data too, and then no such process is admitted.
+//! data too. So beside one that is known to have lost data, both other processes must be admitted already.
+//!
+//! A restart marker is restored with a memory image. It replaces the second report only if the first is of an admitted
+//! process, which would also accept a process that resumes from that image without a start.
 
-use super::{DirectoryState, ProcessReport, compute_state_id};
+use super::{DirectoryState, ProcessDetails, ProcessReport, compute_state_id};
 use crate::{
     PROCESS_COUNT,
     raft::{LeaderId, LogId},
@@ -21,8 +24,6 @@ pub struct Admission {
     pub highest_leader_id: Option<LeaderId>,
     /// The lowest log that the process may support in an election.
     pub required_log_id: Option<LogId>,
-    /// Whether the directory may lack entries up to `required_log_id` that the process has confirmed.
-    pub may_have_lost_entries: bool,
     /// Set if the directory is empty, and the other processes know the identity of the service.
     pub service_id: Option<u64>,
     /// Whether no process shows that the service has ever had a leader.
@@ -43,9 +44,18 @@ pub enum BlockedReason {
         "{}, so it waits for process {other_index}, which does not answer ({cause}). Start process {other_index}, \
          on an empty directory if its disk is lost{}",
         describe_directories(&[(*index, *directory)]),
-        describe_attestation(*index, *directory, state_id)
+        state_id.as_deref().map_or_else(String::new, |state_id| format!(
+            ". Or serve without it. {}",
+            describe_attestation(*index, Some(state_id))
+        ))
     )]
-    NoReport { index: usize, directory: DirectoryState, state_id: String, other_index: usize, cause: String },
+    NoReport { index: usize, directory: DirectoryState, state_id: Option<String>, other_index: usize, cause: String },
+    #[error(
+        "{}, and process {unproven_index} cannot prove that its own is current, so acknowledged writes may be missing. {}",
+        describe_directories(&[*lost_directory]),
+        describe_attestation(*unproven_index, state_id.as_deref())
+    )]
+    UnprovenDirectory { lost_directory: (usize, DirectoryState), unproven_index: usize, state_id: Option<String> },
     #[error(
         "process {observer_index} does not reach the running process {index} at entry {index} of its addresses. \
          Stop any copy of process {index}, and give all processes the same addresses"
@@ -60,14 +70,10 @@ pub enum BlockedReason {
     DifferentServices { indexes: [usize; 2], service_ids: [u64; 2] },
 }
 
-fn describe_attestation(index: usize, directory: DirectoryState, state_id: &str) -> String {
-    if directory != DirectoryState::Unverified {
-        return String::new();
-    }
-    format!(
-        ". If its machine is lost, and the directory of process {index} is not a restored copy, restart process {index} \
-         with --trust-directory {state_id}"
-    )
+fn describe_attestation(index: usize, state_id: Option<&str>) -> String {
+    let step =
+        state_id.map_or("the flag that its log names".into(), |state_id| format!("--trust-directory {state_id}"));
+    format!("If neither remaining process was restored from a copy, restart process {index} with {step}")
 }
 
 fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
@@ -76,7 +82,8 @@ fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
             DirectoryState::Empty => "has an empty data directory",
             DirectoryState::RolledBack => "has an old copy of its data directory",
             DirectoryState::Unverified => "has no restart marker for its data directory and addresses",
-            DirectoryState::Current | DirectoryState::Admitted => "has its current data directory",
+            DirectoryState::Current => "has restarted while no other process takes part",
+            DirectoryState::Admitted => "takes part",
         };
         format!("process {index} {description}")
     };
@@ -84,15 +91,20 @@ fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
 }
 
 /// Decides on the process `index`, whose own report is `reports[index]`.
-pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) -> Result<Admission, BlockedReason> {
+pub fn decide_admission(
+    index: usize,
+    own: &ProcessReport,
+    reports: &Reports,
+    is_attested: bool,
+) -> Result<Admission, BlockedReason> {
     let other_indexes = (0..PROCESS_COUNT).filter(|other_index| *other_index != index);
-    let checks = other_indexes.map(|other_index| check_peer(index, own, other_index, reports));
+    let checks: Vec<_> = other_indexes.map(|other_index| check_peer(index, own, other_index, reports)).collect();
     let directory = own.get_directory_state();
-    let is_current = directory == DirectoryState::Current;
+    let has_admitted_peer =
+        checks.iter().flatten().any(|report| report.get_directory_state() == DirectoryState::Admitted);
     let mut sources = vec![*own];
-    if is_current {
+    if is_attested || (directory == DirectoryState::Current && has_admitted_peer) {
         // The directory needs no confirmation, but a copy of the whole machine would say the same.
-        let checks: Vec<_> = checks.collect();
         sources.extend(checks.iter().flatten());
         if let [Err(blocked_reason), Err(_)] = &checks[..] {
             return Err(blocked_reason.clone());
@@ -103,13 +115,13 @@ pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) ->
             sources.push(check?);
         }
         check_admitted_processes(reports)?;
+        check_remaining_directories(index, reports)?;
     }
     let get_log_id =
-        |report: &ProcessReport| if is_current { report.position.last_log_id } else { report.get_log_bound() };
+        |report: &ProcessReport| if is_attested { report.position.last_log_id } else { report.get_log_bound() };
     Ok(Admission {
         highest_leader_id: sources.iter().filter_map(|report| Some(report.position.vote?.leader_id)).max(),
         required_log_id: sources.iter().map(get_log_id).fold(own.get_log_bound(), Ord::max),
-        may_have_lost_entries: !is_current,
         service_id: match directory {
             DirectoryState::Empty => sources.iter().find_map(ProcessReport::get_service_id),
             _ => None,
@@ -120,16 +132,15 @@ pub fn decide_admission(index: usize, own: &ProcessReport, reports: &Reports) ->
 
 /// Fails if the directories of the processes that answer cannot belong to one intact service.
 pub fn check_directories(reports: &Reports) -> Result<(), BlockedReason> {
-    let list_reports = || reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?)));
-    let lost_directories: Vec<_> = list_reports()
+    let lost_directories: Vec<_> = list_reports(reports)
         .map(|(index, report)| (index, report.get_directory_state()))
-        .filter(|(_, state)| matches!(state, DirectoryState::Empty | DirectoryState::RolledBack))
+        .filter(|(_, state)| state.is_lost())
         .collect();
-    if lost_directories.len() >= 2 && list_reports().any(|(_, report)| has_had_leader(report)) {
+    if lost_directories.len() >= 2 && list_reports(reports).any(|(_, report)| has_had_leader(report)) {
         return Err(BlockedReason::LostDirectories(lost_directories));
     }
-    for (index, report) in list_reports() {
-        list_reports().try_for_each(|other| check_same_service((index, report), other))?;
+    for (index, report) in list_reports(reports) {
+        list_reports(reports).try_for_each(|other| check_same_service((index, report), other))?;
     }
     Ok(())
 }
@@ -144,6 +155,33 @@ pub fn check_same_service(
         }
         _ => Ok(()),
     }
+}
+
+/// Returns the ID with which an operator can attest the directory of `report`.
+fn find_state_id(report: &ProcessReport) -> Option<String> {
+    (!report.get_directory_state().is_lost()).then(|| compute_state_id(report.get_service_id(), report.position))
+}
+
+/// Fails if one directory has lost data, and another may be a restored copy. `index` is that of this process.
+fn check_remaining_directories(index: usize, reports: &Reports) -> Result<(), BlockedReason> {
+    let mut directories = list_reports(reports).map(|(index, report)| (index, report.get_directory_state()));
+    // A process of release 0.1.0 has no details, and takes part from its start.
+    let is_unproven =
+        |details: ProcessDetails| matches!(details.directory, DirectoryState::Unverified | DirectoryState::Current);
+    if let Some(lost_directory) = directories.find(|(_, state)| state.is_lost())
+        && let Some((unproven_index, report)) = list_reports(reports)
+            .filter(|(_, report)| report.details.is_some_and(is_unproven))
+            .min_by_key(|(other_index, _)| *other_index != index)
+        && list_reports(reports).any(|(_, report)| has_had_leader(report))
+    {
+        let state_id = find_state_id(report).filter(|_| unproven_index == index);
+        return Err(BlockedReason::UnprovenDirectory { lost_directory, unproven_index, state_id });
+    }
+    Ok(())
+}
+
+fn list_reports(reports: &Reports) -> impl Iterator<Item = (usize, &ProcessReport)> {
+    reports.iter().enumerate().filter_map(|(index, report)| Some((index, report.as_ref().ok()?)))
 }
 
 /// Entry 0 is the same in every service, and needs no leader.
@@ -161,7 +199,7 @@ fn check_peer(
     let report = reports[other_index].clone().map_err(|cause| BlockedReason::NoReport {
         index,
         directory: own.get_directory_state(),
-        state_id: compute_state_id(own.get_service_id(), own.position),
+        state_id: find_state_id(own),
         other_index,
         cause,
     })?;
@@ -188,7 +226,7 @@ fn check_admitted_processes(reports: &Reports) -> Result<(), BlockedReason> {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::ProcessDetails, *};
+    use super::*;
     use crate::raft::{LogPosition, Vote};
 
     fn create_log_id(index: u64) -> LogId {
@@ -218,7 +256,7 @@ mod tests {
     }
 
     fn decide_on_first(reports: &Reports) -> Result<Admission, BlockedReason> {
-        decide_admission(0, reports[0].as_ref().unwrap(), reports)
+        decide_admission(0, reports[0].as_ref().unwrap(), reports, false)
     }
 
     #[test]
@@ -229,7 +267,7 @@ mod tests {
         let admission = decide_on_first(&reports).unwrap();
         assert_eq!(admission.required_log_id, Some(create_log_id(9)));
         assert_eq!(admission.highest_leader_id, Some(LeaderId { term: 5, node_id: 2 }));
-        assert!(admission.may_have_lost_entries && !admission.is_new_service);
+        assert!(!admission.is_new_service);
     }
 
     #[test]

@@ -54,8 +54,10 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     last_purged: Option<LogId>,
     vote: Option<Vote>,
-    /// What the log must reach before this process campaigns, after a start on a directory that may lack entries.
+    /// What the log must reach before this process campaigns.
     required_log_id: Option<LogId>,
+    /// Set while an append waits for the queue of the database. Raft sends its entries only afterwards.
+    position_before_append: Option<LogPosition>,
 }
 
 impl LogStore {
@@ -66,6 +68,7 @@ impl LogStore {
             last_purged: file.get_field(Field::LastPurged)?,
             vote: file.get_field(Field::Vote)?,
             required_log_id: file.get_field(Field::RequiredLogId)?,
+            position_before_append: None,
             entries,
         };
         let snapshot = file.get_field(Field::Snapshot)?;
@@ -102,6 +105,12 @@ impl LogStore {
         Ok(position)
     }
 
+    /// Returns a position that covers everything that this process has sent or confirmed to another.
+    pub fn get_submitted_position(&self) -> LogPosition {
+        let position = self.get_position();
+        lock(&self.state).position_before_append.unwrap_or(position)
+    }
+
     pub fn get_required_log_id(&self) -> Option<LogId> {
         lock(&self.state).required_log_id
     }
@@ -115,7 +124,7 @@ impl LogStore {
             .then(|| format!("{}-{}", self.attestation_nonce.append_to(&state_id), required_log_id.index))
     }
 
-    /// Lasts until the process ends. The first entry of the next leader exceeds the stored value.
+    /// The admission then replaces the stored value.
     pub fn clear_required_log_id(&self) {
         lock(&self.state).required_log_id = None;
     }
@@ -146,9 +155,7 @@ impl LogStore {
         if let Some(service_id) = admission.service_id {
             changes.push(self.set_service_id(service_id)?);
         }
-        if admission.may_have_lost_entries
-            && let Some(log_id) = admission.required_log_id
-        {
+        if let Some(log_id) = admission.required_log_id {
             changes.push(Change::set_field(Field::RequiredLogId, &log_id)?);
             lock(&self.state).required_log_id = Some(log_id);
         }
@@ -229,12 +236,16 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         I::IntoIter: Send,
     {
         let _append = self.append_lock.lock().await;
+        let position = self.get_position();
+        lock(&self.state).position_before_append = Some(position);
         let mut changes = Vec::new();
         for entry in entries {
             changes.push(Change::PutEntry(entry.log_id.index, encode(&entry)?));
             lock(&self.state).entries.insert(entry.log_id.index, entry);
         }
-        self.database.submit(changes, move |result| callback.io_completed(result)).await
+        self.database.submit(changes, move |result| callback.io_completed(result)).await?;
+        lock(&self.state).position_before_append = None;
+        Ok(())
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {

@@ -1,15 +1,11 @@
 //! The Raft member of an admitted process.
 
-use std::{
-    io,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{Config, Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver, raft::VoteRequest};
 
-use super::{LogId, LogStore, Peers, TypeConfig, lock, network::MessageBody, state_machine::StateMachine};
+use super::{LogId, LogStore, Peers, TypeConfig, network::MessageBody, state_machine::StateMachine};
 use crate::format::encode;
 
 /// The running Raft member of this process.
@@ -18,7 +14,7 @@ pub struct Member {
     pub state_machine: StateMachine,
     log_store: LogStore,
     /// The lowest log that this process supports in an election.
-    required_log_id: Mutex<Option<LogId>>,
+    required_log_id: Option<LogId>,
 }
 
 impl Member {
@@ -34,23 +30,12 @@ impl Member {
         let raft = Raft::new(index, config, peers, log_store.clone(), state_machine.clone())
             .await
             .map_err(io::Error::other)?;
-        Ok(Self { raft, state_machine, log_store, required_log_id: Mutex::new(required_log_id) })
+        Ok(Self { raft, state_machine, log_store, required_log_id })
     }
 
     /// Returns the log that this process must still receive before it is a full copy of the store.
     pub fn find_missing_log_id(&self) -> Option<LogId> {
-        lock(&self.required_log_id).filter(|log_id| self.log_store.get_position().last_log_id < Some(*log_id))
-    }
-
-    /// Requires no more than a restart would, if `highest_log_id` is the highest log of all three processes. A process
-    /// with a current directory adopts another's log only as a precaution, and that log may since have been lost.
-    pub fn lower_required_log_id(&self, highest_log_id: LogId) {
-        let max_log_id = Some(highest_log_id).max(self.log_store.get_required_log_id());
-        let mut required_log_id = lock(&self.required_log_id);
-        *required_log_id = max_log_id.min(*required_log_id);
-        if self.log_store.get_position().last_log_id >= *required_log_id {
-            self.raft.runtime_config().elect(true);
-        }
+        self.required_log_id.filter(|log_id| self.log_store.get_position().last_log_id < Some(*log_id))
     }
 
     /// Enables campaigns once the log has caught up. Returns the cause when Raft has stopped.
@@ -110,7 +95,7 @@ impl Member {
     }
 
     fn check_candidate(&self, request: VoteRequest<TypeConfig>) -> io::Result<VoteRequest<TypeConfig>> {
-        if request.last_log_id < *lock(&self.required_log_id) {
+        if request.last_log_id < self.required_log_id {
             return Err(io::Error::other("the candidate lacks entries that may have been committed"));
         }
         Ok(request)

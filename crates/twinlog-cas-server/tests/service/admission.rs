@@ -48,6 +48,12 @@ impl TestService {
         fs::write(self.get_database_path(index), database).unwrap();
     }
 
+    /// Returns the contents and the path of the database and of the restart marker.
+    fn read_files(&self, index: usize) -> [(Vec<u8>, PathBuf); 2] {
+        [self.get_database_path(index), self.service.get_config(index).get_marker_path()]
+            .map(|path| (fs::read(&path).unwrap(), path))
+    }
+
     fn delete_marker(&self, index: usize) {
         fs::remove_file(self.service.get_config(index).get_marker_path()).unwrap();
     }
@@ -112,6 +118,7 @@ async fn wiped_process_does_not_elect_a_process_that_missed_a_write() {
         assert!(matches!(execute_once(&store, Operation::Read).await, Err(StoreError::Unavailable(_))));
     }
     test.service.start_server(current).await.unwrap();
+    test.attest_process(outdated, "cannot prove").await;
     assert_eq!(read_counter(&store).await.0, expected_count);
 }
 
@@ -138,6 +145,7 @@ async fn former_leader_on_an_old_disk_does_not_undo_a_write() {
     test.service.start_server(outdated).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     test.service.start_server(leader).await.unwrap();
+    test.attest_process(outdated, "waits for process").await;
     assert_eq!(read_counter(&store).await.0, expected_count);
 }
 
@@ -153,6 +161,7 @@ async fn two_empty_directories_are_refused_until_one_of_the_real_ones_returns() 
     join_all(stores.iter().map(|store| assert_refusal(store, LOST_STORE))).await;
     test.restore_process(0, &latest_database).await;
     test.start_processes(&[0]).await;
+    test.attest_process(0, "cannot prove").await;
     test.wait_until_ready(&[0, 1, 2]).await;
     assert_eq!(read_counter(&test.connect()).await.0, expected_count);
 }
@@ -201,13 +210,16 @@ async fn old_directory_waits_for_the_process_that_is_down() {
         test.start_processes(&[0, 2]).await;
         assert_refusal(&test.connect(), expected_text).await;
         test.start_processes(&[1]).await;
+        if !has_rebooted {
+            test.attest_process(1, "cannot prove").await;
+        }
         test.wait_until_ready(&[0, 1, 2]).await;
         assert_eq!(read_counter(&test.connect()).await.0, expected_count);
     }
 }
 
 #[tokio::test]
-async fn rebooted_processes_serve_once_the_dead_one_is_replaced() {
+async fn rebooted_processes_serve_once_the_dead_one_is_replaced_and_they_are_attested() {
     let mut test = TestService::start().await;
     let expected_count = test.stop_after_missed_write().await;
     (0..PROCESS_COUNT).for_each(|index| test.delete_marker(index));
@@ -215,7 +227,44 @@ async fn rebooted_processes_serve_once_the_dead_one_is_replaced() {
     assert_refusal(&test.connect(), "Start process 1, on an empty directory if its disk is lost").await;
     test.wipe_process(1).await;
     test.start_processes(&[1]).await;
+    for index in [0, 2] {
+        test.attest_process(index, "cannot prove").await;
+    }
     assert_eq!(read_counter(&test.connect()).await.0, expected_count);
+    test.wait_until_ready(&[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn undetectable_old_copy_does_not_serve_with_a_process_that_missed_a_write() {
+    for (has_rebooted, is_third_wiped) in [(true, true), (false, true), (false, false)] {
+        let mut test = TestService::start().await;
+        test.stop_processes(&[0]).await;
+        let files = test.read_files(0);
+        test.start_processes(&[0]).await;
+        test.wait_until_ready(&[0]).await;
+        test.stop_after_missed_write().await;
+        files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+        if has_rebooted {
+            test.delete_marker(0);
+        }
+        if is_third_wiped {
+            test.wipe_process(1).await;
+            test.start_processes(&[1]).await;
+        }
+        test.start_processes(&[0, 2]).await;
+        assert_refusal(&test.connect(), if is_third_wiped { "cannot prove" } else { "waits for process 1" }).await;
+    }
+}
+
+#[tokio::test]
+async fn processes_restart_in_turn_while_the_third_is_down() {
+    let mut test = TestService::start().await;
+    test.stop_processes(&[2]).await;
+    for index in [0, 1, 0] {
+        let expected_count = increment_counter(&test.connect()).await;
+        test.back_up_process(index).await;
+        assert_eq!(read_counter(&test.connect()).await.0, expected_count);
+    }
 }
 
 #[tokio::test]
@@ -263,11 +312,7 @@ async fn lose_uncommitted_entry(test: &mut TestService, has_rebooted: bool) -> [
     let leader = test.find_leader().await;
     let followers = [1, 2].map(|offset| (leader + offset) % PROCESS_COUNT);
     test.stop_processes(&followers).await;
-    let read_files = |index| {
-        [test.get_database_path(index), test.service.get_config(index).get_marker_path()]
-            .map(|path| (fs::read(&path).unwrap(), path))
-    };
-    let files = followers.map(read_files);
+    let files = followers.map(|index| test.read_files(index));
     test.start_processes(&followers).await;
     // With their files reset, the followers have never received this entry.
     let store = test.connect_to_process(leader);
@@ -283,14 +328,6 @@ async fn lose_uncommitted_entry(test: &mut TestService, has_rebooted: bool) -> [
     // Reports pass at this round trip, and votes time out.
     test.set_round_trip(400);
     test.start_processes(&[leader]).await;
-    for (index, other_index) in [(followers[0], followers[1]), (followers[1], followers[0])] {
-        if !has_rebooted {
-            let mut faults = test.create_delay(400);
-            faults.links[0].remotes.remove(other_index);
-            faults.links.extend(create_cut(vec![test.service.get_addresses()[other_index].clone()]).links);
-            test.injectors[index].set_faults(faults);
-        }
-    }
     test.start_processes(&followers).await;
     for index in followers {
         wait_until("the process waits", async || test.get_status(index).await.problem.contains("waits for a leader"))
@@ -303,31 +340,17 @@ async fn lose_uncommitted_entry(test: &mut TestService, has_rebooted: bool) -> [
 }
 
 #[tokio::test]
-async fn restarted_processes_stop_waiting_for_an_entry_that_no_process_has() {
-    let mut test = TestService::start().await;
-    let expected_count = increment_counter(&test.connect()).await;
-    lose_uncommitted_entry(&mut test, false).await;
-    test.wait_until_ready(&[0, 1, 2]).await;
-    assert_eq!(read_counter(&test.connect()).await.0, expected_count);
-}
-
-#[tokio::test]
-async fn rebooted_processes_wait_for_such_an_entry_until_their_directories_are_attested() {
-    let mut test = TestService::start().await;
-    let expected_count = increment_counter(&test.connect()).await;
-    let mut servers = Vec::new();
-    for index in lose_uncommitted_entry(&mut test, true).await {
-        assert_refusal(&test.connect_to_process(index), "--trust-directory").await;
-        let problem = test.get_status(index).await.problem;
-        test.stop_processes(&[index]).await;
-        let config = test.service.get_config(index);
-        let listener = Network::default().listen(&config.addresses[index], ConnectionLimits::default()).await.unwrap();
-        let mut server = CasServer::open(&config, Network::default()).unwrap();
-        server.trust_directory(problem.split_once("--trust-directory ").unwrap().1.split(' ').next().unwrap());
-        servers.push(AbortOnDropHandle::new(tokio::spawn(server.serve(listener, std::future::pending()))));
+async fn processes_wait_for_an_entry_that_none_has_until_their_directories_are_attested() {
+    for has_rebooted in [false, true] {
+        let mut test = TestService::start().await;
+        let expected_count = increment_counter(&test.connect()).await;
+        for index in lose_uncommitted_entry(&mut test, has_rebooted).await {
+            assert_refusal(&test.connect_to_process(index), "--trust-directory").await;
+            test.attest_process(index, "waits for a leader").await;
+        }
+        test.wait_until_ready(&[0, 1, 2]).await;
+        assert_eq!(read_counter(&test.connect()).await.0, expected_count);
     }
-    test.wait_until_ready(&[0, 1, 2]).await;
-    assert_eq!(read_counter(&test.connect()).await.0, expected_count);
 }
 
 #[tokio::test]

@@ -96,6 +96,18 @@ impl TestService {
         }
     }
 
+    /// Restarts the process `index` with the `--trust-directory` ID of its problem that has `expected_text`.
+    async fn attest_process(&mut self, index: usize, expected_text: &str) {
+        let find_state_id = async || {
+            let problem =
+                Some(self.get_status(index).await.problem).filter(|problem| problem.contains(expected_text))?;
+            Some(problem.split_once("--trust-directory ")?.1.split(' ').next()?.to_owned())
+        };
+        let state_id = retry_until_some(expected_text, find_state_id).await;
+        self.service.stop_server(index).await.unwrap();
+        self.service.start_attested_server(index, Some(&state_id)).await.unwrap();
+    }
+
     async fn wipe_process(&mut self, index: usize) {
         self.service.stop_server(index).await.unwrap();
         std::fs::remove_dir_all(self.service.get_data_directory(index)).unwrap();
@@ -192,6 +204,7 @@ async fn two_restarted_processes_recover_the_snapshot_and_the_log() {
     for index in 1..PROCESS_COUNT {
         test.service.start_server(index).await.unwrap();
     }
+    test.attest_process(1, "waits for process 0").await;
     assert_eq!(read_counter(&store).await.0, expected_count);
 }
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The directory of the restart marker, in memory-backed storage [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// State that the data directory is current, to serve with one other process after a reboot. The log names the ID
+    /// State that the data directory is current, to serve while another process is down or has lost its data. The log names the ID
     #[arg(long, value_name = "ID")]
     trust_directory: Option<String>,
     /// The address to listen on [default: this process's entry in --addresses]

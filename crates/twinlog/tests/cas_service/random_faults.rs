@@ -15,7 +15,7 @@ use twinlog_cas_server::PROCESS_COUNT;
 use twinlog_consensus::GroupId;
 use twinlog_harness::wait::wait_until;
 use twinlog_net::Network;
-use twinlog_witness::{Key, Operation, Outcome, Store, WitnessConfig};
+use twinlog_witness::{Key, Operation, Outcome, ProcessStatus, Store, WitnessConfig};
 
 use crate::{
     history::{History, Value},
@@ -72,7 +72,7 @@ struct FaultDriver<'a> {
     programs: &'a [&'a str],
 }
 
-impl FaultDriver<'_> {
+impl<'a> FaultDriver<'a> {
     fn start_process(&mut self, index: usize) {
         self.service.start_process(index, self.programs.choose(&mut self.random).unwrap());
     }
@@ -83,9 +83,10 @@ impl FaultDriver<'_> {
     }
 
     /// Returns a condition that holds once several writes that are sent after this call have succeeded.
-    fn create_progress_condition(&self) -> impl Fn() -> bool {
-        let target_number = self.history.borrow().get_highest_number() + 10;
-        move || self.history.borrow().get_highest_number() >= target_number
+    fn create_progress_condition(&self) -> impl Fn() -> bool + use<'a> {
+        let history = self.history;
+        let target_number = history.borrow().get_highest_number() + 10;
+        move || history.borrow().get_highest_number() >= target_number
     }
 
     async fn wait_for_writes(&self) {
@@ -131,8 +132,22 @@ impl FaultDriver<'_> {
             self.service.replace_directory(*index, Some(database));
             self.start_process(*index);
         }
+        if !round.directory_faults.is_empty() {
+            self.attest_until("readiness", |statuses| statuses.iter().all(|status| status.is_ready)).await;
+        }
         self.service.wait_until_ready().await;
         self.wait_for_writes().await;
+    }
+
+    /// Acts as the operator. Beside a directory that is known to be lost, no round has an undetected old copy.
+    async fn attest_until(&mut self, description: &str, condition: impl Fn(&[ProcessStatus]) -> bool) {
+        let is_converged = async || {
+            for index in ALL_INDEXES {
+                self.service.attest_process(index).await;
+            }
+            condition(&join_all(ALL_INDEXES.map(|index| self.service.get_status(index))).await)
+        };
+        wait_until(description, CONDITION_TIMEOUT, is_converged).await.unwrap();
     }
 
     /// Starts every process that has ended, and interrupts some starts.
@@ -151,14 +166,10 @@ impl FaultDriver<'_> {
     }
 
     /// Returns whether the store refuses. It need not if a process has written nothing since its backup.
-    async fn wait_for_refusal_or_writes(&self) -> bool {
+    async fn wait_for_refusal_or_writes(&mut self) -> bool {
         let has_progress = self.create_progress_condition();
-        let is_refused = async || {
-            let statuses = join_all(ALL_INDEXES.map(|index| self.service.get_status(index))).await;
-            statuses.iter().all(|status| status.problem.contains("the store is lost, and refuses"))
-        };
-        let is_converged = async || has_progress() || is_refused().await;
-        wait_until("a refusal or writes", CONDITION_TIMEOUT, is_converged).await.unwrap();
+        let is_refused = |status: &ProcessStatus| status.problem.contains("the store is lost, and refuses");
+        self.attest_until("a refusal or writes", |statuses| has_progress() || statuses.iter().all(is_refused)).await;
         !has_progress()
     }
 }

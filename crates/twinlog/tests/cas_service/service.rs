@@ -58,6 +58,21 @@ impl Service {
 
     /// Starts the process `index` from the binary `program`, unless it runs.
     pub fn start_process(&mut self, index: usize, program: &str) {
+        self.start_process_with_flags(index, program, &[]);
+    }
+
+    /// Restarts the process `index` with `--trust-directory` if it needs that beside a lost directory.
+    pub async fn attest_process(&mut self, index: usize) {
+        let problem = self.get_status(index).await.problem;
+        if let Some((_, state_id)) =
+            problem.split_once("--trust-directory ").filter(|_| problem.contains("cannot prove"))
+        {
+            self.kill_process(index);
+            self.start_process_with_flags(index, PROGRAM, &[format!("--trust-directory={state_id}")]);
+        }
+    }
+
+    fn start_process_with_flags(&mut self, index: usize, program: &str, flags: &[String]) {
         if self.children[index].is_some() {
             return;
         }
@@ -71,7 +86,8 @@ impl Service {
             format!("--marker-dir={}", config.marker_directory.display()),
             format!("--metrics-address={}", self.get_metrics_address(index)),
         ];
-        self.children[index] = Some(spawn_process(&command, &self.get_log_path(index), true).unwrap());
+        self.children[index] =
+            Some(spawn_process(&[&command, flags].concat(), &self.get_log_path(index), true).unwrap());
     }
 
     pub fn kill_process(&mut self, index: usize) {

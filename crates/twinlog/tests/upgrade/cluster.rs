@@ -234,6 +234,17 @@ impl MixedCluster {
 
     pub async fn restart_witness(&mut self, index: usize, release: Release) {
         self.wait_until_paired("").await;
+        self.replace_witness(index, release).await;
+    }
+
+    /// `finalize-upgrade` needs this.
+    pub async fn upgrade_witnesses(&mut self) {
+        for index in 0..self.witnesses.len() {
+            self.replace_witness(index, Release::Current).await;
+        }
+    }
+
+    async fn replace_witness(&mut self, index: usize, release: Release) {
         self.witnesses[index].stop(Signal::TERM).await;
         self.witnesses[index].start(release);
         self.wait_for_witnesses().await;

@@ -210,6 +210,7 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     cluster.stop_node(1, Signal::TERM).await;
     assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 does not answer"));
     cluster.start_node(1, Current).await;
+    cluster.upgrade_witnesses().await;
     cluster.require_success(Current, &format!("{FINALIZE_COMMAND} --dry-run")).await;
     assert_eq!(cluster.wait_until_paired("").await["format_version"], 2);
 
@@ -246,6 +247,8 @@ async fn check_refusal(old_release: Release, release_name: &str, metadata_error:
     for node_id in 0..2 {
         cluster.restart_node(node_id, Current).await;
     }
+    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("the witness process at"));
+    cluster.upgrade_witnesses().await;
     cluster.require_success(Current, FINALIZE_COMMAND).await;
     cluster.stop_node(0, Signal::KILL).await;
 

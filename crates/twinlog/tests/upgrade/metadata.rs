@@ -30,6 +30,7 @@ async fn command_of_an_earlier_release_does_not_shorten_the_idempotency_window()
     assert!(cluster.nodes[0].read_log().contains("the new metadata lacks the idempotency window"));
 
     cluster.restart_node(1, Current).await;
+    cluster.upgrade_witnesses().await;
     cluster.require_success(Current, FINALIZE_COMMAND).await;
     for release in [First, Previous] {
         for command in ["cluster retention --retention-age 99d", "cluster rebuild-store --restored-from-backup"] {

@@ -26,6 +26,7 @@ pub async fn migrate_nodes(cluster: &mut MixedCluster) {
             assert!(cluster.require_success(Current, &command).await.contains("has format version 2"));
         }
     }
+    cluster.upgrade_witnesses().await;
     cluster.nodes.iter_mut().for_each(|node| node.start(Current));
     for node_id in 0..cluster.nodes.len() {
         cluster.wait_for_node(node_id).await;

@@ -21,11 +21,22 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig};
 
-/// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
-pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
+/// A process that takes longer to name its release counts as down.
+const RELEASE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+async fn call_process(
+    network: &Network,
+    address: &str,
+    request: witness_request::Kind,
+) -> Result<witness_reply::Kind, StoreError> {
     let connection =
         connection::CallConnection::open(network, address, ServerIdentity::Witness, Default::default()).await?;
-    match connection.send_request(witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
+    connection.send_request(request).await
+}
+
+/// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
+pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
+    match call_process(network, address, witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
         witness_reply::Kind::Status(status) => Ok(status),
         _ => Err(StoreError::new_mismatch()),
     }
@@ -38,6 +49,8 @@ pub fn compute_version(value: &[u8]) -> Bytes {
 
 pub(crate) struct CasStore {
     prefix: String,
+    network: Network,
+    endpoints: Vec<String>,
     operation_session: Session,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_session: Session,
@@ -50,6 +63,8 @@ impl CasStore {
         let create_session = || Session::new(network.clone(), config.endpoints.clone(), HealthCheck::Majority);
         Self {
             prefix: config.prefix.clone(),
+            network: network.clone(),
+            endpoints: config.endpoints.clone(),
             operation_session: create_session(),
             probe_session: create_session(),
             probe_spacing: config.probe_budget.is_none().then(watch::Sender::default),
@@ -104,6 +119,22 @@ impl Store for CasStore {
             probe_spacing.send_replace(spacing);
         }
         Ok(())
+    }
+
+    /// Earlier releases do not name their index in the reply to a probe. A process that is down passes.
+    async fn check_release(&self) -> Result<(), StoreError> {
+        let check_process = async |address: &String| {
+            let probe = call_process(&self.network, address, witness_request::Kind::Probe(WitnessEmpty {}));
+            match tokio::time::timeout(RELEASE_CHECK_TIMEOUT, probe).await {
+                Ok(Ok(witness_reply::Kind::Acknowledgement(reply))) if reply.process_index.is_none() => {
+                    Err(StoreError::Refused(format!(
+                        "the witness process at {address} runs release 0.3.0 or an earlier one; upgrade it first"
+                    )))
+                }
+                _ => Ok(()),
+            }
+        };
+        futures::future::try_join_all(self.endpoints.iter().map(check_process).collect::<Vec<_>>()).await.map(drop)
     }
 
     fn get_probe_spacing(&self) -> Option<Duration> {
