@@ -113,7 +113,7 @@ impl Group {
             .map(|(producer_id, _)| producer_id)
             .collect();
         if !producer_ids.is_empty() {
-            let command = context.calls.encoder.encode_producer_expiry(&producer_ids);
+            let command = context.calls.encoder.encode_producer_expiry(&tail.state.list_expiry_ids(&producer_ids));
             self.append_command(context, command);
         }
     }

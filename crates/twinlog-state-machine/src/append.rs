@@ -23,7 +23,7 @@ pub struct Append<'a> {
 /// What the key index and the unapplied entries hold for one append.
 #[derive(Default)]
 pub struct AppendInputs<'a> {
-    pub is_producer_expired: bool,
+    expired_ids: SmallVec<[ProducerId; 2]>,
     /// The result that the idempotency key is bound to.
     pub logged_result: Option<RequestResult>,
     keys: KeyStates<'a>,
@@ -124,6 +124,10 @@ impl<'a> Append<'a> {
             Some(RequestId::Producer(tag)) if includes_producer => {
                 let query = IndexQuery::new(IndexKey::ExpiredProducer(tag.producer_id), false);
                 queries.push(IndexQuery { start_index: LogIndex(self.request.producer_start_index), ..query });
+                // Without its marker an expiry only has an unknown outcome, so a lost marker must not fail the lookup.
+                let marker_id = tag.producer_id.derive_end_marker(tag.confirmed_sequence);
+                let query = IndexQuery::new(IndexKey::ExpiredProducer(marker_id), false);
+                queries.push(IndexQuery { start_index: LogIndex(u64::MAX), ..query });
             }
             _ => {}
         }
@@ -135,6 +139,21 @@ impl<'a> Append<'a> {
             queries.push(IndexQuery::new(IndexKey::Record(&record.key), true));
         }
         queries
+    }
+
+    /// Returns the refusal of a request whose producer has expired. Its outcome covers every attempt of the request.
+    pub fn get_expiry_error(&self, inputs: &AppendInputs<'_>, group: u32) -> Option<api::Error> {
+        let producer_id = self.get_producer_id().filter(|id| inputs.expired_ids.contains(id))?;
+        let api::AppendRequest { sequence, confirmed_sequence, .. } = *self.request;
+        let marker_id = producer_id.derive_end_marker(confirmed_sequence);
+        Some(if sequence > confirmed_sequence && inputs.expired_ids.contains(&marker_id) {
+            let message =
+                format!("group {group} has expired the producer before sequence {sequence}; use a new producer_id");
+            api::Error::not_applied(ErrorCode::ProducerExpired, message)
+        } else {
+            let message = format!("group {group} has expired the producer and its results; use a new producer_id");
+            api::Error::outcome_unknown(ErrorCode::ProducerExpired, message)
+        })
     }
 
     /// Evaluates the conditions and the balance changes, for records that would start at `first_offset`.
@@ -250,7 +269,7 @@ impl<'a> AppendInputs<'a> {
         // The last query of a key is the one that reads its value, and `dedup_by_key` keeps the first.
         for (query, value) in queries.iter().zip(&values).rev() {
             match (query.key, value) {
-                (IndexKey::ExpiredProducer(_), value) => inputs.is_producer_expired = value.is_some(),
+                (IndexKey::ExpiredProducer(id), value) => inputs.expired_ids.extend(value.as_ref().map(|_| id)),
                 (IndexKey::Idempotency(_), Some(IndexValue::Result(result)))
                     if result.index >= trim_point.idempotency_start_index =>
                 {

@@ -63,6 +63,11 @@ impl Producer {
         self.confirmed_sequence
     }
 
+    /// Returns the highest sequence that is logged or confirmed.
+    pub(crate) fn get_last_sequence(&self) -> u64 {
+        self.results.back().map_or(self.confirmed_sequence, |(sequence, _)| *sequence)
+    }
+
     /// Returns the latest timestamp of the producer's commands.
     pub fn get_last_activity_ms(&self) -> u64 {
         self.last_activity_ms

@@ -181,8 +181,14 @@ impl PendingCall {
     /// Makes the outcome of `error` describe all attempts of the call.
     pub fn correct_outcome(&self, error: &mut Error) {
         // The ID of a mismatched request belongs to another one, so none of its attempts applies.
-        let is_final = error.logged || error.code() == ErrorCode::IdempotencyMismatch;
+        let is_final =
+            error.logged || error.code() == ErrorCode::IdempotencyMismatch || is_expiry_before_request(error);
         let is_unknown = self.has_unknown_outcome() && !is_final;
         error.set_outcome(if is_unknown { Outcome::Unknown } else { Outcome::NotApplied });
     }
+}
+
+/// Returns true if the producer has expired without logging a sequence above the request's `confirmed_sequence`.
+pub fn is_expiry_before_request(error: &Error) -> bool {
+    error.code() == ErrorCode::ProducerExpired && error.is_not_applied()
 }

@@ -19,6 +19,8 @@ pub struct Producer {
     pending: SortedDeque<(u64, CallId)>,
     /// The group has answered `PRODUCER_EXPIRED`.
     pub is_expired: bool,
+    /// The group has also said that it never logged a pending sequence.
+    pub has_only_unlogged_calls: bool,
     /// The `producer_start_index` that the group had named before this producer was drawn, or 0.
     start_index: u64,
     /// The same for its successor.
@@ -33,6 +35,7 @@ impl Producer {
             logged_sequence: 0,
             pending: SortedDeque::new(),
             is_expired: false,
+            has_only_unlogged_calls: false,
             start_index: 0,
             next_start_index: 0,
         }
@@ -118,8 +121,8 @@ impl Dispatcher {
         true
     }
 
-    /// Replaces an expired producer once none of its calls waits for an answer. A call with an
-    /// unknown outcome cannot move to the new producer, because it could be applied twice.
+    /// Replaces an expired producer once none of its calls waits for an answer. A call that may
+    /// be logged cannot move to the new producer, because it could be applied twice.
     pub(super) fn replace_expired_producer(&mut self, group: u32) {
         let pending = &self.groups[group as usize].producer.pending;
         let list_call_ids = || pending.iterate_from((0, CallId(0))).map(|(_, call_id)| call_id);
@@ -129,8 +132,9 @@ impl Dispatcher {
         let call_ids: Vec<CallId> = list_call_ids().collect();
         let mut producer = Producer::new(rand::Rng::random(&mut self.random));
         producer.start_index = self.groups[group as usize].producer.next_start_index;
+        let are_unlogged = self.groups[group as usize].producer.has_only_unlogged_calls;
         for call_id in call_ids {
-            match self.calls.get_mut(&call_id).filter(|call| !call.has_unknown_outcome()) {
+            match self.calls.get_mut(&call_id).filter(|call| are_unlogged || !call.has_unknown_outcome()) {
                 Some(call) => producer.assign_sequence(call_id, call),
                 None => {
                     let message = format!("group {group} expired the producer before the client learned the result");

@@ -3,7 +3,7 @@
 use twinlog_proto::v1::CallReply;
 
 use super::Dispatcher;
-use super::call::{AttemptId, CallId, CallKind, PendingCall};
+use super::call::{AttemptId, CallId, CallKind, PendingCall, is_expiry_before_request};
 use super::group::Window;
 use crate::{CallResult, Error, ErrorCode, ReplyHeader};
 
@@ -129,6 +129,7 @@ impl Dispatcher {
             (call.assigned_sequence, error.code() == ErrorCode::TooManyUnconfirmed);
         state.requeue_call(call_id, call);
         state.producer.is_expired |= recovery == Recovery::ReplaceProducer;
+        state.producer.has_only_unlogged_calls |= is_expiry_before_request(&error);
         state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
         if let Some(header) = &error.header {
             state.observe_header(header);

@@ -76,11 +76,8 @@ impl Group {
             }
             result => result?,
         };
-        if inputs.is_producer_expired {
-            let message = format!("group {} has expired the producer and its results; use a new producer_id", self.id);
-            return Err(
-                self.answer_with_error(context, api::Error::outcome_unknown(ErrorCode::ProducerExpired, message))
-            );
+        if let Some(error) = append.get_expiry_error(&inputs, self.id.0) {
+            return Err(self.answer_with_error(context, error));
         }
         if needs_expiry_lookup {
             self.check_sequence(context, request, &append, &limits, reads)?;

@@ -116,6 +116,12 @@ impl AppliedState {
         self.producers.shrink_to(2 * self.producers.len());
     }
 
+    /// Returns the IDs of the command that expires `producer_ids`: those, and their end markers.
+    pub fn list_expiry_ids(&self, producer_ids: &[ProducerId]) -> Vec<ProducerId> {
+        let derive_marker = |id: &ProducerId| Some(id.derive_end_marker(self.get_producer(*id)?.get_last_sequence()));
+        producer_ids.iter().copied().chain(producer_ids.iter().filter_map(derive_marker)).collect()
+    }
+
     /// Returns the offset that the next record takes.
     pub fn get_next_offset(&self) -> u64 {
         self.next_offset
@@ -141,7 +147,7 @@ impl AppliedState {
         &self.time_marks
     }
 
-    /// Returns how many producers have expired. While it is 0, an unknown producer is a new one.
+    /// Returns how many IDs of producers and end markers have expired. While it is 0, an unknown producer is a new one.
     pub fn get_expired_producer_count(&self) -> u64 {
         self.expired_producer_count
     }

@@ -41,6 +41,14 @@ impl ProducerId {
     pub fn from_name(producer_id: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_128(producer_id.as_bytes()))
     }
+
+    /// Returns the ID that expires together with this producer if it has logged no sequence above `last_sequence`.
+    /// The key index keeps only the presence of an expired ID, so the sequence is part of this one.
+    pub fn derive_end_marker(self, last_sequence: u64) -> Self {
+        // No `producer_id` starts with 0xff, which is not UTF-8.
+        let input = [&[0xff][..], &self.0.to_le_bytes(), &last_sequence.to_le_bytes()].concat();
+        Self(xxhash_rust::xxh3::xxh3_128(&input))
+    }
 }
 
 /// Names one request of a producer.

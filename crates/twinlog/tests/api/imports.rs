@@ -158,6 +158,15 @@ async fn applied_batch_is_found_in_the_log_after_its_producer_has_expired() {
 
 #[tokio::test]
 async fn lost_batch_is_appended_after_its_producer_has_expired() {
+    check_lost_batch(0..0).await;
+}
+
+#[tokio::test]
+async fn equal_append_of_another_writer_is_not_taken_for_the_lost_batch() {
+    check_lost_batch(10..20).await;
+}
+
+async fn check_lost_batch(other_numbers: Range<u64>) {
     let shell = start_with_short_producer_timeout().await;
     let client = shell.cluster.connect_client().await;
     let mut child = start_piped_append(&shell, &client, "append --group 0 --records-file -").await;
@@ -168,8 +177,12 @@ async fn lost_batch_is_appended_after_its_producer_has_expired() {
     shell.cluster.heal_faults().await.unwrap();
     wait_for_producer_expiry(&client).await;
     assert_log_values(&client, 0..10).await;
+    if !other_numbers.is_empty() {
+        let records = other_numbers.clone().map(|number| NewRecord::put("", number.to_string()));
+        client.append(create_append(records)).await.unwrap();
+    }
     shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..30).as_bytes());
-    assert_log_values(&client, 0..30).await;
+    assert_log_values(&client, (0..10).chain(other_numbers).chain(10..30)).await;
 }
 
 #[tokio::test]

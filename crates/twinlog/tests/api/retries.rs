@@ -100,6 +100,8 @@ async fn expired_producer_is_refused_for_ever_and_the_client_replaces_its_own() 
     client.trim(TrimRequest { before_offset: 4, ..Default::default() }).await.unwrap();
     cluster.inject("kill --target nodes").await;
     cluster.heal_faults().await.unwrap();
-    assert_unknown(client.append(own_request).await, ErrorCode::ProducerExpired);
+    assert_unknown(client.append(own_request.clone()).await, ErrorCode::ProducerExpired);
+    let next_request = AppendRequest { sequence: 2, confirmed_sequence: 1, ..own_request };
+    assert_refused(client.append(next_request).await, ErrorCode::ProducerExpired);
     assert_eq!(client.get_offset_range(0).await.unwrap(), 4..4);
 }

@@ -285,7 +285,9 @@ fn check_error(
             is_refusal_justified(history, operation, attempt, request, error, Refusal::Overdraft(error.failed_index))
         }
         (ErrorCode::ProducerExpired, Request::Append(request)) => {
-            history.is_expired(ProducerId::from_name(&request.producer_id))
+            let producer_id = ProducerId::from_name(&request.producer_id);
+            history.is_expired(producer_id)
+                && !(error.is_not_applied() && history.has_outcome(producer_id, request.sequence))
         }
         (ErrorCode::ResultDiscarded, Request::Append(request)) => {
             history.is_confirmed(ProducerId::from_name(&request.producer_id), request.sequence)

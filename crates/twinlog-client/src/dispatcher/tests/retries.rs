@@ -172,6 +172,21 @@ fn expiry_moves_only_calls_without_an_unknown_attempt_to_a_new_producer() {
 }
 
 #[test]
+fn expiry_before_the_pending_sequences_moves_calls_with_unknown_attempts_too() {
+    let mut client = TestClient::new();
+    client.submit_appends(2);
+    let expired_id = get_append(&client.receive_calls(NODE_A)[0]).producer_id.clone();
+    client.stop_node(NODE_A);
+    for call in client.receive_calls(NODE_B) {
+        client.send_reply(NODE_B, &call, create_refusal(ErrorCode::ProducerExpired));
+    }
+    client.advance_time(10);
+    let calls = client.receive_calls(NODE_B);
+    assert_eq!(list_sequences(&calls), [(1, 0, 0), (2, 1, 0)]);
+    assert_ne!(get_append(&calls[0]).producer_id, expired_id);
+}
+
+#[test]
 fn new_appends_wait_behind_a_sequence_gap() {
     let mut client = TestClient::new();
     client.submit_appends(3);

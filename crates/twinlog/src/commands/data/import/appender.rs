@@ -3,12 +3,10 @@
 //! A batch is recorded with its producer ID and sequence before it is sent. After an interruption it is sent again
 //! with those, and the group deduplicates it.
 
-use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord, ReadRequest};
+use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, Record};
 
 use super::input::Batch;
 use super::progress::{PendingBatch, Progress, ProgressFile};
@@ -111,6 +109,10 @@ impl BatchAppender {
             self.progress.pending = None;
         }
         match error.code() {
+            ErrorCode::ProducerExpired if error.is_not_applied() => {
+                self.progress.pending = None;
+                Ok(false)
+            }
             ErrorCode::ProducerExpired => self.search_log(batch).await,
             ErrorCode::GenerationMismatch => Err(error).context(FORCED_RECOVERY_ADVICE),
             _ if is_refused && attempt == Attempt::Repeated => Ok(false),
@@ -219,25 +221,24 @@ fn create_producer_id() -> String {
     format!("import-{:032x}", rand::random::<u128>())
 }
 
-/// Returns the first offset and the copies of the first consecutive records of `reader` that equal `expected_records`.
+/// Returns the first offset and the copies of the first append of `reader` that consists of `expected_records`.
 async fn find_records(mut reader: RangeReader, expected_records: &[NewRecord]) -> anyhow::Result<Option<(u64, u32)>> {
-    let hasher = RandomState::new();
-    let expected_hashes: VecDeque<u64> = expected_records
-        .iter()
-        .map(|record| hasher.hash_one((&record.key, &record.value, record.tombstone, &record.headers)))
-        .collect();
-    let mut recent_hashes = VecDeque::new();
+    // `None` once the current append has differed.
+    let mut remaining_records = Some(expected_records);
     while let Some(page) = reader.read_page().await? {
         for record in &page.records {
-            if recent_hashes.len() == expected_hashes.len() {
-                recent_hashes.pop_front();
-            }
-            recent_hashes.push_back(hasher.hash_one((&record.key, &record.value, record.tombstone, &record.headers)));
-            if recent_hashes == expected_hashes {
+            let expected = remaining_records.and_then(<[_]>::split_first);
+            remaining_records = expected.filter(|(first, _)| is_same_record(first, record)).map(|(_, rest)| rest);
+            if record.last_in_append && remaining_records.replace(expected_records).is_some_and(<[_]>::is_empty) {
                 let copies = if record.offset < page.two_copy_offset { 2 } else { 1 };
-                return Ok(Some((record.offset + 1 - expected_hashes.len() as u64, copies)));
+                return Ok(Some((record.offset + 1 - expected_records.len() as u64, copies)));
             }
         }
     }
     Ok(None)
+}
+
+fn is_same_record(sent: &NewRecord, logged: &Record) -> bool {
+    (&sent.key, &sent.value, sent.tombstone, sent.expires, &sent.headers, None)
+        == (&logged.key, &logged.value, logged.tombstone, logged.expires, &logged.headers, logged.delta)
 }
