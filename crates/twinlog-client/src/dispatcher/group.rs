@@ -1,5 +1,7 @@
 //! The calls of one group: which node gets them, and when.
 
+use std::collections::VecDeque;
+
 use rand::Rng;
 
 use super::call::{CallId, PendingCall};
@@ -34,6 +36,8 @@ pub struct Group {
     pub generation: u64,
     pub term: u64,
     pub producer: Producer,
+    /// The pending calls of replaced producers, in submission order, and the generation in which each is logged.
+    pub detached_calls: VecDeque<(CallId, u64)>,
     /// The calls without a current attempt. They are sent in this order.
     pub waiting_calls: SortedDeque<CallId>,
     pub attempted_calls: SortedDeque<CallId>,
@@ -62,6 +66,7 @@ impl Group {
             generation: 1,
             term: 0,
             producer: Producer::new(producer_id),
+            detached_calls: VecDeque::new(),
             waiting_calls: SortedDeque::new(),
             attempted_calls: SortedDeque::new(),
             in_flight_count: 0,
@@ -85,7 +90,15 @@ impl Group {
         }
         if let Some(sequence) = call.assigned_sequence {
             self.producer.release_sequence(sequence, call_id);
+        } else if let Ok(index) = self.detached_calls.binary_search_by_key(&call_id, |(id, _)| *id) {
+            self.detached_calls.remove(index);
         }
+    }
+
+    /// Returns the first detached call if a forced recovery may have lost it. No sequence orders the later appends
+    /// behind it, so they wait for its result.
+    fn find_outdated_call(&self) -> Option<CallId> {
+        self.detached_calls.front().filter(|(_, generation)| *generation != self.generation).map(|(id, _)| *id)
     }
 
     /// Makes a call wait for its next attempt. A late success of the ended attempt still completes it.
@@ -105,6 +118,9 @@ impl Group {
     pub fn observe_header(&mut self, header: &ReplyHeader) -> std::cmp::Ordering {
         let ordering = (header.generation, header.term).cmp(&(self.generation, self.term));
         if ordering.is_gt() {
+            if header.generation != self.generation {
+                self.producer.logged_sequence = 0;
+            }
             (self.generation, self.term) = (header.generation, header.term);
         }
         ordering
@@ -171,6 +187,9 @@ impl Dispatcher {
             if has_backlog && self.shed_call(group, call_id) {
                 continue;
             }
+            if self.groups[group as usize].find_outdated_call().is_some_and(|outdated_id| outdated_id < call_id) {
+                return;
+            }
             let sequence = self.calls[&call_id].assigned_sequence;
             let is_blocked = sequence.is_some_and(|sequence| !self.can_send_sequence(group, sequence, call_id));
             if (is_blocked && !self.replace_blocked_producer(group)) || !self.acquire_window(group, turn_call_count > 0)
@@ -209,6 +228,10 @@ impl Dispatcher {
         if let Some(append) = call.get_append_mut() {
             if sets_generation {
                 append.generation = state.generation;
+            }
+            if state.find_outdated_call() == Some(call_id) {
+                // Its predecessor has its result, but may be lost.
+                append.after_sequence = 0;
             }
             if let Some(sequence) = assigned_sequence {
                 append.confirmed_sequence = state.producer.get_confirmed_sequence();

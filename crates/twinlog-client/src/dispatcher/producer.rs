@@ -4,6 +4,7 @@ use twinlog_proto::limits::MAX_UNCONFIRMED_RESULTS;
 
 use super::Dispatcher;
 use super::call::{CallId, PendingCall};
+use super::group::Group;
 use super::sorted_deque::SortedDeque;
 use crate::{CallResult, Error, ErrorCode};
 
@@ -13,7 +14,7 @@ const MAX_SEQUENCE_SPAN: u64 = MAX_UNCONFIRMED_RESULTS as u64 / 2;
 pub struct Producer {
     id: u128,
     last_sequence: u64,
-    /// The highest sequence with a logged result. By `after_sequence`, each pending one below it is logged too.
+    /// The highest sequence with a result in the current generation. By `after_sequence`, each pending one below it is logged too.
     pub logged_sequence: u64,
     /// The sequence and ID of each call without a result.
     pending: SortedDeque<(u64, CallId)>,
@@ -100,7 +101,7 @@ impl Dispatcher {
     /// has two copies. Such a call keeps its producer ID, as if its caller had set it. Returns false, and changes
     /// nothing, if there is none, or if a later call may have been applied.
     pub(super) fn replace_blocked_producer(&mut self, group: u32) -> bool {
-        let producer = &mut self.groups[group as usize].producer;
+        let Group { producer, detached_calls, generation, .. } = &mut self.groups[group as usize];
         let logged_sequence = producer.logged_sequence;
         let may_be_applied =
             |(_, call_id)| self.calls[&call_id].attempt.is_some() || self.calls[&call_id].has_unknown_outcome();
@@ -115,7 +116,8 @@ impl Dispatcher {
         {
             producer.release_sequence(sequence, call_id);
             let call = self.calls.get_mut(&call_id).expect("a pending sequence has its call");
-            (call.assigned_sequence, call.has_assigned_generation) = (None, false);
+            call.assigned_sequence = None;
+            detached_calls.push_back((call_id, *generation));
         }
         self.replace_expired_producer(group);
         true

@@ -81,11 +81,13 @@ impl Dispatcher {
         let header = result.get_header();
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
-        let producer = &mut self.groups[group as usize].producer;
-        producer.logged_sequence = producer.logged_sequence.max(logged_sequence.unwrap_or(0));
         self.hedge_limits.record_answered_call();
         if let Some(header) = header {
             self.record_leader_answer(group, node_id, &header);
+        }
+        let state = &mut self.groups[group as usize];
+        if header.is_none_or(|header| header.generation == state.generation) {
+            state.producer.logged_sequence = state.producer.logged_sequence.max(logged_sequence.unwrap_or(0));
         }
         self.send_waiting_calls(group);
     }

@@ -265,3 +265,30 @@ fn append_that_waits_for_its_second_copy_does_not_block_later_ones() {
         assert_eq!(get_append(&client.receive_one_call(NODE_A)), get_append(&held_call));
     }
 }
+
+#[test]
+fn held_append_of_a_replaced_producer_goes_first_after_a_forced_recovery() {
+    let mut client = TestClient::new();
+    client.submit_appends(1);
+    let held_index = client.submit(AppendRequest { min_copies: 2, ..create_append(0) });
+    client.submit_appends(2);
+    let calls = client.receive_calls(NODE_A);
+    client.send_reply(NODE_A, &calls[0], create_success(NODE_A, 1));
+    client.send_reply(NODE_A, &calls[2], create_success(NODE_A, 1));
+    client.send_reply(NODE_A, &calls[3], create_refusal(ErrorCode::TooManyUnconfirmed));
+    client.advance_time(200);
+    let later_call = client.receive_one_call(NODE_A);
+    assert_ne!(get_append(&later_call).producer_id, get_append(&calls[1]).producer_id);
+
+    client.send_reply(NODE_A, &later_call, create_generation_mismatch(2));
+    client.advance_time(10);
+    assert_eq!(client.receive_calls(NODE_A), []);
+    client.send_reply(NODE_A, &calls[1], create_generation_mismatch(2));
+    client.advance_time(10);
+    let held_call = client.receive_one_call(NODE_A);
+    let expected_request = AppendRequest { generation: 2, after_sequence: 0, ..get_append(&calls[1]).clone() };
+    assert_eq!(get_append(&held_call), &expected_request);
+    client.send_reply(NODE_A, &held_call, create_success(NODE_A, 1));
+    assert!(matches!(client.get_result(held_index), Some(CallResult::Append(_))));
+    assert_eq!(get_append(&client.receive_one_call(NODE_A)).generation, 2);
+}
