@@ -81,6 +81,7 @@ pub async fn append_records(
     let log_end = get_log_end(&client, group).await.context("this run has appended no line")?;
     let generation = if template.generation == 0 { log_end.generation } else { template.generation };
     let directory = ProgressDirectory::open()?;
+    directory.migrate_temporary_runs(identity)?;
     let (mut file, progress) = open_run(&directory, identity, LogEnd { generation, ..log_end }, resumption)?;
     let other_prefixes = directory.list_interrupted(identity)?.into_iter().map(|progress| progress.get_sent_end());
     let mut other_prefixes: Vec<_> = other_prefixes.map(|prefix| (prefix, reader.watch_prefix(prefix))).collect();
