@@ -45,6 +45,13 @@ impl NewRecord {
     pub fn get_header_bytes(&self) -> usize {
         self.headers.iter().map(|header| header.key.len() + header.value.len()).sum()
     }
+
+    /// Returns the size that counts toward [`crate::limits::MAX_APPEND_BYTES`]. A value that an `add` can produce does
+    /// not count, so that every logged append can be appended again.
+    pub fn get_counted_bytes(&self) -> usize {
+        let is_balance = self.value.len() <= "-9223372036854775808".len() && parse_balance(&self.value).is_some();
+        self.key.len() + self.get_header_bytes() + if is_balance { 0 } else { self.value.len() }
+    }
 }
 
 impl GetNodeStatusRequest {
@@ -58,8 +65,12 @@ impl GetNodeStatusRequest {
 impl Record {
     /// Returns the value as a balance, or `None` if it is not a signed 64-bit decimal integer.
     pub fn parse_balance(&self) -> Option<i64> {
-        str::from_utf8(&self.value).ok()?.parse().ok()
+        parse_balance(&self.value)
     }
+}
+
+fn parse_balance(value: &[u8]) -> Option<i64> {
+    str::from_utf8(value).ok()?.parse().ok()
 }
 
 impl Condition {

@@ -75,7 +75,7 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
     let mut total_bytes = 0;
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
-        total_bytes += record.key.len() + record.value.len() + record.get_header_bytes();
+        total_bytes += record.get_counted_bytes();
     }
     check_limit("the total size of keys and values in bytes", total_bytes, MAX_APPEND_BYTES)?;
     for (index, condition) in append.conditions.iter().enumerate() {

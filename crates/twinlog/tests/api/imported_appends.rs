@@ -167,3 +167,33 @@ async fn lines_before_the_first_marker_are_one_append_or_an_error() {
     shell.get_text(&format!("{IMPORT_FILE} 1"));
     assert_eq!(read_log(&client, 1).await.len(), 1025);
 }
+
+#[tokio::test]
+async fn export_that_is_split_at_a_trim_point_inside_an_append_needs_both_parts() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    client.append(create_append(["a", "", "c"].map(|key| NewRecord::put(key, "1")))).await.unwrap();
+    shell.get_text("trim --group 0 --before 2");
+    let parts = ["to", "from"].map(|flag| shell.get_text(&format!("export --group 0 --{flag} 2")));
+    write_records_file(&shell, &parts[1]);
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "the first record of an append is missing");
+    write_records_file(&shell, &parts.concat());
+    shell.get_text(&format!("{IMPORT_FILE} 1"));
+    assert_eq!(shell.get_text("read --group 1"), "0\ta\t1\n1\tc\t1\n");
+}
+
+#[tokio::test]
+async fn largest_append_with_a_balance_change_is_imported_whole() {
+    use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_VALUE_BYTES};
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let records = [
+        NewRecord::put("a", vec![b'x'; MAX_VALUE_BYTES]),
+        NewRecord::put("b", vec![b'x'; MAX_APPEND_BYTES - MAX_VALUE_BYTES - 3]),
+        NewRecord::add_to_balance("c", i64::MIN, None),
+    ];
+    client.append(create_append(records)).await.unwrap();
+    write_records_file(&shell, &shell.get_text("export --group 0"));
+    shell.get_text(&format!("{IMPORT_FILE} 1"));
+    assert_whole_transfers(&client, 1, 3).await;
+}

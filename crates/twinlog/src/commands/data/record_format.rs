@@ -32,6 +32,7 @@ struct JsonLine {
     previous_offset: IgnoredAny,
     first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
+    follows_trim: Option<JsonFlag>,
     end_offset: IgnoredAny,
     two_copy_offset: IgnoredAny,
     key_count: Option<IgnoredAny>,
@@ -63,6 +64,8 @@ pub struct RecordLine {
     pub has_timestamp: bool,
     pub first_in_append: Option<bool>,
     pub last_in_append: Option<bool>,
+    /// The earlier records of its append are trimmed.
+    pub follows_trim: bool,
 }
 
 impl RecordLine {
@@ -117,6 +120,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
         has_timestamp: line.timestamp.is_some(),
         first_in_append: line.first_in_append.map(|flag| flag.0),
         last_in_append: line.last_in_append.map(|flag| flag.0),
+        follows_trim: line.follows_trim.is_some_and(|flag| flag.0),
     }))
 }
 
@@ -246,10 +250,14 @@ pub fn write_export_line(
     header: &ReplyHeader,
     record: &Record,
     is_first_in_append: bool,
+    follows_trim: bool,
 ) -> io::Result<()> {
     start_json_record(writer, header, record)?;
     if !(is_first_in_append && record.last_in_append) {
         write!(writer, r#","first_in_append":{is_first_in_append}"#)?;
+    }
+    if follows_trim {
+        writer.write_all(br#","follows_trim":true"#)?;
     }
     writer.write_all(b"}\n")
 }

@@ -46,6 +46,9 @@ impl BoundaryDetector {
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
         let was_after_unmarked_line = self.is_after_unmarked_line;
+        // The trimmed keys of the same log hold all that is left of the start of its append.
+        let follows_trimmed_keys =
+            line.follows_trim && self.previous_offset.is_some() && self.previous_offset < line.offset;
         if let Some(previous_offset) = std::mem::replace(&mut self.previous_offset, line.offset)
             && line.offset != previous_offset.checked_add(1)
         {
@@ -57,7 +60,7 @@ impl BoundaryDetector {
                 Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
         }
         ensure!(
-            self.is_inside_append || line.first_in_append != Some(false),
+            self.is_inside_append || follows_trimmed_keys || line.first_in_append != Some(false),
             "the first record of an append is missing"
         );
         // With offsets, only a gap shows a missing record: an export also starts an append where a trim has split it.

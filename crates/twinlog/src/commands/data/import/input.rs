@@ -48,7 +48,7 @@ pub struct Batch {
 
 impl Batch {
     fn push_record(&mut self, record: NewRecord) {
-        self.byte_count += record.key.len() + record.value.len() + record.get_header_bytes();
+        self.byte_count += record.get_counted_bytes();
         self.records.push(record);
     }
 
