@@ -67,7 +67,7 @@ impl Connection {
         let (client, runtime) = self.0.get_with_runtime()?;
         let subscription =
             client.subscribe(api::SubscribeRequest { group, from_offset, generation, ..Default::default() });
-        let state = SubscriptionState { subscription, undelivered_reply: None, final_error: None };
+        let state = SubscriptionState { subscription, undelivered_reply: None };
         let handle = SubscriptionHandle { state: Arc::new(Mutex::new(state)), drop_sender: watch::Sender::new(()) };
         Ok(Subscription(ProcessLocal::new(runtime, handle)))
     }
@@ -94,17 +94,14 @@ struct SubscriptionState {
     subscription: api::Subscription,
     /// A reply that arrived during a call which a signal handler has interrupted.
     undelivered_reply: Option<Py<PyAny>>,
-    final_error: Option<api::Error>,
 }
 
 impl SubscriptionState {
-    /// Repeats a final error, because the end of an iterator would look like the end of the log.
+    /// Repeats a failed read, because the end of an iterator would look like the end of the log.
     async fn receive_result(&mut self) -> CallResult {
-        match self.subscription.receive_records().await {
-            Some(Ok(reply)) => CallResult::Read(reply),
-            Some(Err(error)) => CallResult::Error(self.final_error.insert(error).clone()),
-            None => CallResult::Error(self.final_error.clone().expect("a subscription ends only after an error")),
-        }
+        self.subscription.clear_error();
+        let result = self.subscription.receive_records().await.expect("a subscription ends only after an error");
+        result.map_or_else(CallResult::Error, CallResult::Read)
     }
 }
 

@@ -128,6 +128,14 @@ class ClientTest(unittest.TestCase):
                 with self.assertRaises(TwinlogError):
                     next(iterator)
 
+    def test_subscription_repeats_its_failed_read(self) -> None:
+        end_offset = self.client.append([NewRecord.put("", "first")], group=8).first_offset + 1
+        subscription = self.client.subscribe(8, end_offset + 1)
+        with self.assertRaisesRegex(TwinlogError, "OFFSET_OUT_OF_RANGE"):
+            next(subscription)
+        self.client.append([NewRecord.put("", "second"), NewRecord.put("", "third")], group=8)
+        self.assertEqual([record.value for record in next(subscription).records], [b"third"])
+
     def test_equal_appends_of_forked_workers_all_apply(self) -> None:
         for _ in range(3):
             process_id = os.fork()

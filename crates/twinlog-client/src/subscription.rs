@@ -32,6 +32,7 @@ const READ_WAIT_MS: u32 = 1000;
 /// ```
 pub struct Subscription {
     replies: BoxStream<'static, Result<ReadReply, Error>>,
+    has_failed: bool,
 }
 
 impl Subscription {
@@ -44,16 +45,21 @@ impl Subscription {
             wait_ms: READ_WAIT_MS,
             ..ReadRequest::default()
         };
-        let replies = stream::try_unfold((client, cursor), |(client, mut cursor)| async move {
-            let reply = read_next_records(&client, &mut cursor).await?;
-            Ok(Some((reply, (client, cursor))))
+        let replies = stream::unfold((client, cursor), |(client, mut cursor)| async move {
+            let reply = read_next_records(&client, &mut cursor).await;
+            Some((reply, (client, cursor)))
         });
-        Self { replies: replies.fuse().boxed() }
+        Self { replies: replies.boxed(), has_failed: false }
+    }
+
+    /// Makes a stream that has ended with an error repeat the failed read.
+    pub fn clear_error(&mut self) {
+        self.has_failed = false;
     }
 
     /// Waits for the next records. If this future is dropped, the next call continues without a gap.
     pub async fn receive_records(&mut self) -> Option<Result<ReadReply, Error>> {
-        self.replies.next().await
+        self.next().await
     }
 }
 
@@ -61,7 +67,12 @@ impl Stream for Subscription {
     type Item = Result<ReadReply, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.replies.poll_next_unpin(context)
+        if self.has_failed {
+            return Poll::Ready(None);
+        }
+        let poll = self.replies.poll_next_unpin(context);
+        self.has_failed = matches!(poll, Poll::Ready(Some(Err(_))));
+        poll
     }
 }
 

@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Sequence
 from typing import Self, TypeVar, Unpack
 
 from ._client import BaseClient, BaseScan
+from ._error import TwinlogError
 from ._native import (
     AppendReply,
     CompletionQueue,
@@ -109,6 +110,10 @@ class _AsyncSubscription(AsyncIterator[ReadReply]):
                 loop = asyncio.get_running_loop()
                 self._next_reply = loop.create_future()
                 self._subscription.request_reply(_get_completion_queue(loop), self._next_reply)
-            reply = await asyncio.shield(self._next_reply)
+            try:
+                reply = await asyncio.shield(self._next_reply)
+            except TwinlogError:
+                self._next_reply = None
+                raise
             self._next_reply = None
         return reply
