@@ -1,7 +1,9 @@
-# Two exports that meet at a trim point inside an append are refused
+# An export in two parts was refused if they met at a trim point inside an append
 
-- **Found by:** a model tester of pass 1, in a fix of that pass.
-- **Symptom:** The import reports a missing first record, and needs `--allow-partial-appends`.
-- **Cause:** The trimmed keys end their append, and an export with `--from` marks its start as inside one.
-- **Fix:** Open. Marking that start as whole would let the second export alone import a part of a transfer.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Found by:** a model tester of pass 1.
+- **Symptom:** The import said that the first record of an append was missing.
+- **Cause:** The guard of pass 1 could not tell that line from one after a lost line.
+- **Fix:** The export marks it with `follows_trim`, and the import accepts it after a line with a lower offset. Marking it as the
+  start of an append would have let the second part alone apply half a transfer. If no trimmed key is live, the first part is
+  empty, and the import still needs `--allow-partial-appends`.
+- **Test:** `export_that_is_split_at_a_trim_point_inside_an_append_needs_both_parts`.

@@ -1,9 +1,7 @@
-# A held append gets GENERATION_MISMATCH after its producer was replaced (open)
+# A held append failed with GENERATION_MISMATCH
 
-- **Found by:** A model tester of pass 1, in a fix of that pass.
-- **Symptom:** An append with `min_copies = 2` and no `generation` waited while its client made 8,192 more. After a forced
-  recovery it failed with an unknown outcome instead of being sent again.
-- **Cause:** When the client replaces a blocked producer, the held call keeps its generation.
-- **Fix:** None yet. A retry in the new generation could be logged after a later call of the new producer, which would break the
-  client's order. A fix must hold that producer's calls after a change of generation until the retry is logged.
-- **Tests:** The script `held_append_gets_generation_mismatch`, an expected failure.
+- **Found by:** a model tester of pass 1.
+- **Symptom:** An append with `min_copies = 2` that waited during 8,192 others and a forced recovery had an unknown outcome.
+- **Cause:** A fix of pass 1 detached it from its producer, and fixed its generation.
+- **Fix:** It follows the generation. After a change, later calls of the group wait for its result, which keeps their order.
+- **Test:** `held_append_of_a_replaced_producer_goes_first_after_a_forced_recovery`.

@@ -1,10 +1,7 @@
-# After a graceful restart, an idle client's append to a healthy cluster fails with an outcome that stays unknown
+# An idle client's append failed after a graceful restart
 
 - **Found by:** a model-run test of 0.3.0.
-- **Symptom:** After a graceful restart of a node, an idle client's append to a healthy cluster fails with an unknown outcome.
-- **Cause:** In 0.3.0: a node counts as unreachable from its last failed connection until the next one is up, however long ago
-  that was (`crates/twinlog-client/src/dispatcher/link.rs:94-110`). So the first call goes to the other replica, with forwarding
-  on (`replies.rs:176-183`, `group.rs:213`). `PRODUCER_EXPIRED` for a forwardable attempt counts as unknown (`call.rs:172-175`),
-  and `producer.rs:105-110` fails the call.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Symptom:** 1 of 16 appends to a healthy cluster failed with `PRODUCER_EXPIRED`, outcome unknown.
+- **Cause:** The call was forwarded, so the client could not count its attempts.
+- **Fix:** That of `bug-idle-client-fails-in-failover.md`.
+- **Test:** Those of that bug, and the script.

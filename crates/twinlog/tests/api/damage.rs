@@ -321,4 +321,7 @@ async fn lost_expiry_without_a_key_index_refuses_the_late_retry_and_serves_new_p
     assert!(run_command(&cluster, "append --group 0 --key alice 5").0);
     assert_refused(connect_stub(&cluster, 1).append(payment).await, ErrorCode::DataDamaged);
     assert_eq!(get_key(&client, "alice").await.unwrap().1, "5");
+    let shell = crate::shell::Shell::new(cluster);
+    shell.get_bytes("append --group 0 --records-file - --timeout 2m", br#"{"key":"bob","value":"7"}"#);
+    assert_eq!(get_key(&client, "bob").await.unwrap().1, "7");
 }

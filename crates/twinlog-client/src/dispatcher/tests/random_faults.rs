@@ -34,7 +34,9 @@ impl ModelGroup {
         let Request::Append(append) = request else { return refuse(ErrorCode::OffsetOutOfRange) };
         let producer = self.producers.entry(append.producer_id.clone()).or_default();
         let confirmed_sequence = producer.confirmed_sequence.max(append.confirmed_sequence);
-        if producer.is_expired {
+        if producer.is_expired && producer.offsets.keys().max() == Some(&append.confirmed_sequence) {
+            return refuse(ErrorCode::ProducerExpired);
+        } else if producer.is_expired {
             return CallResult::Error(Error::outcome_unknown(ErrorCode::ProducerExpired, "model"));
         } else if append.sequence <= confirmed_sequence {
             return CallResult::Error(Error::outcome_unknown(ErrorCode::ResultDiscarded, "model"));

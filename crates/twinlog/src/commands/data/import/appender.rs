@@ -33,6 +33,7 @@ pub struct BatchAppender {
     file: ProgressFile,
     progress: Progress,
     producer_id: String,
+    producer_start_index: u64,
     last_sequence: u64,
     appended: AppendedRecords,
     last_append_time: Instant,
@@ -47,6 +48,7 @@ impl BatchAppender {
             file,
             progress,
             producer_id,
+            producer_start_index: 0,
             last_sequence: 0,
             appended,
             last_append_time: Instant::now(),
@@ -71,17 +73,20 @@ impl BatchAppender {
         if self.last_append_time.elapsed() >= OFFSET_REFRESH_INTERVAL {
             self.progress.min_next_offset = get_log_end(&self.client, self.get_group()).await?.offset;
         }
-        // The first attempt finds the producer expired if the input has paused for long.
-        for _ in 0..2 {
+        // The first attempt finds the producer expired if the input has paused for long. The second may lack a start index.
+        for _ in 0..3 {
             self.last_sequence += 1;
-            let pending =
-                PendingBatch { end: batch.end, producer_id: self.producer_id.clone(), sequence: self.last_sequence };
+            let pending = PendingBatch {
+                end: batch.end,
+                producer_id: self.producer_id.clone(),
+                sequence: self.last_sequence,
+                start_index: self.producer_start_index,
+            };
             self.file.save_progress(&Progress { pending: Some(pending.clone()), ..self.progress.clone() })?;
             self.progress.pending = Some(pending.clone());
             if self.send_batch(batch, pending, Attempt::First).await? {
                 return Ok(());
             }
-            (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
         }
         anyhow::bail!("not applied: the group has expired a new producer ID")
     }
@@ -93,6 +98,7 @@ impl BatchAppender {
             producer_id: pending.producer_id,
             sequence: pending.sequence,
             confirmed_sequence: pending.sequence - 1,
+            producer_start_index: pending.start_index,
             generation: self.progress.generation,
             ..self.template.clone()
         };
@@ -108,12 +114,16 @@ impl BatchAppender {
         if is_refused {
             self.progress.pending = None;
         }
-        match error.code() {
-            ErrorCode::ProducerExpired if error.is_not_applied() => {
+        if error.code() == ErrorCode::ProducerExpired || error.producer_start_index > 0 {
+            (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
+            self.producer_start_index = self.producer_start_index.max(error.producer_start_index);
+            if is_refused || (error.code() == ErrorCode::ProducerExpired && error.is_not_applied()) {
                 self.progress.pending = None;
-                Ok(false)
+                return Ok(false);
             }
-            ErrorCode::ProducerExpired => self.search_log(batch).await,
+            return self.search_log(batch).await;
+        }
+        match error.code() {
             ErrorCode::GenerationMismatch => Err(error).context(FORCED_RECOVERY_ADVICE),
             _ if is_refused && attempt == Attempt::Repeated => Ok(false),
             _ => Err(error.into()),

@@ -48,6 +48,9 @@ pub struct PendingBatch {
     pub end: InputPosition,
     pub producer_id: String,
     pub sequence: u64,
+    /// The `producer_start_index`.
+    #[serde(default)]
+    pub start_index: u64,
 }
 
 /// Identifies the runs that may have the same input, also if its file was renamed or rewritten, or is a pipe.
