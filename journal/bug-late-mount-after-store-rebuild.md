@@ -1,8 +1,10 @@
-# A node that has missed a rebuild of the store runs on a bare mount point (open)
+# A node that had missed a rebuild of the store ran on a bare mount point
 
-- **Found by** a model tester of pass 1.
-- **Symptom.** It acknowledges a write below the mount, and afterwards refuses its real disk.
-- **Cause.** Only a running node writes its directory record to a rebuilt store, and the mount check passes without one.
-- **Attempt.** Refusing every unrecorded empty directory fixed it, but stopped the recovery of disks that were lost together with the store. The record
-  must survive the rebuild instead, for example in the metadata.
-- **Test.** The script `late_mount_after_store_rebuild`, which is expected to fail.
+- **Found by:** A model tester of pass 1.
+- **Symptom:** It acknowledged a write below the mount, and afterwards refused its real disk.
+- **Cause:** Only a running node writes its directory record to a rebuilt store, and the mount check passed without one.
+- **Fix:** At format version 4 the metadata has two hashes of each node's directory, which `init` and every edit take from the
+  nodes. An empty directory without a record is compared with them.
+- **Rejected:** Refusing every unrecorded empty directory stopped the recovery of disks that were lost together with the store.
+- **Tests:** `metadata_replaces_a_missing_directory_record`, and the script of this name.
+- **Cost:** 20 bytes of metadata per node. It protects only after `finalize-upgrade`.

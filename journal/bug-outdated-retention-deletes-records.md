@@ -12,5 +12,6 @@
   `silent_nodes_fail_a_raised_limit_and_its_repetition_but_no_lowered_limit`, and the scripts `outdated_retention_deletes_records`
   and `retention_change_misses_leader`. `only_a_stricter_limit_needs_yes_while_groups_do_not_answer` expected exit status 0 with
   every node dead, and now expects the error and the stored limit.
-- **Cost:** A node that misses any edit just before a witness outage applies no retention until the outage ends. A leader that
-  reaches neither the store nor any peer cannot learn of the change; the command's failure reports that.
+- **Cost:** A node that misses any edit just before a witness outage applies no retention until the outage ends. Since pass 2,
+  neither does a solo leader whose latest poll has failed. A pair of which no node reaches the store, the command or a node with the
+  change cannot tell that from a plain witness outage, and keeps its limits. The command then fails, and names both.

@@ -9,3 +9,6 @@
 - **Tests:** `node_restores_a_limit_that_a_rebuild_from_an_outdated_cache_has_lowered`, and the script of this name.
 - **Cost:** A node that has missed both a lowered limit and a rebuild raises that limit again, and logs it. Other edits that only
   silent nodes had are still reverted.
+- **Those other edits** (nodes, addresses, placement) delete no record. The command cannot know them: whether or not a silent node
+  has a later edit, every answer is the same. Since pass 2 it names the silent nodes. Letting a returning node write its list of
+  nodes was rejected, because a staging copy with a wrong store setting would replace the original's addresses.

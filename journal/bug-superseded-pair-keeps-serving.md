@@ -6,7 +6,7 @@
   leaders that had seen no register in their store.
 - **Fix:** Every leader below the recorded generation stops. That is the existing stop for a later generation. The model has no
   metadata, so the trigger is not model-checked.
-- **Tests:** `leader_stops_for_a_later_recorded_generation`, and the scripts `superseded_pair_keeps_serving` and
+- **Tests:** `leader_stops_for_a_later_recorded_generation_until_a_recovery_keeps_it`, and the scripts `superseded_pair_keeps_serving` and
   `rebuild_revives_superseded_pair`.
 - **Cost:** A group that was resumed while every node with the later generation was down stops when one of them returns, and needs
   a recovery.

@@ -7,7 +7,7 @@ Steps:
 1. Start MinIO on an ext4 image, and 4 nodes with 8 groups. Write one key, sync the file system, and wait IDLE_S seconds.
 2. Pause all processes, and copy the image, which has only the blocks that ext4 has written.
 3. Kill all processes, delete their restart markers, and start them with MinIO on the copy.
-4. Wait up to 30 s for the groups to pair. If they do not, run `cluster rebuild-store`, and wait 10 s more.
+4. Wait up to 30 s for the groups to pair. If they do not, run `cluster rebuild-store --disks-are-current`, and wait 10 s more.
 
 Expected: 8 paired groups and a readable key, without a forced recovery. It also passes if `cluster init` refuses the store
 because its writes are not durable.
@@ -55,7 +55,9 @@ with ProcessCluster() as cluster:
         cluster.print_log_lines("gone back in time:")
         if not is_paired:
             print("30 s after the restart:", cluster.get_status()["groups"])
-            result = cluster.run_command("cluster", "rebuild-store", "--timeout", "20s", *cluster.store_flags)
+            result = cluster.run_command(
+                "cluster", "rebuild-store", "--disks-are-current", "--timeout", "20s", *cluster.store_flags
+            )
             print("rebuild-store:", result.stdout.strip())
             is_paired, last_step = cluster.wait_until_paired(10), "rebuild-store"
         paired_count = cluster.get_status()["groups"]["paired"]

@@ -3,13 +3,15 @@
 Steps:
 1. Start 2 nodes of release 0.2.0 with 1 group and an idempotency window of 30 days. Upgrade node 1 and the witness.
 2. Append a payment, and trim it. Advance both clocks by 10 days.
-3. Edit the metadata with `cluster retention` of release 0.1.0, up to 4 times. With --control, use the current release.
+3. Edit the metadata with `cluster retention` of release 0.1.0, up to twice, while node 1 is paused for 7 s.
+   With --control, use the current release.
 4. Repeat the payment after each edit.
 
 Expected: each repeat is deduplicated.
-Duration: up to 80 s.
+Duration: up to 50 s.
 """
 
+import signal
 import time
 
 from rollback_support import IS_CONTROL, WITNESS_NAMES, FaultCluster
@@ -30,8 +32,9 @@ with FaultCluster(binary=find_binary("TWINLOG_0_2")) as cluster:
     for name in ("node-0", "node-1"):
         cluster.set_clock_offset(name, 10 * 86_400)
     time.sleep(6)
-    for edit_index in range(4):
+    for edit_index in range(2):
         cluster.wait_until_leading(0)
+        cluster.processes["node-1"].send_signal(signal.SIGSTOP)
         cluster.run_cluster_command(
             "retention",
             "--retention-age",
@@ -39,7 +42,9 @@ with FaultCluster(binary=find_binary("TWINLOG_0_2")) as cluster:
             binary=TWINLOG if IS_CONTROL else find_binary("TWINLOG_0_1"),
             check=IS_CONTROL,
         )
-        time.sleep(13)
+        time.sleep(6)
+        cluster.processes["node-1"].send_signal(signal.SIGCONT)
+        time.sleep(7)
         reply = cluster.append_payment(0, 100, idempotency_key=b"order-1")
         if not reply.deduplicated:
             break

@@ -35,6 +35,8 @@ with FaultCluster() as cluster:
     cluster.start_node(0)
     time.sleep(3)
     cluster.run_cluster_command("rebuild-store", "--timeout", "3s", check=False)
+    if not IS_CONTROL:  # A node of 0.3.0 ignores the guards of a recovery, so the command must not keep it.
+        cluster.run_cluster_command("recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", check=False)
     for node_id in (1, 0):
         cluster.run_cluster_command(
             "recover", "--all-unavailable", "--keep-node", node_id, "--accept-data-loss", check=False

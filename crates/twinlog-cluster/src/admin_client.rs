@@ -90,7 +90,10 @@ impl AdminClient {
     ) -> Result<BTreeMap<u32, u64>, String> {
         let timeout_ms = u64::try_from(store_timeout.as_millis()).unwrap_or(u64::MAX);
         let call = |channel| async move {
-            match create_stub(channel).check_store(CheckStoreRequest { observed_node_ids, timeout_ms }).await {
+            match create_stub(channel)
+                .check_store(CheckStoreRequest { observed_node_ids, timeout_ms, reads_command_write: false })
+                .await
+            {
                 Err(status) if status.code() == Code::Unimplemented => Ok(Response::new(Default::default())),
                 result => result,
             }
@@ -101,6 +104,37 @@ impl AdminClient {
             .await
             .map_err(|error| error.to_string())?;
         if reply.error.is_empty() { Ok(reply.record_counters) } else { Err(reply.error) }
+    }
+
+    /// Returns the result of [`crate::read_command_write`] at the node at `address`, unless its release lacks that.
+    pub(crate) async fn fetch_command_write(&self, address: &str) -> Result<Option<Vec<u8>>, ClusterError> {
+        let request = CheckStoreRequest { reads_command_write: true, ..CheckStoreRequest::default() };
+        let reply = self.change_node(address, async |mut stub| stub.check_store(request).await).await?;
+        Ok(reply.command_write_version.map(Vec::from))
+    }
+
+    /// Returns the newest metadata of the nodes at `endpoints` with their current addresses, if each has another address
+    /// than that lists, and no node answers at a listed one.
+    pub async fn find_relocated_cluster(&self, endpoints: &[String]) -> Option<ClusterMetadata> {
+        let fetch_cache = async |address: &String| {
+            let call = |channel| async move { create_stub(channel).get_cached_metadata(GetMetadataRequest {}).await };
+            Some((self.get_node_info(address).await.ok()?, self.call_node(address, CHANGE_TIMEOUT, call).await.ok()?))
+        };
+        let (infos, caches): (Vec<NodeInfo>, Vec<ClusterMetadata>) =
+            join_all(endpoints.iter().map(fetch_cache)).await.into_iter().flatten().unzip();
+        let mut metadata = caches.into_iter().max_by_key(|metadata| metadata.version)?;
+        let node_ids: BTreeSet<u32> = infos.iter().map(|info| info.node_id).collect();
+        if node_ids.len() < infos.len() || self.collect_reports(&metadata).await.values().any(Result::is_ok) {
+            return None;
+        }
+        for info in infos {
+            let node = metadata
+                .nodes
+                .iter_mut()
+                .find(|node| (metadata.cluster_id, node.node_id) == (info.cluster_id, info.node_id))?;
+            (node.client_address, node.peer_address) = (info.client_address, info.peer_address);
+        }
+        Some(metadata)
     }
 
     /// Returns the newest metadata that any node has, and the report of every node in it.

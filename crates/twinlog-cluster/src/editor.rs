@@ -1,22 +1,26 @@
 //! Edits the metadata in the store with a compare-and-swap, and tells the nodes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
-use twinlog_witness::{StoredMetadata, Witness};
+use twinlog_witness::{Outcome, StoredMetadata, Witness, WitnessError};
 
 use crate::{
     AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports,
     admin_client::find_newest_node,
+    membership::record_mount,
     plan_moves,
+    status::{index_replicas, is_latest_member},
     upgrade::{check_editable, find_format_version},
 };
 
 const MAX_EDIT_ATTEMPTS: usize = 20;
 /// All nodes of a cluster use one store, so a few suffice to identify it.
 const STORE_CHECK_NODE_COUNT: usize = 4;
+/// Stands for a command in the key of a write check. A node with this ID would only cause a refusal.
+const COMMAND_WRITER_ID: u32 = u32::MAX;
 
 /// Changes a running cluster. Any number of editors may run at once, and any of them may crash:
 /// each edit is one compare-and-swap, and the metadata holds all state.
@@ -72,6 +76,29 @@ impl ClusterEditor {
         }
     }
 
+    /// Fails unless a node of `metadata` sees a write of this command. Nodes write nothing to a lost store, so only this
+    /// shows that it is theirs. Nodes of release 0.3.0 cannot tell, and pass.
+    pub(crate) async fn require_visible_write(
+        &self,
+        metadata: &ClusterMetadata,
+        reports: &NodeReports,
+    ) -> Result<(), ClusterError> {
+        self.witness.check_writes(COMMAND_WRITER_ID, Duration::ZERO).await.map_err(WitnessError::from)?;
+        let expected_version = read_command_write(&self.witness).await?;
+        let nodes = metadata.nodes.iter().filter(|node| matches!(reports.get(&node.node_id), Some(Ok(_))));
+        let read_version =
+            async |node: &NodeDescriptor| (node.node_id, self.admin.fetch_command_write(&node.client_address).await);
+        let results = join_all(nodes.map(read_version)).await;
+        if results.iter().any(|(_, result)| matches!(result, Ok(Some(version)) if *version == expected_version)) {
+            return Ok(());
+        }
+        match results.into_iter().max_by_key(|(_, result)| result.as_ref().ok().map(Option::is_some)) {
+            Some((node_id, Ok(Some(_)))) => Err(ClusterError::WriteNotVisible { node_id }),
+            Some((_, Err(error))) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the identity of the node at `address`, unless another running process has its node ID.
     pub async fn get_joining_node(&self, address: &str) -> Result<NodeInfo, ClusterError> {
         let info = self.admin.get_node_info(address).await?;
@@ -88,8 +115,9 @@ impl ClusterEditor {
 
     /// Applies `changes` as one edit, and returns the new metadata.
     pub async fn apply_changes(&self, changes: &[MetadataChange]) -> Result<ClusterMetadata, ClusterError> {
-        let edit = |metadata: &mut ClusterMetadata, _: &NodeReports| {
-            changes.iter().try_for_each(|change| change.apply_to(metadata))
+        let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
+            changes.iter().try_for_each(|change| change.apply_to(metadata))?;
+            changes.iter().try_for_each(|change| check_removal(metadata, reports, change))
         };
         Ok(self.edit_metadata(edit).await?.0)
     }
@@ -127,7 +155,8 @@ impl ClusterEditor {
             let mut metadata = stored.metadata.clone();
             let result = edit(&mut metadata, &reports)?;
             if metadata != stored.metadata {
-                metadata.version += 1;
+                advance_version(&mut metadata, &stored.metadata);
+                record_mounts(&mut metadata, &reports);
                 // After `twinlog migrate` only the members have the oldest supported version, which a new node needs too.
                 let migrated_version = find_format_version(&metadata, &reports).min(FormatVersion::OLDEST.get_number());
                 metadata.format_version = metadata.format_version.max(migrated_version);
@@ -165,6 +194,47 @@ impl ClusterEditor {
     }
 }
 
+/// Returns the version of the key that a command writes to identify its store. It is empty if the key is absent.
+pub async fn read_command_write(witness: &Witness) -> Result<Vec<u8>, WitnessError> {
+    Ok(match witness.read_write_checks(&[COMMAND_WRITER_ID]).await?.pop() {
+        Some(Outcome::Found(stored)) => stored.version.0.into(),
+        _ => Vec::new(),
+    })
+}
+
+/// Gives `metadata`, an edited copy of `predecessor`, the next version.
+pub fn advance_version(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
+    metadata.version = predecessor.version + 1;
+    if metadata.retention != predecessor.retention && metadata.allows_format_version(FormatVersion::V4) {
+        metadata.retention_version = metadata.version;
+    }
+}
+
+/// Updates the mount of each node. An empty directory may be a bare mount point, so it replaces no recorded one.
+fn record_mounts(metadata: &mut ClusterMetadata, reports: &NodeReports) {
+    for status in reports.values().flatten() {
+        if let Some(info) = &status.info
+            && (status.replicas.iter().any(|replica| replica.last_index > 0)
+                || metadata.find_node(info.node_id).is_some_and(|node| node.mount.is_none()))
+        {
+            record_mount(metadata, info);
+        }
+    }
+}
+
+/// Refuses to remove a member of a pair. The destination of a reversed move can be one without being in the placement.
+fn check_removal(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    change: &MetadataChange,
+) -> Result<(), ClusterError> {
+    let &MetadataChange::RemoveNode { node_id } = change else { return Ok(()) };
+    match index_replicas(metadata, reports).iter().filter(|replicas| is_latest_member(replicas, node_id)).count() {
+        0 => Ok(()),
+        group_count => Err(ClusterError::NodeNotEmpty { node_id, group_count }),
+    }
+}
+
 /// Returns the nodes that write when they check their store. One at an unlisted address passes without a write.
 pub(crate) fn list_active_nodes<'a>(
     metadata: &'a ClusterMetadata,
@@ -182,6 +252,7 @@ pub(crate) mod tests {
     use twinlog_witness::MemoryStore;
 
     use super::*;
+    use crate::status::tests::{create_healthy_reports, create_metadata};
 
     /// Returns an editor with an empty store.
     pub(crate) fn create_editor() -> ClusterEditor {
@@ -189,5 +260,21 @@ pub(crate) mod tests {
             admin: AdminClient::new(Network::default()),
             witness: Witness::new(Arc::new(MemoryStore::default())),
         }
+    }
+
+    #[test]
+    fn unplaced_member_of_a_leaderless_group_is_neither_drained_nor_removed() {
+        let mut metadata = create_metadata(2, 1);
+        metadata.groups[0].secondary_node_id = 3;
+        let mut reports = create_healthy_reports(&metadata);
+        reports.insert(0, Err("timeout".to_owned()));
+        metadata.groups[0].secondary_node_id = 2;
+        MetadataChange::DrainNode { node_id: 3 }.apply_to(&mut metadata).unwrap();
+        assert_eq!(
+            plan_moves(&metadata, &reports, &MoveGoal::default(), MoveLimits::default()).unwrap().waiting_count,
+            1
+        );
+        let results = [1, 3].map(|node_id| check_removal(&metadata, &reports, &MetadataChange::RemoveNode { node_id }));
+        assert!(matches!(results, [Ok(()), Err(ClusterError::NodeNotEmpty { node_id: 3, group_count: 1 })]));
     }
 }

@@ -48,6 +48,11 @@ pub enum ClusterError {
     )]
     OtherStore { node_id: u32 },
     #[error(
+        "node {node_id} does not see this command's write, so the store is not its own and was not rebuilt; pass the \
+         node's --witness-prefix and other witness settings, or its --node-config"
+    )]
+    WriteNotVisible { node_id: u32 },
+    #[error(
         "the witness store has metadata version {store_version}, but node {node_id} has version {node_version}; a \
          store that was restored from a backup is lost, so run `twinlog cluster rebuild-store`"
     )]
@@ -136,6 +141,12 @@ pub enum ClusterError {
         "nothing was changed, because the plan of group {group} no longer holds; run the command again with --dry-run"
     )]
     RecoveryPlanChanged { group: u32 },
+    #[error(
+        "nothing was changed, because the kept replica of group {group} is damaged, and node {node_id} may have the only \
+         intact copy; let the two nodes connect until the repair has ended, or keep node {node_id}, or stop it for good \
+         and attest that with --stopped-node {node_id}"
+    )]
+    KeptReplicaDamaged { group: u32, node_id: u32 },
     #[error(
         "group {group} does not continue from node {node_id}, because another forced recovery has superseded that \
          replica; see `twinlog cluster status`"

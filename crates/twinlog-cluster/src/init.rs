@@ -78,6 +78,7 @@ async fn initialize_store(
     }
     metadata.format_version =
         infos.iter().map(NodeInfo::get_newest_format_version).fold(metadata.format_version, u32::min);
+    infos.iter().for_each(|info| crate::membership::record_mount(&mut metadata, info));
     let mut stored = witness.get_metadata().await?;
     let stored_cluster_id = stored.as_ref().map_or(0, |stored| stored.metadata.cluster_id);
     // New registers would erase the fences of a cluster whose store was lost (R13).
@@ -144,6 +145,7 @@ pub fn build_initial_metadata(
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
         generations: Default::default(),
+        retention_version: 0,
         format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),

@@ -24,7 +24,7 @@ mod upgrade;
 
 pub use admin_client::AdminClient;
 pub use controller::{ControllerConfig, run_controller};
-pub use editor::ClusterEditor;
+pub use editor::{ClusterEditor, advance_version, read_command_write};
 pub use error::ClusterError;
 pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use membership::MetadataChange;
@@ -42,5 +42,5 @@ pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,
     UnavailableGroup, summarize_reports,
 };
-pub use store_rebuild::{DiskEvidence, StoreCondition, build_rebuilt_metadata, is_cached_form};
+pub use store_rebuild::{StoreCondition, build_rebuilt_metadata, is_cached_form};
 pub use upgrade::Finalization;

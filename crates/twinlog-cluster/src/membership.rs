@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
 
 use crate::{
@@ -18,6 +19,12 @@ pub enum MetadataChange {
     /// Marks a node, so that its replicas move to other nodes of its rack.
     DrainNode {
         node_id: u32,
+    },
+    /// Bounds the moves of a node's drain, whoever starts them. 0 is no limit. It needs format version 4.
+    LimitDrain {
+        node_id: u32,
+        max_moves: u32,
+        max_moves_per_node: u32,
     },
     /// Deletes a node that has no replicas.
     RemoveNode {
@@ -37,6 +44,12 @@ impl MetadataChange {
         match self {
             Self::AddNode(info) => add_node(metadata, info),
             Self::DrainNode { node_id } => drain_node(metadata, *node_id),
+            &Self::LimitDrain { node_id, max_moves, max_moves_per_node } => {
+                if let Some(node) = find_extensible_node(metadata, node_id) {
+                    (node.drain_max_moves, node.drain_max_moves_per_node) = (max_moves, max_moves_per_node);
+                }
+                Ok(())
+            }
             Self::RemoveNode { node_id } => remove_node(metadata, *node_id),
             Self::PreferLeader { group, node_id } => prefer_leader(metadata, *group, *node_id),
             Self::SetRetention(retention) => {
@@ -55,6 +68,19 @@ pub(crate) fn describe_node(info: &NodeInfo) -> NodeDescriptor {
         client_address: info.client_address.clone(),
         peer_address: info.peer_address.clone(),
         ..NodeDescriptor::default()
+    }
+}
+
+/// Returns the descriptor of `node_id`, if it may have the fields of format version 4.
+fn find_extensible_node(metadata: &mut ClusterMetadata, node_id: u32) -> Option<&mut NodeDescriptor> {
+    let is_allowed = metadata.allows_format_version(FormatVersion::V4);
+    metadata.nodes.iter_mut().find(|node| node.node_id == node_id).filter(|_| is_allowed)
+}
+
+/// Records where the data directory of the node of `info` is mounted.
+pub(crate) fn record_mount(metadata: &mut ClusterMetadata, info: &NodeInfo) {
+    if let Some(node) = find_extensible_node(metadata, info.node_id) {
+        node.mount = info.mount;
     }
 }
 
@@ -80,6 +106,7 @@ fn add_node(metadata: &mut ClusterMetadata, info: &NodeInfo) -> Result<(), Clust
         }
         Err(index) => metadata.nodes.insert(index, describe_node(info)),
     }
+    record_mount(metadata, info);
     Ok(())
 }
 

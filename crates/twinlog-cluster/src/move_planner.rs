@@ -6,7 +6,7 @@ mod slow_nodes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeState, ReplicaStatus};
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeDescriptor, NodeState, ReplicaStatus};
 
 use crate::{
     ClusterError, NodeReports, SlowNodeGoal,
@@ -14,7 +14,7 @@ use crate::{
     node_health::find_node_faults,
     placement::{balance_leaders, find_placement, split_into_racks, swap_leader},
     slow_nodes::find_slow_nodes,
-    status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_placed},
+    status::{GroupReplicas, find_leader, has_two_intact_copies, index_replicas, is_latest_member, is_placed},
 };
 
 /// Bounds the number of replicas that are copied at the same time.
@@ -30,6 +30,17 @@ pub struct MoveLimits {
 impl MoveLimits {
     /// Lets one plan contain every move, for a dry run.
     pub const UNLIMITED: Self = Self { max_moves_per_node: usize::MAX, max_moves: usize::MAX };
+
+    /// Returns the limits for the moves off `node`.
+    fn restrict_to_drain(self, node: Option<&NodeDescriptor>) -> Self {
+        let Some(node) = node.filter(|_| self != Self::UNLIMITED) else { return self };
+        let restrict =
+            |limit: usize, drain_limit: u32| if drain_limit == 0 { limit } else { limit.min(drain_limit as usize) };
+        Self {
+            max_moves_per_node: restrict(self.max_moves_per_node, node.drain_max_moves_per_node),
+            max_moves: restrict(self.max_moves, node.drain_max_moves),
+        }
+    }
 }
 
 impl Default for MoveLimits {
@@ -124,7 +135,9 @@ pub fn plan_moves(
         }
         for node_id in rack {
             if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {
+                planner.limits = limits.restrict_to_drain(metadata.find_node(*node_id));
                 planner.evacuate_node(*node_id, draining_node_ids.contains(node_id), rack, &destinations);
+                planner.limits = limits;
                 continue;
             }
             planner.redirect_moves(*node_id, rack, &destinations);
@@ -277,6 +290,12 @@ impl<'a> Planner<'a> {
     }
 
     fn evacuate_node(&mut self, node_id: u32, is_draining: bool, rack: &[u32], destinations: &[u32]) {
+        // The destination of a reversed move can be a member of a group whose leader has failed since.
+        let is_unplaced_member = |(placement, replicas): &(&GroupPlacement, &GroupReplicas)| {
+            is_latest_member(replicas, node_id) && placement.list_node_ids().all(|id| id != node_id)
+        };
+        self.plan.waiting_count +=
+            self.plan.groups.iter().zip(self.replicas_by_group).filter(is_unplaced_member).count();
         for group in self.groups_by_node[&node_id].clone() {
             let can_move = self.leaders[group].is_some_and(|(leader_node_id, leader)| match leader.state() {
                 // A paired group shows that the node is alive, unless the node is only its destination.
@@ -407,7 +426,7 @@ impl<'a> Planner<'a> {
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::{NodeDescriptor, ReplicaRole};
+    use twinlog_proto::v1::ReplicaRole;
 
     use super::*;
     use crate::{
@@ -527,6 +546,20 @@ mod tests {
             metadata.groups[0] = GroupPlacement { primary_node_id: 0, secondary_node_id, moved: true, leaving_node_id };
             let plan = plan_moves(&metadata, &reports, &MoveGoal::default(), LIMITS).unwrap();
             assert_eq!(plan.groups, [GroupPlacement { leaving_node_id: Some(4), ..metadata.groups[0] }]);
+        }
+    }
+
+    #[test]
+    fn limit_of_a_drain_binds_other_planners_from_format_version_4_on() {
+        for (format_version, limits, expected_count) in [(3, LIMITS, 2), (4, LIMITS, 1), (4, MoveLimits::UNLIMITED, 4)]
+        {
+            let mut metadata = ClusterMetadata { format_version, ..create_metadata(2, 8) };
+            metadata.nodes[0].set_state(NodeState::Draining);
+            crate::MetadataChange::LimitDrain { node_id: 0, max_moves: 1, max_moves_per_node: 0 }
+                .apply_to(&mut metadata)
+                .unwrap();
+            let plan = plan_moves(&metadata, &create_healthy_reports(&metadata), &MoveGoal::default(), limits).unwrap();
+            assert_eq!(plan.running_count, expected_count);
         }
     }
 }

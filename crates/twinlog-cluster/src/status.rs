@@ -186,6 +186,15 @@ pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a 
     (leader.state() != GroupState::Unavailable && !is_superseded).then_some((node_id, leader))
 }
 
+/// Returns whether `node_id` is in the latest pair that any of `replicas` has logged.
+pub(crate) fn is_latest_member(replicas: &GroupReplicas, node_id: u32) -> bool {
+    let get_rank = |replica: &&&ReplicaStatus| {
+        let epoch = replica.last_epoch.map_or((replica.term, replica.subterm), |epoch| (epoch.term, epoch.subterm));
+        (replica.generation, epoch)
+    };
+    replicas.values().max_by_key(get_rank).is_some_and(|replica| replica.pair_node_ids.contains(&node_id))
+}
+
 /// Returns true if the pair in the log of `leader` is on the nodes of the group's placement.
 pub(crate) fn is_placed(metadata: &ClusterMetadata, leader: &ReplicaStatus) -> bool {
     let placement = &metadata.groups[leader.group as usize];

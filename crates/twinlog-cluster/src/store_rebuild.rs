@@ -4,12 +4,9 @@
 //! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
 //! that of its group.
 
-use std::collections::BTreeSet;
-
-use futures::future::join_all;
 use twinlog_consensus::{
-    Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, RecordKey, RecordRequest, Register,
-    ReplicaId, ReplicationSet, StorageId, StoreId, Subterm, Term,
+    Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, Register, ReplicaId, ReplicationSet,
+    StorageId, StoreId, Subterm, Term,
 };
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, ReplicaRole, ReplicaStatus};
 use twinlog_witness::StoredMetadata;
@@ -21,9 +18,6 @@ use crate::{ClusterEditor, ClusterError, editor::list_active_nodes};
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
 /// next multiple of this step, so that such a node adopts it too.
 const VERSION_STEP: u64 = 1_000_000;
-/// A power loss undoes at most this many records of a node in a store that is not durable. Linux writes back within
-/// 35 s, and a node writes its record to S3 every 5 s.
-const MAX_UNFLUSHED_RECORD_COUNT: u64 = 8;
 
 /// Returns the successor of `metadata` under the identity `store_id`.
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
@@ -53,30 +47,6 @@ pub enum StoreCondition {
     Lost(Option<StoredMetadata>),
     /// Nothing shows a loss, or an earlier rebuild has stored this metadata already.
     Current(ClusterMetadata),
-}
-
-/// Why the disks of rebooted nodes count as current. A lost store can no longer prove that.
-#[derive(Debug)]
-pub enum DiskEvidence {
-    None,
-    /// These replicas and a store that is not durable ended at one moment, as in a power loss of the whole site.
-    CommonEnd(BTreeSet<ReplicaId>),
-    /// The operator states it.
-    Attestation,
-}
-
-impl DiskEvidence {
-    /// Returns whether the group of `reports` may resume. No peer confirms the end of a solo log.
-    fn covers_group(&self, reports: &[LogReport; 2]) -> bool {
-        match self {
-            Self::None => false,
-            Self::CommonEnd(replica_ids) => {
-                reports[0].last_position.epoch == reports[1].last_position.epoch
-                    && reports.iter().all(|report| !report.is_solo && replica_ids.contains(&report.replica_id))
-            }
-            Self::Attestation => true,
-        }
-    }
 }
 
 impl ClusterEditor {
@@ -129,36 +99,14 @@ impl ClusterEditor {
         self.admin.check_endpoints(&addresses, stored.cluster_id, &reports).await.map(drop)
     }
 
-    /// Compares the record counter on the disk of each running node with the one in the lost store of `metadata`. The
-    /// nodes forget their counters when they adopt a new identity, so this must precede [`Self::rebuild_store`].
-    pub async fn collect_disk_evidence(&self, metadata: &ClusterMetadata) -> DiskEvidence {
-        let reports = self.admin.collect_reports(metadata).await;
-        let comparisons = reports.values().flatten().map(async |status| {
-            let replica_id = get_replica_id(status.info.as_ref()?);
-            let disk_counter = *status.gauges.get("record_counter")?;
-            let key = RecordKey { store_id: StoreId(metadata.store_id), replica_id };
-            let reading = self.witness.execute_record_call(key, RecordRequest::Read).await?;
-            let stored_counter = reading.stored.map_or(0, |stored| stored.record.stamp.counter);
-            // The store can have applied a write whose confirmation the disk lacks.
-            let expected_counters = disk_counter.saturating_sub(MAX_UNFLUSHED_RECORD_COUNT)..=disk_counter + 1;
-            expected_counters.contains(&stored_counter).then_some(replica_id)
-        });
-        let replica_ids: Option<_> = join_all(comparisons).await.into_iter().collect();
-        replica_ids.map_or(DiskEvidence::None, DiskEvidence::CommonEnd)
-    }
-
     /// Creates the register of each group that has a rebooted replica, once both replicas have the rebuilt `metadata`.
     ///
-    /// That would hide an old disk, so it needs `evidence`. The register that is left in the lost store must also admit
-    /// the replicas. If none is left, only an attestation suffices.
-    pub async fn create_awaited_registers(
-        &self,
-        metadata: &ClusterMetadata,
-        evidence: &DiskEvidence,
-    ) -> Result<(), ClusterError> {
-        let registers = build_awaited_registers(metadata, &self.admin.collect_reports(metadata).await, evidence);
+    /// That would hide an old disk, so the operator must have attested that there is none. A register that is left in the
+    /// lost store must also admit the replicas.
+    pub async fn create_awaited_registers(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
+        let registers = build_awaited_registers(metadata, &self.admin.collect_reports(metadata).await);
         let may_replace = |previous: Option<Register>, register: &Register| {
-            previous.map_or(matches!(evidence, DiskEvidence::Attestation), |previous| is_successor(&previous, register))
+            previous.is_none_or(|previous| is_successor(&previous, register))
         };
         Ok(self.witness.replace_registers(&registers, may_replace).await?)
     }
@@ -199,6 +147,9 @@ impl ClusterEditor {
         let stored_format_version = stored_metadata.map_or(0, |stored| stored.format_version);
         metadata.format_version = find_format_version(cached_metadata, &reports).max(stored_format_version);
         check_editable(&metadata)?;
+        if stored.is_some() {
+            self.require_visible_write(cached_metadata, &self.admin.collect_reports(cached_metadata).await).await?;
+        }
         // A node that misses the rebuild would go on using the registers of its identity, and the others forget the
         // records with which they could detect the rollback. A second run would skip any step after the next write.
         let predecessors = [cached_metadata].into_iter().chain(stored_metadata);
@@ -213,11 +164,7 @@ impl ClusterEditor {
 
 /// Returns a register for each group whose best log, and the peer that it names, are reported and wait for one.
 /// Any other replica has left the group.
-fn build_awaited_registers(
-    metadata: &ClusterMetadata,
-    reports: &NodeReports,
-    evidence: &DiskEvidence,
-) -> Vec<(GroupId, Register)> {
+fn build_awaited_registers(metadata: &ClusterMetadata, reports: &NodeReports) -> Vec<(GroupId, Register)> {
     let build_register = |(group, replicas): (u32, GroupReplicas)| {
         let get_report = |node_id: &u32| {
             let report = decode_log_report(get_node_info(*node_id, reports)?, replicas.get(node_id)?);
@@ -234,7 +181,7 @@ fn build_awaited_registers(
         if best.generation.0 < metadata.get_generation(group) || replicas.values().any(has_later_epoch) {
             return None;
         }
-        let pair = Some([get_report(&best.peer.node_id.0)?, best]).filter(|pair| evidence.covers_group(pair))?;
+        let pair = [get_report(&best.peer.node_id.0)?, best];
         Some((GroupId(group), Register::from_log_reports(pair)?))
     };
     (0..).zip(index_replicas(metadata, reports)).filter_map(build_register).collect()
@@ -274,6 +221,8 @@ fn is_successor(previous: &Register, register: &Register) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use twinlog_proto::v1 as api;
 
     use super::*;
@@ -347,7 +296,7 @@ mod tests {
             (node_id, Ok(api::NodeStatus { info, replicas: vec![replica], ..Default::default() }))
         };
         let reports = replicas.iter().map(create_report).collect();
-        match build_awaited_registers(metadata, &reports, &DiskEvidence::Attestation).pop() {
+        match build_awaited_registers(metadata, &reports).pop() {
             Some((_, Register { replication_set: ReplicationSet::Both(pair), .. })) => {
                 pair.get_members().map(|id| id.node_id.0).into()
             }

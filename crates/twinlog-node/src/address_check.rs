@@ -15,7 +15,7 @@ use crate::{NodeError, context::NodeContext, event::Event, mount_check::read_own
 const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Lets the peer transport open its links once the node runs on the store's metadata, or after a timeout. Fails if
-/// another node lists this one at another address before the store has answered.
+/// another node lists this one at another address before the store has returned the cluster's metadata.
 pub(crate) async fn check_own_address(
     context: Arc<NodeContext>,
     network: Network,
@@ -24,13 +24,18 @@ pub(crate) async fn check_own_address(
     let allow_links = || context.events.send_event(Event::Peer(PeerEvent::OwnAddressChecked));
     let ask_nodes = poll_other_nodes(&context, network, metadata.clone());
     let ask_store = async {
-        if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
-            context.metadata.request_refresh();
-            if metadata.wait_for(|metadata| metadata.version >= summary.version).await.is_err() {
-                return;
+        let summary = loop {
+            if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
+                break summary;
             }
+            // Pairs run without their store, and only the other nodes can tell that this one has moved.
+            allow_links();
+            sleep(NODE_POLL_INTERVAL).await;
+        };
+        context.metadata.request_refresh();
+        if metadata.wait_for(|metadata| metadata.version >= summary.version).await.is_ok() {
+            allow_links();
         }
-        allow_links();
     };
     let allow_links_at_timeout = async {
         sleep(Shard::STARTUP_CHECK_TIMEOUT).await;

@@ -2,7 +2,7 @@
 
 use tokio::sync::{mpsc, oneshot};
 use twinlog_proto::v1::{Call, Error};
-use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input};
+use twinlog_shard::{AdminReply, AdminRequest, ClientId, Input, MetadataPollStatus};
 
 use crate::{peer::PeerEvent, shard_queue::AdmissionPermit};
 
@@ -11,6 +11,7 @@ pub(crate) enum Event {
     Poll,
     /// Goes to the shard unchanged.
     Input(Input),
+    MetadataPolled(MetadataPollStatus),
     Peer(PeerEvent),
     Calls {
         client_id: ClientId,

@@ -125,6 +125,10 @@ impl EventLoop {
                 }
                 Some(input)
             }
+            Event::MetadataPolled(status) => {
+                self.shard.set_metadata_poll_status(status);
+                None
+            }
             Event::Peer(event) => self.peers.handle_event(event),
             Event::Calls { client_id, calls, .. } => Some(Input::Calls { client_id, calls }),
             Event::Admin { request, reply } => {

@@ -15,9 +15,10 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
-use twinlog_cluster::{is_cached_form, record_recoveries, select_higher_limits};
+use twinlog_cluster::{advance_version, is_cached_form, record_recoveries, select_higher_limits};
 use twinlog_consensus::{NodeId, RecordKey, RecordRequest, ReplicaId, StoreId};
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo, RetentionPolicy};
+use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::{StoredMetadata, Witness};
 
@@ -35,6 +36,8 @@ const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
 const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the reads of one check of the store.
+const MAX_UNLISTED_NODE_COUNT: usize = 1024;
 
 /// Publishes metadata only after it is durable.
 pub(crate) struct MetadataCache {
@@ -46,6 +49,7 @@ pub(crate) struct MetadataCache {
     /// Serializes updates.
     update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
+    poll_status: watch::Sender<MetadataPollStatus>,
     refresh_request: Notify,
     /// Whether the store's metadata may lack fields that this node has restored.
     needs_store_repair: AtomicBool,
@@ -80,6 +84,7 @@ impl MetadataCache {
             node_file,
             update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
+            poll_status: watch::Sender::new(MetadataPollStatus { awaits_first_success: true, ..Default::default() }),
             refresh_request: Notify::new(),
             needs_store_repair: AtomicBool::new(false),
             confirmed_checksum: AtomicU64::new(0),
@@ -118,6 +123,11 @@ impl MetadataCache {
     /// Returns a receiver of every later version.
     pub fn subscribe(&self) -> watch::Receiver<Option<Arc<ClusterMetadata>>> {
         self.current.subscribe()
+    }
+
+    /// Returns a receiver of each change in the results of the polls.
+    pub fn subscribe_to_polls(&self) -> watch::Receiver<MetadataPollStatus> {
+        self.poll_status.subscribe()
     }
 
     /// Returns why the latest poll failed. It also fails if the store does not hold this cluster, or refuses writes.
@@ -207,16 +217,16 @@ impl MetadataCache {
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
     }
 
-    /// Returns the policy that `metadata` needs, if it is of a rebuilt store and keeps less than this node's. The rebuild
-    /// may have used the cache of a node that had missed an edit.
+    /// Returns the policy that `metadata` needs, if it keeps less than this node's and may lack the edit that set that.
+    /// A store can lose an edit, and a rebuild may have used the cache of a node that had missed one.
     fn find_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<RetentionPolicy> {
         let current = self.get_current()?;
-        let is_rebuilt = metadata.cluster_id == current.cluster_id
-            && metadata.store_id != current.store_id
+        let may_lack_edit = metadata.cluster_id == current.cluster_id
+            && (metadata.store_id != current.store_id || metadata.retention_version < current.retention_version)
             && metadata.version > current.version;
         let policy = metadata.retention.unwrap_or_default();
         let higher_policy = select_higher_limits(policy, current.retention.unwrap_or_default());
-        (is_rebuilt && higher_policy != policy).then_some(higher_policy)
+        (may_lack_edit && higher_policy != policy).then_some(higher_policy)
     }
 
     /// Writes the policy of [`Self::find_dropped_limits`] to the store, and returns the stored metadata.
@@ -225,11 +235,11 @@ impl MetadataCache {
         let Some(policy) = self.find_dropped_limits(&stored.metadata) else { return Ok(stored.metadata) };
         tracing::warn!(
             ?policy,
-            "the rebuilt store has lower retention limits than this node, so this node raises them"
+            "the store was rebuilt or has lost an edit, and has lower retention limits, so this node raises them"
         );
-        let (retention, version) = (Some(policy), stored.metadata.version + 1);
-        let written =
-            witness.replace_metadata(&stored, ClusterMetadata { retention, version, ..stored.metadata.clone() }).await;
+        let mut metadata = ClusterMetadata { retention: Some(policy), ..stored.metadata.clone() };
+        advance_version(&mut metadata, &stored.metadata);
+        let written = witness.replace_metadata(&stored, metadata).await;
         Ok(written.map_err(|error| error.to_string())?.ok_or("the metadata has changed concurrently")?.metadata)
     }
 
@@ -248,6 +258,7 @@ impl MetadataCache {
         let has_restored_fields = metadata.restore_dropped_fields(&predecessor);
         self.node_file.raise_format_version(format_version);
         self.node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
+            self.poll_status.send_modify(|status| status.unsaved_generations.clone_from(&metadata.generations));
             Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))
         })?;
         let cluster_id = format_args!("{:016x}", metadata.cluster_id);
@@ -289,7 +300,10 @@ impl MetadataCache {
     async fn repair_store(&self, witness: &Witness) {
         if self.needs_store_repair.swap(false, SeqCst) {
             let result = self.complete_stored_metadata(witness, &Generations::new()).await;
-            if result != Ok(true) {
+            if result == Ok(true) {
+                // A peer of release 0.2.0 runs without these fields until this node reports the new version.
+                self.request_refresh();
+            } else {
                 self.needs_store_repair.store(true, SeqCst);
             }
         }
@@ -359,7 +373,12 @@ impl MetadataCache {
 
     /// Does what a failover needs: a read, and a write unless one has succeeded within `max_write_age`.
     async fn use_store(self: &Arc<Self>, witness: &Witness, max_write_age: Duration) -> Result<(), String> {
-        self.refresh_from_store(witness).await?;
+        let result = self.refresh_from_store(witness).await;
+        self.poll_status.send_modify(|status| {
+            status.awaits_first_success &= result.is_err();
+            status.has_latest_poll_failed = result.is_err();
+        });
+        result?;
         if !self.may_write_store() {
             return Ok(());
         }
@@ -413,13 +432,14 @@ impl MetadataCache {
         Ok(())
     }
 
-    /// Returns the record counter of each of `node_ids` that is a member, and has a record for its latest disk (R17).
+    /// Returns the record counter of each of `node_ids` that has a record for its latest disk (R17).
     pub async fn read_record_counters(
         &self,
         witness: &Witness,
         node_ids: &[u32],
     ) -> Result<BTreeMap<u32, u64>, String> {
-        let (metadata, node_ids) = (self.get_current().unwrap_or_default(), HashSet::<&u32>::from_iter(node_ids));
+        let (metadata, node_ids) =
+            (self.get_current().unwrap_or_default(), HashSet::<u32>::from_iter(node_ids.to_vec()));
         let read_counter = async |node_id| {
             let directory = witness.read_directory_record(node_id).await.map_err(|error| error.to_string())?;
             let Some(storage_id) = directory.map(|record| record.storage_id) else { return Ok(None) };
@@ -429,9 +449,12 @@ impl MetadataCache {
             let reading = reading.ok_or_else(|| format!("the read of the record of node {node_id} has failed"))?;
             Ok::<_, String>(reading.stored.map(|stored| (node_id, stored.record.stamp.counter)))
         };
-        let member_ids: Vec<u32> =
-            metadata.nodes.iter().map(|node| node.node_id).filter(|id| node_ids.contains(id)).collect();
-        Ok(try_join_all(member_ids.into_iter().map(read_counter)).await?.into_iter().flatten().collect())
+        // A rebuild from an outdated cache can drop a node that still runs.
+        let max_count = metadata.nodes.len() + MAX_UNLISTED_NODE_COUNT;
+        if node_ids.len() > max_count {
+            return Err(format!("observed_node_ids has {} nodes, expected at most {max_count}", node_ids.len()));
+        }
+        Ok(try_join_all(node_ids.into_iter().map(read_counter)).await?.into_iter().flatten().collect())
     }
 }
 

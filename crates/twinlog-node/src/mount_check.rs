@@ -15,8 +15,12 @@ use tokio::sync::{SetOnce, watch};
 use twinlog_consensus::{
     CounterWriter, DiskCheckResult, NodeId, NodeRecord, RecordKey, RecordRequest, ReplicaId, StorageId, StoreId,
 };
-use twinlog_proto::{format::FormatVersion, v1::ClusterMetadata};
+use twinlog_proto::{
+    format::FormatVersion,
+    v1::{ClusterMetadata, MountDigest, NodeState},
+};
 use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness, WitnessError};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
@@ -44,6 +48,14 @@ impl MountCheck {
             is_old_disk: config.is_old_disk,
             witness,
             passed: Arc::default(),
+        }
+    }
+
+    /// Returns what the metadata keeps of the directory.
+    pub fn compute_digest(&self) -> MountDigest {
+        MountDigest {
+            configured_path: xxh3_64(self.own_record.configured_path.as_bytes()),
+            path_in_file_system: xxh3_64(self.own_record.path_in_file_system.as_bytes()),
         }
     }
 
@@ -116,15 +128,22 @@ impl MountCheck {
         !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
     }
 
-    /// Refuses an empty directory if the node may have run release 0.2.0 on another one. That release records none.
+    /// Refuses an empty directory without a record, if the node may have run on another mount. Release 0.2.0 records none,
+    /// and a rebuilt store has lost them.
     async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
         let storage_id = self.own_record.storage_id;
-        let is_initial = metadata.find_node(self.node_id).is_some_and(|node| node.initial_storage_id == storage_id.0);
+        let Some(node) = metadata.find_node(self.node_id) else { return Ok(()) };
+        let digest = self.compute_digest();
+        let has_other_mount =
+            node.mount.is_some_and(|mount| mount.configured_path == digest.configured_path && mount != digest);
         // Every group of a node that has just been added is still moving to it.
         let mut settled_groups = metadata.groups.iter().filter(|placement| placement.leaving_node_id.is_none());
-        if is_initial
-            || metadata.format_version != FormatVersion::V2.get_number()
-            || !settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id))
+        let may_have_run_unrecorded = metadata.format_version == FormatVersion::V2.get_number()
+            && (node.initial_storage_id != 0
+                || node.state() == NodeState::Draining
+                || settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id)));
+        if node.initial_storage_id == storage_id.0
+            || !(has_other_mount || may_have_run_unrecorded)
             || self.abandoned_storage_id == Some(storage_id)
             || self.read_node_record(store_id, storage_id).await.is_some()
         {
@@ -282,6 +301,24 @@ mod tests {
         assert!(is_refused(create_empty_check(), 1, RecordStamp::default()).await);
         let check = MountCheck { abandoned_storage_id: Some(StorageId(6)), ..create_empty_check() };
         assert!(!is_refused(check, 1, RecordStamp::default()).await);
+    }
+
+    #[tokio::test]
+    async fn metadata_replaces_a_missing_directory_record() {
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        let mount = Some(create_check(&witness, STORAGE_ID, "/").compute_digest());
+        let cases = [
+            (2, NodeDescriptor::default(), "/data", false),
+            (2, NodeDescriptor { state: NodeState::Draining.into(), ..Default::default() }, "/data", true),
+            (4, NodeDescriptor { mount, ..Default::default() }, "/data", true),
+            (4, NodeDescriptor { mount, ..Default::default() }, "/", false),
+        ];
+        for (format_version, node, path, is_refusal_expected) in cases {
+            let metadata = ClusterMetadata { format_version, nodes: vec![node], groups: vec![], ..create_metadata(1) };
+            let result =
+                create_check(&witness, StorageId(6), path).check_unrecorded_directory(StoreId(4), &metadata).await;
+            assert_eq!(result.is_err(), is_refusal_expected, "{path}, {metadata:?}");
+        }
     }
 
     #[tokio::test]

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::{BootId, NodeId, ProcessId, ReplicaId, StorageId};
 use twinlog_net::{ConnectionLimits, FaultInjector, Listener, Network, Role, parse_address};
 use twinlog_proto::v1::{ClusterMetadata, NodeInfo};
-use twinlog_shard::{Input, Shard, ShardSetup};
+use twinlog_shard::{Input, MetadataPollStatus, Shard, ShardSetup};
 use twinlog_storage::{DiskFaults, DiskStatus, OpenOptions, RecoveredReplica, Storage};
 use twinlog_witness::Witness;
 
@@ -110,6 +110,7 @@ impl Node {
             peer_address: resolve_port(&config.peer_address, &peer_listener)?,
             storage_id: recovery.storage_id.0,
             boot_id: boot_id.0,
+            mount: Some(mount_check.compute_digest()),
             ..NodeInfo::default()
         };
         let metadata = Arc::new(MetadataCache::load(recovery.node_file, &info)?);
@@ -297,15 +298,25 @@ impl ShardLauncher {
         let version_source = cache.clone();
         let get_format_version = Arc::new(move || version_source.get_format_version());
         let peers = PeerTransport::new(self.network, identity, get_format_version, self.peer_listener, events.clone());
+        let mut poll_updates = cache.subscribe_to_polls();
+        let first_poll_status = MetadataPollStatus { awaits_first_success: true, ..MetadataPollStatus::default() };
         let metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
-            while metadata_updates.changed().await.is_ok() {
-                if let Some(metadata) = metadata_updates.borrow_and_update().clone() {
+            loop {
+                // The metadata that this poll has found reaches the shard first.
+                let poll_status = poll_updates.borrow_and_update().clone();
+                let metadata = metadata_updates.borrow_and_update().clone().unwrap_or_default();
+                if metadata.version > controller_metadata.borrow().version {
                     cache.check_address(&metadata).map_err(NodeError::Fatal)?;
                     controller_metadata.send_replace(metadata.clone());
                     events.send_event(Event::Input(Input::Metadata(metadata)));
                 }
+                events.send_event(Event::MetadataPolled(poll_status));
+                // `cache` owns both senders.
+                tokio::select! {
+                    _ = metadata_updates.changed() => {}
+                    _ = poll_updates.changed() => {}
+                }
             }
-            Ok(())
         }));
         let clock = Clock::new();
         let time_file = TimeFile::new(&crate::disk::resolve_marker_path(&self.config)?);
@@ -324,6 +335,7 @@ impl ShardLauncher {
         };
         let saved_unix_ms = time_file.read_unix_ms();
         let mut shard = Shard::new(setup, clock.read_time());
+        shard.set_metadata_poll_status(first_poll_status);
         if let Some(unix_ms) = saved_unix_ms {
             shard.restore_saved_time(unix_ms);
         }

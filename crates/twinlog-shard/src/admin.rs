@@ -20,6 +20,7 @@ impl Shard {
         let changed_group = match request {
             AdminRequest::GetNodeStatus(request) => return self.start_status_request(request_id, request),
             AdminRequest::ReadReplica(request) => return self.read_replica(request_id, request),
+            AdminRequest::VerifyReplica(request) => self.verify_replica(GroupId(request.group)),
             AdminRequest::RetireReplica(request) => self.retire_replica(request),
             AdminRequest::RecoverReplica(request) => self.recover_replica(request),
         };
@@ -39,6 +40,12 @@ impl Shard {
             let reply = group.map(|group| AdminReply::ReplicaStatus(group.get_replica_status(&self.context)));
             self.context.outputs.push(Output::AdminReply { request_id, reply });
         }
+    }
+
+    fn verify_replica(&mut self, group_id: GroupId) -> Result<GroupId, api::Error> {
+        self.groups.get(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id))?;
+        self.context.storage.request_verification(group_id);
+        Ok(group_id)
     }
 
     fn retire_replica(&mut self, request: api::RetireReplicaRequest) -> Result<GroupId, api::Error> {

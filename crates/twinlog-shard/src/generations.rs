@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, MonotonicTime};
+use twinlog_consensus::{CommitMode, Generation, MonotonicTime};
 
 use crate::{Output, Shard};
 
@@ -36,12 +36,17 @@ impl Shard {
         let (mut unrecorded_generations, mut has_solo_leader) = (BTreeMap::new(), false);
         // A full disk can keep the node from adopting the metadata that would show a later generation.
         let may_miss_metadata = context.storage.get_pressure().is_disk_full && now >= check.next_refresh_at;
+        let unsaved_generations = &self.maintenance.metadata_poll.unsaved_generations;
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
             has_solo_leader |= commit_mode == CommitMode::Solo;
             let (generation, recorded) =
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
-            if generation > recorded {
+            if let Some(&unsaved) = unsaved_generations.get(&group.id.0).filter(|unsaved| **unsaved > generation) {
+                group.step_replica(context, |replica, step_context| {
+                    replica.check_recorded_generation(step_context, Generation(unsaved))
+                });
+            } else if generation > recorded {
                 unrecorded_generations.insert(group.id.0, generation);
             } else if may_miss_metadata {
                 group.step_replica(context, |replica, step_context| replica.recheck_fence(step_context));

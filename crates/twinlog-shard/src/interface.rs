@@ -159,6 +159,7 @@ pub enum AdminRequest {
     /// The reply's `info` is left to the driver.
     GetNodeStatus(api::GetNodeStatusRequest),
     ReadReplica(api::ReadRequest),
+    VerifyReplica(api::VerifyReplicaRequest),
     RetireReplica(api::RetireReplicaRequest),
     RecoverReplica(api::RecoverReplicaRequest),
 }
@@ -169,4 +170,14 @@ pub enum AdminReply {
     NodeStatus(Box<api::NodeStatus>),
     Read(api::ReadReply),
     ReplicaStatus(api::ReplicaStatus),
+}
+
+/// What the driver's polls of the store have shown, beyond the metadata that it has adopted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MetadataPollStatus {
+    /// No poll has succeeded since the process started.
+    pub awaits_first_success: bool,
+    pub has_latest_poll_failed: bool,
+    /// The generations of newer metadata that the driver could not cache, as on a full disk.
+    pub unsaved_generations: BTreeMap<u32, u64>,
 }

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser, parser::ValueSource};
 
 use crate::arguments::ClusterFile;
 use crate::commands::Command;
@@ -28,22 +28,32 @@ struct CommandLine {
 }
 
 /// Parses the arguments. If `--dir` selects a local cluster and the variables do not name its store, they describe
-/// another cluster, and are ignored.
+/// another cluster, and are ignored. The flag `--node-config` also takes precedence over the store's variables.
 fn parse_command_line() -> CommandLine {
     let mut matches = CommandLine::command().get_matches();
-    let local_cluster = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1))
-        .find_map(|matches| ClusterFile::read_from(matches.try_get_one::<PathBuf>("dir").ok()??).ok());
+    let list_commands = || std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1));
+    let has_node_config_flag = list_commands().any(|matches| {
+        matches.try_contains_id("node_config").unwrap_or(false)
+            && matches.value_source("node_config") == Some(ValueSource::CommandLine)
+    });
+    let local_cluster =
+        list_commands().find_map(|matches| ClusterFile::read_from(matches.try_get_one::<PathBuf>("dir").ok()??).ok());
     let witness_endpoints = std::env::var("TWINLOG_WITNESS_ENDPOINTS").unwrap_or_default();
     if local_cluster.is_some_and(|cluster| cluster.witness_endpoints.join(",") != witness_endpoints) {
-        matches = remove_cluster_variables(CommandLine::command()).get_matches();
+        matches = remove_cluster_variables(CommandLine::command(), "").get_matches();
+    } else if has_node_config_flag {
+        matches = remove_cluster_variables(CommandLine::command(), "witness_").get_matches();
     }
     CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
 }
 
-fn remove_cluster_variables(command: clap::Command) -> clap::Command {
-    let remove_variable =
-        |argument: clap::Arg| if argument.get_id() == "log_level" { argument } else { argument.env(None) };
-    command.mut_args(remove_variable).mut_subcommands(remove_cluster_variables)
+/// Removes the variable of each argument whose ID starts with `id_prefix`.
+fn remove_cluster_variables(command: clap::Command, id_prefix: &str) -> clap::Command {
+    let remove_variable = |argument: clap::Arg| {
+        let id = argument.get_id().as_str();
+        if id != "log_level" && id.starts_with(id_prefix) { argument.env(None) } else { argument }
+    };
+    command.mut_args(remove_variable).mut_subcommands(|subcommand| remove_cluster_variables(subcommand, id_prefix))
 }
 
 fn main() -> ExitCode {

@@ -305,3 +305,25 @@ async fn invalid_selection_of_a_cluster_edits_no_store() {
     }
     assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_config_flag_takes_precedence_over_the_variables_of_another_store() {
+    let cluster = TestCluster::start(2, 1).await;
+    let path = cluster.get_directory().join("selected-node.toml");
+    std::fs::write(&path, format!("[witness]\nendpoints = {:?}", cluster.get_layout().witness_endpoints)).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_twinlog"));
+    command.args(["cluster", "retention", "--retention-age", "1d", "--yes", "--node-config"]).arg(path);
+    command.arg("--endpoints").arg(cluster.get_layout().endpoints.join(","));
+    let output = command.env("TWINLOG_WITNESS_PREFIX", "production").output().unwrap();
+    assert_eq!(run_cluster_command(&cluster, "retention").unwrap()["max_age_ms"], 86_400_000, "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_refuse_the_endpoints_of_two_clusters() {
+    let (cluster, other_cluster) = tokio::join!(TestCluster::start(2, 1), TestCluster::start(2, 1));
+    let endpoints = [&cluster, &other_cluster].map(|cluster| cluster.get_layout().endpoints.join(",")).join(",");
+    for command in ["restart-waves", "top"] {
+        let output = support::run_program(&["cluster", command, "--endpoints", &endpoints]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains("is not part of cluster"), "{output:?}");
+    }
+}

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tonic::Code;
-use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ProcessTime, ReplicaStatus};
+use twinlog_proto::v1::{
+    ClusterMetadata, NodeStatus, OffsetRange, ProcessTime, ReplicaStatus, VerifyReplicaRequest,
+    admin_client::AdminClient as AdminStub,
+};
 
 use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
 use crate::{
@@ -17,6 +20,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ELECTION_DELAY: Duration = Duration::from_secs(1);
 /// A running node writes its record once per period, and that write can be late.
 const OBSERVED_PERIOD_COUNT: u32 = 2;
+/// The restarts of the kept node after which the checks, or the requests, are repeated.
+const MAX_RESTART_COUNT: u32 = 3;
 
 /// Executes the `plans` of `request`, and returns the plans that took effect. `timeout` bounds the wait for the kept
 /// node's store, and then that for the leaders of the new generations. The node abandons each recovery after it.
@@ -28,13 +33,7 @@ pub async fn execute_recovery(
     timeout: Duration,
 ) -> Result<Vec<RecoveryPlan>, ClusterError> {
     let mut execution = Execution { admin, metadata, request, timeout, clock_reading: None };
-    let kept_status = execution.wait_for_kept_node().await?;
-    sleep(ELECTION_DELAY).await;
-    execution.check_attestations(Duration::from_millis(kept_status.record_period_ms)).await?;
-    let plans = execution.confirm_plans(plans).await?;
-    // The node may have restarted during the checks.
-    let kept_status = admin.get_node_status(execution.get_address(request.keep_node_id)?).await?;
-    execution.clock_reading = kept_status.time.map(|time| (time, Instant::now()));
+    let plans = execution.check_preconditions(plans).await?;
     let (mut started_plans, mut start_result) = (Vec::new(), Ok(()));
     for plan in plans {
         start_result = execution.start_recovery(&plan).await;
@@ -64,6 +63,71 @@ impl Execution<'_> {
 
     async fn inspect_cluster(&self) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
         self.admin.inspect_nodes(self.metadata.clone()).await
+    }
+
+    /// Makes every check that must precede a retirement, all against one process of the kept node. Returns the plans to execute.
+    async fn check_preconditions(&mut self, plans: Vec<RecoveryPlan>) -> Result<Vec<RecoveryPlan>, ClusterError> {
+        let node_id = self.request.keep_node_id;
+        for _ in 0..=MAX_RESTART_COUNT {
+            let kept_status = self.wait_for_kept_node().await?;
+            let Some(ProcessTime { boot_id, .. }) = kept_status.time else {
+                let reason =
+                    "its release does not check the plan of a recovery, so restart it with this one".to_owned();
+                return Err(ClusterError::KeptNodeNotReady { node_id, reason });
+            };
+            self.repair_kept_replicas(&plans).await?;
+            sleep(ELECTION_DELAY).await;
+            self.check_attestations(Duration::from_millis(kept_status.record_period_ms)).await?;
+            let confirmed_plans = self.confirm_plans(plans.clone()).await?;
+            let kept_status = self.admin.get_node_status(self.get_address(node_id)?).await?;
+            if let Some(time) = kept_status.time.filter(|time| time.boot_id == boot_id) {
+                self.clock_reading = Some((time, Instant::now()));
+                return Ok(confirmed_plans);
+            }
+        }
+        Err(ClusterError::KeptNodeNotReady { node_id, reason: "it restarts repeatedly".to_owned() })
+    }
+
+    /// Has the kept node read its data, and waits for the repair of any damage. A retired replica is no source afterwards.
+    async fn repair_kept_replicas(&self, plans: &[RecoveryPlan]) -> Result<(), ClusterError> {
+        let has_source = |plan: &&RecoveryPlan| {
+            plan.kept_replica.is_some() && plan.retired_replicas.iter().any(|retired| retired.last_index > 0)
+        };
+        let groups: Vec<u32> = plans.iter().filter(has_source).map(|plan| plan.group).collect();
+        if groups.is_empty() {
+            return Ok(());
+        }
+        let keep_node_id = self.request.keep_node_id;
+        tracing::info!(group_count = groups.len(), "checking the data of the kept replicas");
+        for &group in &groups {
+            let verify = async |mut stub: AdminStub<_>| stub.verify_replica(VerifyReplicaRequest { group }).await;
+            self.admin.change_node(self.get_address(keep_node_id)?, verify).await?;
+        }
+        let mut start_time = Instant::now();
+        loop {
+            let (metadata, reports) = self.inspect_cluster().await?;
+            let replicas_by_group = index_replicas(&metadata, &reports);
+            let mut problem = None;
+            for &group in &groups {
+                let replicas = &replicas_by_group[group as usize];
+                match replicas.get(&keep_node_id) {
+                    Some(kept) if !kept.verifying => {
+                        let source_node_id = find_repair_source(replicas, kept);
+                        problem = problem
+                            .or(source_node_id.map(|node_id| ClusterError::KeptReplicaDamaged { group, node_id }));
+                    }
+                    kept => {
+                        start_time = kept.map_or(start_time, |_| Instant::now());
+                        let reason = format!("it has not verified its replica of group {group}");
+                        problem = Some(ClusterError::KeptNodeNotReady { node_id: keep_node_id, reason });
+                    }
+                }
+            }
+            match problem {
+                Some(_) if start_time.elapsed() < self.timeout => sleep(POLL_INTERVAL).await,
+                problem => return problem.map_or(Ok(()), Err),
+            }
+        }
     }
 
     /// Waits until the kept node can write a register. A retirement cannot be undone, so none may precede that.
@@ -122,8 +186,6 @@ impl Execution<'_> {
     /// describe. Otherwise returns them, updated if a group has another generation or other replicas to retire.
     async fn confirm_plans(&self, mut plans: Vec<RecoveryPlan>) -> Result<Vec<RecoveryPlan>, ClusterError> {
         let (metadata, reports) = self.inspect_cluster().await?;
-        let get_identity = |extent: &ReplicaExtent| (extent.node_id, extent.generation);
-        let get_loss = |plan: &RecoveryPlan| (plan.kept_replica.as_ref().map(get_identity), plan.better_node_id);
         for (plan, current_plan) in plans.iter_mut().zip(plan_recovery(&metadata, &reports, self.request)?) {
             if get_loss(plan) != get_loss(&current_plan) {
                 return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
@@ -162,20 +224,35 @@ impl Execution<'_> {
         result
     }
 
+    /// Returns whether `reports` are the first from a new process of the kept node that can recover a group.
+    fn record_restart(&mut self, reports: &NodeReports) -> bool {
+        let Some(Ok(status)) = reports.get(&self.request.keep_node_id) else { return false };
+        let is_new =
+            |time: &ProcessTime| self.clock_reading.is_some_and(|(previous, _)| previous.boot_id != time.boot_id);
+        let Some(time) = status.time.filter(|time| is_new(time) && status.inactive_reason.is_empty()) else {
+            return false;
+        };
+        self.clock_reading = Some((time, Instant::now()));
+        true
+    }
+
     /// Waits until each group continues from the kept replica, has its generation in the metadata, and has a leader
     /// that calls can reach.
-    async fn wait_for_leaders(&self, plans: &mut [RecoveryPlan]) -> Result<(), ClusterError> {
-        let mut start_time = Instant::now();
+    async fn wait_for_leaders(&mut self, plans: &mut [RecoveryPlan]) -> Result<(), ClusterError> {
+        let (mut start_time, mut restart_count) = (Instant::now(), 0);
         loop {
             let is_last_poll = start_time.elapsed() >= self.timeout;
             let (metadata, reports) =
                 self.inspect_cluster().await.unwrap_or_else(|_| (self.metadata.clone(), NodeReports::new()));
+            let has_restarted = restart_count < MAX_RESTART_COUNT && self.record_restart(&reports);
+            restart_count += u32::from(has_restarted);
             let replicas_by_group = index_replicas(&metadata, &reports);
             let (mut pending_group, mut superseded_group) = (None, None);
             for plan in plans.iter_mut() {
                 let replicas = &replicas_by_group[plan.group as usize];
                 if let Some(next_plan) =
-                    replan_empty_restart(&metadata, &reports, self.request, plan, replicas).filter(|_| !is_last_poll)
+                    replan_recovery(&metadata, &reports, self.request, plan, replicas, has_restarted)
+                        .filter(|_| !is_last_poll)
                 {
                     *plan = next_plan;
                     self.start_recovery(plan).await?;
@@ -203,6 +280,30 @@ impl Execution<'_> {
             };
         }
     }
+}
+
+fn get_identity(extent: &ReplicaExtent) -> (u32, u64) {
+    (extent.node_id, extent.generation)
+}
+
+/// Returns what determines the loss that the operator has accepted with `plan`.
+fn get_loss(plan: &RecoveryPlan) -> (Option<(u32, u64)>, Option<u32>) {
+    (plan.kept_replica.as_ref().map(get_identity), plan.better_node_id)
+}
+
+/// Returns the node of an intact replica that may have records which `kept` cannot read.
+fn find_repair_source(replicas: &GroupReplicas, kept: &ReplicaStatus) -> Option<u32> {
+    let is_source = |replica: &ReplicaStatus| {
+        let has_records = |range: &OffsetRange| {
+            let (start, end) = (range.start_offset.max(replica.start_offset), range.end_offset.min(replica.end_offset));
+            start < end && !replica.lost_ranges.iter().any(|lost| lost.start_offset <= start && end <= lost.end_offset)
+        };
+        replica.generation == kept.generation
+            && replica.last_index > 0
+            && !replica.damaged
+            && (kept.damaged || kept.lost_ranges.iter().any(has_records))
+    };
+    replicas.iter().find(|(_, replica)| is_source(replica)).map(|(node_id, _)| *node_id)
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -240,23 +341,25 @@ fn get_progress(
     if is_complete { Progress::Complete } else { Progress::Pending }
 }
 
-/// Returns the successor of an empty restart whose generation the register shows to be taken. Nodes on empty disks know
-/// no earlier recovery until the kept one has read the register. A plan that keeps entries is never replaced, because
-/// the operator has accepted only its loss.
-fn replan_empty_restart(
+/// Returns the plan to send again, if the kept node has lost the request in a restart, or if the register shows the
+/// generation of an empty restart to be taken. Nodes on empty disks know no earlier recovery until the kept one has read
+/// the register. The operator has accepted only the loss of `plan`.
+fn replan_recovery(
     metadata: &ClusterMetadata,
     reports: &NodeReports,
     request: &RecoveryRequest,
     plan: &RecoveryPlan,
     replicas: &GroupReplicas,
+    has_restarted: bool,
 ) -> Option<RecoveryPlan> {
-    let superseding_generation = replicas.get(&request.keep_node_id)?.superseding_generation;
-    if plan.kept_replica.is_some() || superseding_generation <= plan.previous_generation {
+    let kept = replicas.get(&request.keep_node_id)?;
+    let is_generation_taken = plan.kept_replica.is_none() && kept.superseding_generation > plan.previous_generation;
+    let is_request_lost = has_restarted && kept.generation <= plan.previous_generation;
+    if !is_generation_taken && !is_request_lost {
         return None;
     }
-    plan_group_recovery(metadata, reports, request, plan.group, replicas)
-        .ok()
-        .filter(|plan| plan.kept_replica.is_none())
+    let next_plan = plan_group_recovery(metadata, reports, request, plan.group, replicas).ok()?;
+    (get_loss(&next_plan) == get_loss(plan)).then_some(RecoveryPlan { kept_replica: plan.kept_replica, ..next_plan })
 }
 
 #[cfg(test)]
@@ -291,6 +394,23 @@ mod tests {
             let leader = &mut get_node(&mut reports, 0).replicas[0];
             (leader.generation, leader.started_generation) = (2, Some(is_other_recovery));
             assert_eq!(get_progress(&metadata, 3, &plan, &index_replicas(&metadata, &reports)[0]), expected);
+        }
+    }
+
+    #[test]
+    fn request_is_repeated_after_a_restart_unless_it_would_lose_more() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        let plan = plan_group(&metadata, &reports, 0).unwrap();
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [].into(), unix_ms: 0 };
+        for (has_restarted, generation, last_index, is_expected) in
+            [(false, 1, 1, false), (true, 1, 1, true), (true, 2, 1, false), (true, 1, 0, false)]
+        {
+            let kept = &mut get_node(&mut reports, 0).replicas[0];
+            (kept.generation, kept.last_index) = (generation, last_index);
+            let replicas = &index_replicas(&metadata, &reports)[0];
+            let next_plan = replan_recovery(&metadata, &reports, &request, &plan, replicas, has_restarted);
+            assert_eq!(next_plan.as_ref(), is_expected.then_some(&plan));
         }
     }
 }

@@ -27,12 +27,22 @@ impl Admin for AdminService {
         Ok(self.context.get_node_info().into())
     }
 
+    async fn get_cached_metadata(&self, _request: Request<api::GetMetadataRequest>) -> Reply<api::ClusterMetadata> {
+        let metadata = self.context.metadata.get_current().map_or_else(|| self.context.get_metadata(), Ok)?;
+        Ok(Arc::unwrap_or_clone(metadata).into())
+    }
+
     async fn get_node_status(&self, request: Request<api::GetNodeStatusRequest>) -> Reply<api::NodeStatus> {
         Ok(self.context.get_node_status(request.into_inner()).await?.into())
     }
 
     async fn check_store(&self, request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
         let NodeContext { metadata, witness, .. } = &*self.context;
+        if request.get_ref().reads_command_write {
+            let version = twinlog_cluster::read_command_write(witness).await;
+            let command_write_version = Some(version.map_err(|error| Status::unavailable(error.to_string()))?.into());
+            return Ok(api::CheckStoreReply { command_write_version, ..Default::default() }.into());
+        }
         let check = async {
             metadata.check_store(witness, Duration::from_millis(request.get_ref().timeout_ms)).await?;
             metadata.read_record_counters(witness, &request.get_ref().observed_node_ids).await
@@ -49,6 +59,10 @@ impl Admin for AdminService {
             AdminReply::Read(reply) => Ok(reply.into()),
             _ => Err(create_reply_type_error().into()),
         }
+    }
+
+    async fn verify_replica(&self, request: Request<api::VerifyReplicaRequest>) -> Reply<api::ReplicaStatus> {
+        self.change_replica(request.map(AdminRequest::VerifyReplica)).await
     }
 
     async fn retire_replica(&self, request: Request<api::RetireReplicaRequest>) -> Reply<api::ReplicaStatus> {

@@ -288,3 +288,30 @@ async fn graceful_stop_ends_streams_with_a_status() {
         assert_eq!(status.message(), "not applied: the node is stopping (UNAVAILABLE)");
     }
 }
+
+#[tokio::test]
+async fn node_restores_a_limit_whose_edit_the_store_has_lost() {
+    let cluster = TestCluster::start(2, false).await;
+    let editor = create_editor(connect_store(&cluster));
+    let [low_policy, high_policy] =
+        [1 << 30, 1 << 40].map(|max_bytes| RetentionPolicy { max_bytes, ..Default::default() });
+    editor.replace_retention(RetentionPolicy::default(), low_policy).await.unwrap();
+    let backup = editor.load_cluster().await.unwrap().0.metadata;
+    editor.replace_retention(low_policy, high_policy).await.unwrap();
+    store_metadata(&editor.witness, &ClusterMetadata { version: backup.version + 2, ..backup }).await;
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    admin.check_store(CheckStoreRequest { timeout_ms: 30_000, ..Default::default() }).await.unwrap();
+    assert_eq!(editor.load_cluster().await.unwrap().0.metadata.retention, Some(high_policy));
+}
+
+#[tokio::test]
+async fn store_that_no_node_reads_is_not_rebuilt() {
+    let cluster = TestCluster::start(2, false).await;
+    store_metadata(&connect_store(&cluster), &ClusterMetadata { cluster_id: 1, ..cluster.metadata.clone() }).await;
+    let editor = create_editor(twinlog_witness::Witness::new(Arc::new(twinlog_witness::MemoryStore::default())));
+    editor.witness.create_metadata(cluster.metadata.clone()).await.unwrap();
+    let condition = editor.check_store(&cluster.metadata, true).await.unwrap();
+    let result = editor.rebuild_store(&cluster.metadata, condition).await;
+    assert_eq!(editor.witness.get_metadata().await.unwrap().unwrap().metadata, cluster.metadata);
+    assert!(matches!(result, Err(ClusterError::WriteNotVisible { .. })), "{result:?}");
+}

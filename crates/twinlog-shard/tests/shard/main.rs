@@ -1,6 +1,7 @@
 //! Tests of a leader and a follower through the inputs and outputs of their shards.
 
 mod deduplication;
+mod metadata_polls;
 mod pair;
 mod reads;
 mod reconciliation;

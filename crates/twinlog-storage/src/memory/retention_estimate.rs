@@ -29,12 +29,17 @@ impl GroupLog {
         memtable_offset.or(last_segment.map(|segment| segment.end_offset)).unwrap_or(0)
     }
 
-    /// Returns the highest offset after which at least `max_bytes` are left.
+    /// Returns a bound of the offsets after which at least `max_bytes` are left. It includes the segment that straddles
+    /// the limit, because another replica can have those records in several segments.
     fn find_offset_within_size(&self, max_bytes: u64) -> u64 {
         let applied_bytes = self.memtable.get_end_at(self.get_applied_index()).byte_count;
         let memtable_offset = self.find_memtable_offset(|end| applied_bytes - end.byte_count >= max_bytes);
-        let limits = RetentionLimits { min_timestamp_ms: None, max_bytes: Some(max_bytes) };
-        memtable_offset.or_else(|| self.get_retention_offset(limits)).unwrap_or(0)
+        let mut later_bytes = applied_bytes - self.memtable.get_start().byte_count;
+        let straddling_segment = self.stored.layout.segments.iter().rfind(|segment| {
+            later_bytes += segment.extent.length;
+            later_bytes > max_bytes
+        });
+        memtable_offset.or(straddling_segment.map(|segment| segment.end_offset)).unwrap_or(0)
     }
 
     /// Returns the end of the applied records in memory that satisfy `is_dropped`, which must hold for a prefix.

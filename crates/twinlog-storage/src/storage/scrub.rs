@@ -12,6 +12,9 @@ use crate::disk::pacing::PacedDisk;
 use crate::disk::{ReadError, layout::Layout, read_retry::LossPolicy, segment::scan_paced};
 use crate::timer::Timer;
 
+/// The unverified extents of a group. `None` before its first step and after its last one.
+type PendingExtents = Option<BTreeSet<Extent>>;
+
 pub(super) struct ScrubState {
     /// Runs between passes.
     pub timer: Timer,
@@ -22,17 +25,51 @@ pub(super) struct ScrubState {
     is_running: bool,
     /// Selects the group at which passes start, so that frequent restarts do not leave any unverified.
     rotation: u64,
+    /// The groups for which [`Storage::request_verification`] has not ended.
+    requested_group_ids: BTreeSet<GroupId>,
 }
 
 impl ScrubState {
     pub fn new(config: &StorageConfig, boot_id: BootId) -> Self {
         let timer =
             if config.scrub_bytes_per_second > 0 { Timer::Starting(config.scrub_interval) } else { Timer::Stopped };
-        Self { timer, group_ids: Vec::new(), pending_extents: None, is_running: false, rotation: boot_id.0 }
+        Self {
+            timer,
+            group_ids: Vec::new(),
+            pending_extents: None,
+            is_running: false,
+            rotation: boot_id.0,
+            requested_group_ids: BTreeSet::new(),
+        }
     }
 }
 
 impl Storage {
+    /// Verifies every segment and key run of a group at the rate of a transfer, after those of the earlier requests.
+    pub fn request_verification(&mut self, group_id: GroupId) {
+        if self.scrub.requested_group_ids.is_empty() {
+            self.start_verification_step(group_id, None);
+        }
+        self.scrub.requested_group_ids.insert(group_id);
+    }
+
+    /// Returns whether a requested verification of the group has not ended.
+    pub fn is_verifying(&self, group_id: GroupId) -> bool {
+        self.scrub.requested_group_ids.contains(&group_id)
+    }
+
+    fn start_verification_step(&mut self, group_id: GroupId, pending_extents: PendingExtents) {
+        self.start_scrub_step(IoClass::Transfer, group_id, pending_extents, move |storage, pending_extents| {
+            if pending_extents.is_some() {
+                return storage.start_verification_step(group_id, pending_extents);
+            }
+            storage.scrub.requested_group_ids.remove(&group_id);
+            if let Some(&next_group_id) = storage.scrub.requested_group_ids.first() {
+                storage.start_verification_step(next_group_id, None);
+            }
+        });
+    }
+
     pub(super) fn poll_scrub(&mut self) {
         if self.scrub.timer.poll_expiry(self.now) {
             let has_data = |group_id: &GroupId| {
@@ -49,18 +86,30 @@ impl Storage {
         let Some(&group_id) = self.scrub.group_ids.last() else {
             return self.scrub.timer.ensure_started(self.disk.config.scrub_interval.max(super::RETRY_DELAY));
         };
-        let layout = self.get_log(group_id).map_or_else(Arc::default, |log| log.stored.layout.clone());
         let pending_extents = self.scrub.pending_extents.take();
         self.scrub.is_running = true;
-        let verify = move |disk: PacedDisk| async move { verify_extents(&disk, &layout, pending_extents).await };
-        self.start_paced_job(IoClass::Scrub, "scrub", verify, move |storage, step| {
+        self.start_scrub_step(IoClass::Scrub, group_id, pending_extents, |storage, pending_extents| {
             storage.scrub.is_running = false;
-            storage.scrub.pending_extents = step.pending_extents;
+            storage.scrub.pending_extents = pending_extents;
             if storage.scrub.pending_extents.is_none() {
                 storage.scrub.group_ids.pop();
             }
+        });
+    }
+
+    fn start_scrub_step(
+        &mut self,
+        class: IoClass,
+        group_id: GroupId,
+        pending_extents: PendingExtents,
+        complete: impl FnOnce(&mut Self, PendingExtents) + Send + 'static,
+    ) {
+        let layout = self.get_log(group_id).map_or_else(Arc::default, |log| log.stored.layout.clone());
+        let verify = move |disk: PacedDisk| async move { verify_extents(&disk, &layout, pending_extents).await };
+        self.start_paced_job(class, "scrub", verify, move |storage, step| {
             storage.counters.scrubbed_bytes += step.byte_count;
             step.errors.iter().for_each(|error| storage.report_read_error(group_id, error));
+            complete(storage, step.pending_extents);
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use twinlog_cluster::{ClusterEditor, DiskEvidence};
+use twinlog_cluster::ClusterEditor;
 use twinlog_harness::workload::Endpoint;
 use twinlog_witness::WitnessConfig;
 
@@ -141,7 +141,7 @@ async fn assert_group_resumes(cluster: &TestCluster, expected_balance: i64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rebooted_pair_on_a_recent_backup_needs_an_attestation_unless_the_store_can_lose_writes() {
+async fn rebooted_pair_on_a_recent_backup_needs_an_attestation() {
     let cluster = TestCluster::start(2, 1).await;
     cluster.set_balance(0, 100).await;
     let backup = back_up_store(&cluster).await;
@@ -152,19 +152,9 @@ async fn rebooted_pair_on_a_recent_backup_needs_an_attestation_unless_the_store_
     cluster.inject("pause --target nodes").await;
     cluster.inject("kill --target nodes --reboot").await;
     restart_on_restored_store(&cluster, &backup).await;
-    let evidence = collect_disk_evidence(&cluster).await;
     assert_rebuild_needs_attestation(&cluster).await;
-
-    // The command does this for an S3 store.
-    let editor = cluster.create_editor();
-    let metadata = editor.load_cluster().await.unwrap().0.metadata;
-    editor.create_awaited_registers(&metadata, &evidence).await.unwrap();
+    cluster.run_successfully("cluster rebuild-store --disks-are-current --timeout 2m");
     assert_group_resumes(&cluster, 30).await;
-}
-
-async fn collect_disk_evidence(cluster: &TestCluster) -> DiskEvidence {
-    let editor = cluster.create_editor();
-    editor.collect_disk_evidence(&editor.admin.fetch_metadata(&cluster.get_layout().endpoints).await.unwrap()).await
 }
 
 async fn restart_on_restored_store(cluster: &TestCluster, backup: &[PathBuf]) {
@@ -218,7 +208,6 @@ async fn pair_on_old_copies_does_not_resume_on_a_backup_of_the_same_age() {
     }
     restart_on_restored_store(&cluster, &backup).await;
     wait_for_store_loss(&cluster, 2).await;
-    assert!(matches!(collect_disk_evidence(&cluster).await, DiskEvidence::None));
     assert_rebuild_needs_attestation(&cluster).await;
 }
 

@@ -134,7 +134,13 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     }
     let previous_groups = editor.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata.groups;
     for change in &procedure.first_changes {
-        editor.apply_changes(std::slice::from_ref(change)).await?;
+        let mut changes = vec![change.clone()];
+        if let &MetadataChange::DrainNode { node_id } = change {
+            let [max_moves, max_moves_per_node] = [options.max_moves, options.max_moves_per_node]
+                .map(|limit| limit.map_or(0, |limit| u32::try_from(limit.get()).unwrap_or(0)));
+            changes.push(MetadataChange::LimitDrain { node_id, max_moves, max_moves_per_node });
+        }
+        editor.apply_changes(&changes).await?;
         if let MetadataChange::AddNode(info) = change {
             let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
             wait_for_new_node(&editor, options, info.node_id, needs_replicas).await?;

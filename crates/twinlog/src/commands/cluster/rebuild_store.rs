@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use twinlog_cluster::{ClusterEditor, DiskEvidence, StoreCondition, summarize_reports};
+use twinlog_cluster::{ClusterEditor, NodeReports, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
 use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
-use twinlog_witness::Backend;
 
 use super::{StoreArguments, inspect_selected_cluster, status::format_group_list};
 use crate::arguments::OutputArguments;
@@ -26,7 +25,7 @@ pub struct Arguments {
     /// State that the store was restored from a backup, if no node has detected that. This discards every register
     #[arg(long)]
     restored_from_backup: bool,
-    /// State that no node runs on a restored or copied disk. The groups of rebooted nodes need it, except paired ones after a power loss of a whole site with an S3 store
+    /// State that no node runs on a restored or copied disk. The groups of rebooted nodes need it
     #[arg(long)]
     disks_are_current: bool,
     /// Print the groups that cannot get a register now, and change nothing
@@ -41,13 +40,21 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let editor = arguments.store.create_editor()?;
-    let (metadata, reports) = inspect_selected_cluster(&editor.admin, &arguments.store.cluster).await?;
+    let (metadata, reports) = inspect_caches(&editor, &arguments.store).await?;
     let condition = editor.check_store(&metadata, arguments.restored_from_backup).await?;
     if let StoreCondition::Current(stored_metadata) = &condition {
         ensure!(
             !list_groups_without_register(&editor, stored_metadata).await?.is_empty(),
             "the witness store holds the current metadata and every register, so there is nothing to rebuild; only if \
              it was restored from a backup, add --restored-from-backup"
+        );
+    }
+    let silent_node_ids: Vec<_> = reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| id).collect();
+    if matches!(condition, StoreCondition::Lost(_)) && !silent_node_ids.is_empty() {
+        eprintln!(
+            "warning: the nodes {silent_node_ids:?} do not answer, so repeat each edit of the cluster after metadata version {} \
+             that only they have",
+            metadata.version
         );
     }
     let mut pending_groups: Vec<u32>;
@@ -57,16 +64,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         pending_groups.extend(status.unavailable_groups.iter().map(|group| group.group));
         pending_groups.sort_unstable();
     } else {
-        // The other stores are durable, so one that is behind was restored, and the disks may have been restored with it.
-        let may_be_power_loss =
-            arguments.store.resolve_witness_config()?.backend == Backend::S3 && !arguments.restored_from_backup;
-        let evidence = match condition {
-            _ if arguments.disks_are_current => DiskEvidence::Attestation,
-            StoreCondition::Lost(_) if may_be_power_loss => editor.collect_disk_evidence(&metadata).await,
-            _ => DiskEvidence::None,
-        };
         let metadata = editor.rebuild_store(&metadata, condition).await?;
-        pending_groups = wait_for_registers(&editor, &metadata, &evidence, arguments.timeout).await?;
+        pending_groups = wait_for_registers(&editor, &metadata, arguments.disks_are_current, arguments.timeout).await?;
         wait_for_register_reads(&editor, &metadata, &pending_groups).await;
     }
     let rebuilt_count = metadata.groups.len() - pending_groups.len();
@@ -93,11 +92,28 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     Ok(())
 }
 
+/// Also accepts a cluster whose nodes all have new addresses, if the store is empty. `add-node` cannot record those.
+async fn inspect_caches(
+    editor: &ClusterEditor,
+    store: &StoreArguments,
+) -> anyhow::Result<(ClusterMetadata, NodeReports)> {
+    let result = inspect_selected_cluster(&editor.admin, &store.cluster).await;
+    if result.is_err()
+        && let Some(metadata) = editor.admin.find_relocated_cluster(&store.cluster.resolve_endpoints()?).await
+        && editor.witness.get_metadata().await?.is_none()
+    {
+        eprintln!("no node runs at its listed address, so the rebuild records the current addresses");
+        let reports = editor.admin.collect_reports(&metadata).await;
+        return Ok((metadata, reports));
+    }
+    result
+}
+
 /// Returns the groups that have no register of the new store identity after the timeout.
 async fn wait_for_registers(
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
-    evidence: &DiskEvidence,
+    are_disks_current: bool,
     timeout: Duration,
 ) -> anyhow::Result<Vec<u32>> {
     let start_time = Instant::now();
@@ -107,7 +123,9 @@ async fn wait_for_registers(
             return Ok(pending_groups);
         }
         eprintln!("waiting for {} of {} registers", pending_groups.len(), metadata.groups.len());
-        editor.create_awaited_registers(metadata, evidence).await?;
+        if are_disks_current {
+            editor.create_awaited_registers(metadata).await?;
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
