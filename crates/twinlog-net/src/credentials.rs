@@ -109,8 +109,9 @@ fn watch_files(
         thread::sleep(FILE_CHECK_INTERVAL);
         let Some(credentials) = credentials.upgrade() else { return };
         let contents = read_files(options);
-        // Rejected files are tried again, because a certificate's validity may not have begun.
-        if contents != loaded_contents {
+        // Rejected files are tried again, because a certificate's validity may not have begun. Their CA file may be in
+        // use, so the previous files are loaded again too.
+        if contents != loaded_contents || rejected_contents.is_some() {
             match credentials.reload_files(options).inspect_err(|_| credentials.reload_ca_file(options)) {
                 Ok(()) => {
                     tracing::info!("reloaded the TLS certificates");

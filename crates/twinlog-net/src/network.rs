@@ -71,8 +71,8 @@ impl Network {
         }
     }
 
-    /// Returns the IP addresses of `address` (`HOST:PORT`), or its previous ones if DNS is slow. A caller with a short
-    /// timeout and no retry calls this before [`Self::connect`], which then waits for no name server.
+    /// Returns the IP addresses of `address` (`HOST:PORT`), or its previous ones if DNS is slow or fails. A caller with a
+    /// short timeout and no retry calls this before [`Self::connect`], which then waits for no name server.
     pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
         self.resolver.resolve_address(address).await
     }

@@ -56,8 +56,8 @@ impl Resolver {
                 .await
                 .is_ok();
         match &*sender.borrow() {
-            LookupState { error: Some(error), .. } if has_ended => Err(io::Error::new(error.kind(), error.to_string())),
             LookupState { addresses: Some((addresses, _)), .. } => Ok(addresses.clone()),
+            LookupState { error: Some(error), .. } if has_ended => Err(io::Error::new(error.kind(), error.to_string())),
             _ => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer from DNS within {LOOKUP_TIMEOUT:?}"))),
         }
     }
@@ -98,6 +98,21 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn failed_lookup_keeps_the_previous_addresses() {
+        static LOOKUP_COUNT: AtomicU8 = AtomicU8::new(0);
+        let look_up_address = |_: &str| match LOOKUP_COUNT.fetch_add(1, SeqCst) {
+            1 => Ok(vec![([127, 0, 0, 1], 7).into()]),
+            _ => Err(io::Error::other("server failure")),
+        };
+        let resolver = Resolver { look_up_address, ..Default::default() };
+        assert_eq!(resolver.resolve_address("node:7").await.unwrap_err().to_string(), "server failure");
+        while LOOKUP_COUNT.load(SeqCst) < 5 {
+            assert_eq!(resolver.resolve_address("node:7").await.unwrap()[0].to_string(), "127.0.0.1:7");
+            tokio::time::sleep(RESULT_LIFETIME).await;
+        }
+    }
 
     #[tokio::test]
     async fn lookup_outlives_its_caller_and_its_result_is_used_until_the_next_one_ends() {

@@ -9,7 +9,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{sleep, timeout},
 };
-use twinlog_net::{Connection, Network, Role, TlsOptions};
+use twinlog_net::{Connection, Network, Role, ServerIdentity, TlsOptions};
 
 use crate::{connect_to_listener, create_listener};
 
@@ -149,4 +149,29 @@ async fn certificate_name_is_the_last_common_name() {
     let authority = create_authority("ca", 200);
     let files = CredentialFiles::new(&[&authority], &authority, DEFAULT_VALIDITY_S);
     assert_eq!(connect_processes(&files, &files).await.1.get_info().certificate_name.as_deref(), Some("alice"));
+}
+
+#[tokio::test]
+async fn rollback_of_a_ca_file_that_was_adopted_alone_is_loaded() {
+    let (authority, other_authority) = (create_authority("ca", 200), create_authority("other", 200));
+    let own_files = CredentialFiles::new(&[&authority], &authority, DEFAULT_VALIDITY_S);
+    let other_files = CredentialFiles::new(&[&authority, &other_authority], &other_authority, DEFAULT_VALIDITY_S);
+    let (network, certificate) =
+        (own_files.create_network(), fs::read_to_string(own_files.0.path().join("cert")).unwrap());
+    let (mut listener, address) = create_listener(&other_files.create_network()).await;
+    tokio::spawn(async move { futures::StreamExt::collect::<Vec<_>>(&mut listener).await });
+    own_files.replace_file("cert", "");
+    own_files.write_authorities(&[&authority, &other_authority]);
+    let connect = async {
+        loop {
+            match network.connect(&address, ServerIdentity::Node).await {
+                Ok(connection) => break connection,
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    let mut connection = timeout(CONDITION_TIMEOUT, connect).await.unwrap();
+    own_files.write_authorities(&[&authority]);
+    own_files.replace_file("cert", &certificate);
+    wait_until_closed(&mut connection).await;
 }

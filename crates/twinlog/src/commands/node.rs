@@ -14,7 +14,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let budget_bytes = config.storage.create_storage_config().memory_budget_bytes;
     crate::allocator::start_purging(budget_bytes)?;
     crate::huge_pages::start_populating(budget_bytes)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // Tokio panics if its last blocking thread has exited, and the process may start no other.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .thread_keep_alive(std::time::Duration::MAX)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(async {
         let termination = listen_for_termination()?;
         Node::start(config).await?.run_until(termination).await
