@@ -34,7 +34,12 @@ use super::{
     origin::Origin,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{budget::Charge, context::create_stopping_error, metrics::CallKind, shard_queue::ShardStream};
+use crate::{
+    budget::{Charge, Priority},
+    context::create_stopping_error,
+    metrics::CallKind,
+    shard_queue::ShardStream,
+};
 
 /// The most that the tag and length of one `CallReply` add to a `BatchReply`.
 const REPLY_FRAMING_BYTES: usize = 5;
@@ -42,6 +47,8 @@ const REPLY_FRAMING_BYTES: usize = 5;
 const WRITE_REPLY_BYTES: usize = 96;
 /// An upper bound on the encoding of one balance.
 const BALANCE_BYTES: usize = 10;
+/// The memory of the futures of one of `indirect_calls`.
+const INDIRECT_CALL_BYTES: usize = 3 << 10;
 /// The least time between two reports of progress. It is below the silence after which a forwarding node stops sending.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -210,6 +217,11 @@ impl BatchSession<'_> {
                 Route::OwnShard => true,
                 Route::Leader { node_id, .. } => node_id == self.caller.get_context().info.node_id,
             };
+        if matches!(&call.request, Request::Read(read) if read.wait_ms > 0) {
+            // Reads that wait must leave capacity for their own replies, and for writes.
+            let result = self.caller.check_budget(Priority::NewSubscription, INDIRECT_CALL_BYTES);
+            result.inspect_err(|error| self.caller.get_context().metrics.record_error(CallKind::Read, error))?;
+        }
         // The request refers to its encoding, which is larger than its content if it repeats a field.
         let (kind, memory_bytes) = (CallKind::from_request(&call.request), call.memory_bytes.max(encoded_call.len()));
         let encoded_call = (is_direct && call.route != Route::OwnShard).then(|| encoded_call.clone());
@@ -223,6 +235,9 @@ impl BatchSession<'_> {
     }
 
     fn start_indirect_call(&mut self, index: usize, call: ClientCall) {
+        self.pending_calls[index].memory_bytes += INDIRECT_CALL_BYTES;
+        self.pending_bytes += INDIRECT_CALL_BYTES;
+        self.pending_charge.set_byte_count(self.pending_bytes);
         let (caller, origin, closed) = (self.caller, self.origin, self.closed);
         self.indirect_calls.push(Box::pin(async move {
             let is_write = call.request.is_write();

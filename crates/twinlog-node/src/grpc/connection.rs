@@ -3,7 +3,12 @@
 //! The node drives `h2` itself. That spares each call the layers of a general server, and shows each response the
 //! window of its client (journal/front-end.md).
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::Arc,
+    task::{Context, Waker},
+    time::Instant,
+};
 
 use h2::{Ping, PingPong};
 use tokio::time::{sleep, timeout};
@@ -14,11 +19,17 @@ use super::{
     caller::ClientConnection,
     log_service::{LOG_PATH_PREFIX, serve_log_request},
     other_services::serve_other_request,
+    overload::{CallSample, OverloadDetector, draw_shedding_delay},
 };
 use crate::context::NodeContext;
 
 /// Serves `socket` until its client closes it or is silent, or until the node drains and the calls are complete.
-pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: Routes, socket: Connection) {
+pub(super) async fn serve_connection(
+    context: Arc<NodeContext>,
+    other_services: Routes,
+    overload: Arc<OverloadDetector>,
+    socket: Connection,
+) {
     let client = Arc::new(ClientConnection::new(context.clone(), socket.get_info().clone()));
     let invalid_certificate = socket.wait_for_invalid_certificate();
     let handshake = timeout(HANDSHAKE_TIMEOUT, create_http2_server().handshake(socket));
@@ -26,12 +37,23 @@ pub(super) async fn serve_connection(context: Arc<NodeContext>, other_services: 
     let mut silence = pin!(wait_for_silence(connection.ping_pong().expect("nothing else sends pings")));
     // A client with a renewed certificate moves to a new connection without a failed call.
     let mut draining = pin!(context.draining.child_token().run_until_cancelled_owned(invalid_certificate));
-    let mut is_draining = false;
+    let (mut is_draining, mut sample) = (false, CallSample::default());
     loop {
         tokio::select! {
             biased;
             stream = connection.accept() => {
-                let Some(Ok((request, response))) = stream else { return };
+                let Some(Ok((request, mut response))) = stream else { return };
+                // After a pause or under overload, many calls arrive together with their cancellation.
+                let is_cancelled = response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready();
+                if sample.record_call(is_cancelled) && overload.record_late_connection(Instant::now()) {
+                    let client = client.get_info().remote_address;
+                    tracing::warn!(%client, "the node is overloaded, and closes a connection whose calls time out unread");
+                    context.draining.run_until_cancelled(sleep(draw_shedding_delay())).await;
+                    return;
+                }
+                if is_cancelled {
+                    continue;
+                }
                 if request.uri().path().starts_with(LOG_PATH_PREFIX) {
                     serve_log_request(&context.spawner, client.clone(), request, response);
                 } else {

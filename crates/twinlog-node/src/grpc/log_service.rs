@@ -1,11 +1,6 @@
 //! The `Log` service.
 
-use std::{
-    future::poll_fn,
-    sync::Arc,
-    task::{Context, Waker},
-    time::Instant,
-};
+use std::{future::poll_fn, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
@@ -44,10 +39,6 @@ pub(super) fn serve_log_request(
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
 ) {
-    // After a pause or under overload, many calls arrive together with their cancellation.
-    if response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready() {
-        return;
-    }
     let (head, body) = request.into_parts();
     let caller = match check_encoding(&head.headers).and_then(|()| Ok(Caller::admit_stream(connection)?)) {
         Ok(caller) => caller,

@@ -12,6 +12,7 @@ mod framing;
 mod log_service;
 mod origin;
 mod other_services;
+mod overload;
 mod reads;
 mod schema;
 mod subscription;
@@ -71,9 +72,10 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
 
 async fn serve_connections(context: &Arc<NodeContext>, other_services: Routes, mut listener: Listener) {
     let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
+    let overload = Arc::<overload::OverloadDetector>::default();
     let _close_on_drop = closing.drop_guard_ref();
     while let Some(Some(Ok(socket))) = context.draining.run_until_cancelled(listener.next()).await {
-        let connection = serve_connection(context.clone(), other_services.clone(), socket);
+        let connection = serve_connection(context.clone(), other_services.clone(), overload.clone(), socket);
         context
             .spawner
             .spawn_task(connections.track_future(closing.child_token().run_until_cancelled_owned(connection)));
