@@ -1,6 +1,7 @@
 """One Python client subscribes to each of 200 groups, which have 1 MB each, over a link of 16 Mbit/s.
 
-The subscriptions must make progress. With --control the client's timeout is 120 s instead of the default.
+The subscriptions must make progress, and an append must succeed beside them.
+With --control the client's timeout is 120 s instead of the default.
 """
 
 import asyncio
@@ -21,7 +22,7 @@ async def consume_records(client, group):
 
 
 async def measure_progress(cluster):
-    """Returns the records that are delivered, and the bytes that are received, in MEASUREMENT_S."""
+    """Returns the records that are delivered, and the bytes that are received, in MEASUREMENT_S, and the append's result."""
     client = await AsyncClient.connect(cluster.endpoints, timeout=120 if "--control" in sys.argv else None)
     records = [NewRecord.put("", b"x" * 1000)] * 64
     for _ in range(16):
@@ -32,15 +33,16 @@ async def measure_progress(cluster):
     first_record_count, first_byte_count = record_count, cluster.link.byte_counts["down"]
     await asyncio.sleep(MEASUREMENT_S)
     assert not any(task.done() for task in tasks), "a subscription has ended"
-    return record_count - first_record_count, cluster.link.byte_counts["down"] - first_byte_count
+    [result] = await asyncio.gather(client.append(records[:1], group=0, timeout=8), return_exceptions=True)
+    return record_count - first_record_count, cluster.link.byte_counts["down"] - first_byte_count, result
 
 
 with ProxiedCluster() as cluster:
     cluster.start_cluster(group_count=len(GROUPS))
-    delivered_count, received_bytes = asyncio.run(measure_progress(cluster))
+    delivered_count, received_bytes, result = asyncio.run(measure_progress(cluster))
 
 report_result(
-    "at least a tenth of the received bytes are delivered as records",
-    f"{delivered_count} records of 1,000 bytes from {received_bytes} received bytes in {MEASUREMENT_S} s",
-    delivered_count > 0 and delivered_count * 1000 >= received_bytes / 10,
+    "at least a tenth of the received bytes are delivered as records, and the append succeeds",
+    f"{delivered_count} records of 1,000 bytes from {received_bytes} received bytes in {MEASUREMENT_S} s, {result!r}",
+    delivered_count > 0 and delivered_count * 1000 >= received_bytes / 10 and not isinstance(result, Exception),
 )

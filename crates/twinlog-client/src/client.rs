@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
@@ -26,6 +26,8 @@ const CALL_OVERHEAD_BYTES: usize = 512;
 #[derive(Clone)]
 pub struct Client {
     owner: Arc<DriverOwner>,
+    /// Has connections of its own, so that no other reply waits behind the pages of subscriptions.
+    subscription_client: Arc<OnceLock<Client>>,
 }
 
 /// Stops the driver, whose tasks hold references to it, when the last clone is dropped.
@@ -44,7 +46,11 @@ impl Client {
     pub async fn connect(endpoints: &[impl AsRef<str>], config: ClientConfig) -> Result<Self, Error> {
         let endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
         let metadata = fetch_metadata(&config.network, &endpoints, config.timeout).await?;
-        Ok(Self { owner: Arc::new(DriverOwner(Driver::start(Arc::new(metadata), endpoints, config))) })
+        Ok(Self::from_driver(Driver::start(Arc::new(metadata), endpoints, config)))
+    }
+
+    fn from_driver(driver: Arc<Driver>) -> Self {
+        Self { owner: Arc::new(DriverOwner(driver)), subscription_client: Arc::default() }
     }
 
     /// Creates a client from known metadata, without I/O.
@@ -53,7 +59,7 @@ impl Client {
     ///
     /// Panics outside a Tokio runtime.
     pub fn with_metadata(metadata: Arc<ClusterMetadata>, config: ClientConfig) -> Self {
-        Self { owner: Arc::new(DriverOwner(Driver::start(metadata, Vec::new(), config))) }
+        Self::from_driver(Driver::start(metadata, Vec::new(), config))
     }
 
     /// Returns the client's settings.
@@ -144,7 +150,12 @@ impl Client {
 
     /// Follows the committed records of a group from an offset, across failovers.
     pub fn subscribe(&self, request: SubscribeRequest) -> Subscription {
-        Subscription::new(self.clone(), request)
+        let driver = &self.owner.0;
+        let client = self.subscription_client.get_or_init(|| Self::from_driver(driver.start_copy()));
+        client.update_metadata(self.get_metadata());
+        let two_copy_offset = driver
+            .update_dispatcher(|dispatcher| dispatcher.get_scanned_two_copy_offset(request.group, request.from_offset));
+        Subscription::new(client.clone(), request, two_copy_offset)
     }
 
     /// Executes any request with its own `timeout`. At `max_pending_bytes` it waits for capacity.

@@ -2,9 +2,10 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Stream, StreamExt};
-use twinlog_proto::limits::MAX_READ_RECORDS;
+use twinlog_proto::limits::{MAX_CALL_TIMEOUT_MS, MAX_READ_RECORDS};
 
 use crate::{Client, Error, ErrorCode, ReadReply, ReadRequest, SubscribeRequest};
 
@@ -36,13 +37,14 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub(crate) fn new(client: Client, request: SubscribeRequest) -> Self {
+    pub(crate) fn new(client: Client, request: SubscribeRequest, known_two_copy_offset: Option<u64>) -> Self {
         let cursor = ReadRequest {
             group: request.group,
             from_offset: request.from_offset,
             generation: request.generation,
             max_records: MAX_READ_RECORDS as u32,
             wait_ms: READ_WAIT_MS,
+            known_two_copy_offset,
             ..ReadRequest::default()
         };
         let replies = stream::unfold((client, cursor), |(client, mut cursor)| async move {
@@ -78,8 +80,10 @@ impl Stream for Subscription {
 
 /// Reads at `cursor` until a reply has records, or a higher `two_copy_offset` for delivered records, and advances `cursor`.
 async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<ReadReply, Error> {
+    // On a slow link a reply waits behind the pages of other subscriptions, and a timeout would discard it.
+    let mut timeout = client.get_config().timeout.max(Duration::from_millis(MAX_CALL_TIMEOUT_MS.into()));
     loop {
-        match client.read(*cursor).await {
+        match ReadReply::try_from(client.execute(*cursor, timeout).await) {
             Ok(reply) => {
                 cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
                 cursor.from_offset = reply.records.last().map_or(cursor.from_offset, |record| record.offset + 1);
@@ -95,6 +99,9 @@ async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<
                     || matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded) =>
             {
                 tracing::warn!(group = cursor.group, %error, "the subscription is waiting for its group");
+                if error.code() == ErrorCode::DeadlineExceeded {
+                    timeout = timeout.saturating_mul(2);
+                }
             }
             Err(error) => return Err(error),
         }

@@ -1,6 +1,7 @@
 //! The calls of one group: which node gets them, and when.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use rand::Rng;
 
@@ -56,6 +57,8 @@ pub struct Group {
     /// The node in whose congestion window the group waits for a turn.
     pub blocking_node_id: Option<u32>,
     pub hedge: HedgeState,
+    /// The offsets that had one copy at the end of the last scan.
+    pub scanned_single_copy_offsets: Range<u64>,
 }
 
 impl Group {
@@ -78,6 +81,7 @@ impl Group {
             retry_time_ms: 0,
             blocking_node_id: None,
             hedge: HedgeState::default(),
+            scanned_single_copy_offsets: 0..0,
         }
     }
 

@@ -62,6 +62,7 @@ pub struct Effects {
     /// A timer expires before the time that `handle_timers` last returned.
     pub has_earlier_timer: bool,
     pub needs_metadata: bool,
+    pub has_new_metadata: bool,
 }
 
 /// The calls, groups and links of a client.
@@ -138,6 +139,12 @@ impl Dispatcher {
         self.metadata.clone()
     }
 
+    /// Returns the `two_copy_offset` of the group's last complete scan, if that ended at `end_offset` on one copy.
+    pub fn get_scanned_two_copy_offset(&self, group: u32, end_offset: u64) -> Option<u64> {
+        let offsets = &self.groups.get(group as usize)?.scanned_single_copy_offsets;
+        (!offsets.is_empty() && offsets.end == end_offset).then_some(offsets.start)
+    }
+
     pub fn take_metadata_source(&mut self) -> Option<u32> {
         self.metadata_source.take()
     }
@@ -158,6 +165,7 @@ impl Dispatcher {
         let is_same_cluster = current.cluster_id == metadata.cluster_id || current.groups.is_empty();
         if is_same_cluster && metadata.version > current.version && metadata.groups.len() >= current.groups.len() {
             self.metadata = metadata;
+            self.effects.has_new_metadata = true;
             self.add_new_groups();
         }
     }

@@ -79,6 +79,12 @@ impl Dispatcher {
         };
         let logged_sequence = sequence.filter(|_| !matches!(&result, CallResult::Error(error) if !error.logged));
         let header = result.get_header();
+        if let (CallKind::Routed(group), CallResult::Scan(page)) = (kind, &result)
+            && page.next_cursor.is_none()
+            && page.two_copy_offset < page.end_offset
+        {
+            self.groups[group as usize].scanned_single_copy_offsets = page.two_copy_offset..page.end_offset;
+        }
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
         self.hedge_limits.record_answered_call();

@@ -66,6 +66,7 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     tasks.spawn(connection.clone().send_batches(driver.clone(), requests));
     tasks.spawn(connection.clone().receive_replies(driver.clone(), replies));
     tasks.spawn(connection.send_pings(driver.clone(), ping_pong));
+    tasks.spawn(watch_node_address(driver.clone(), node_id, request.address.clone()));
     let error = loop {
         match tasks.join_next().await.expect("the receiver ends only with an error") {
             Ok(Ok(())) => {}
@@ -76,6 +77,18 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     tasks.shutdown().await;
     driver.lock_connections().remove(&node_id);
     Err(error)
+}
+
+/// Fails once the metadata gives `node_id` another address. Its former machine may go on answering.
+async fn watch_node_address(driver: Arc<Driver>, node_id: u32, address: String) -> Result<(), Error> {
+    let mut changes = driver.metadata_changed.subscribe();
+    loop {
+        let metadata = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
+        if let Some(node) = metadata.find_node(node_id).filter(|node| node.client_address != address) {
+            return Err(create_transport_error(format_args!("the node has moved to {}", node.client_address)));
+        }
+        changes.changed().await.expect("the driver owns the sender");
+    }
 }
 
 /// Fails, and requests new metadata, unless `channel` leads to `node_id` of the client's cluster.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::TryFutureExt;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
@@ -26,6 +26,8 @@ const MAX_UNCHANGED_COUNT: u32 = 8;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most sources that one refresh tries, and that one error message lists.
 const MAX_SOURCE_COUNT: usize = 4;
+/// Each DNS lookup takes a thread.
+const MAX_CONCURRENT_LOOKUPS: usize = 8;
 
 /// Returns the metadata of the cluster at `endpoints`. One endpoint that answers is enough.
 ///
@@ -39,6 +41,9 @@ pub async fn fetch_metadata(
     if endpoints.is_empty() {
         return Err(Error::invalid_argument("endpoints is empty: pass at least one HOST:PORT"));
     }
+    // A silent name server would take the whole `timeout`. The requests report a failed lookup.
+    let lookups = endpoints.iter().take(MAX_CONCURRENT_LOOKUPS).map(|endpoint| network.resolve_address(endpoint));
+    lookups.collect::<FuturesUnordered<_>>().next().await;
     let request_from_endpoint =
         |endpoint| connect_and_request(network, endpoint).map_ok(move |metadata| (endpoint, metadata));
     let requests = endpoints.iter().map(String::as_str).map(request_from_endpoint).collect();
@@ -132,8 +137,23 @@ pub async fn request_metadata(channel: Channel) -> Result<ClusterMetadata, Error
     response.receive_message(|| ()).await
 }
 
+/// Resolves each node's name once, so that no failover waits for DNS.
+pub async fn resolve_node_addresses(driver: Arc<Driver>) {
+    let (mut changes, mut known_addresses) = (driver.metadata_changed.subscribe(), HashSet::default());
+    loop {
+        let metadata = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
+        let addresses: HashSet<_> = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
+        let new_addresses: Vec<_> = addresses.difference(&known_addresses).cloned().collect();
+        let network = &driver.config.network;
+        let resolve_address = |address: String| async move { drop(network.resolve_address(&address).await) };
+        stream::iter(new_addresses).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, resolve_address).await;
+        known_addresses = addresses;
+        changes.changed().await.expect("the driver owns the sender");
+    }
+}
+
 /// Fetches the metadata whenever the dispatcher asks for it, at a bounded rate.
-pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
+pub async fn refresh_metadata(driver: Arc<Driver>) {
     let mut unchanged_count = 0;
     loop {
         driver.metadata_requested.notified().await;
@@ -146,7 +166,7 @@ pub async fn refresh_metadata(driver: Arc<Driver>, endpoints: Vec<String>) {
         if result.is_err() || unchanged_count > MAX_UNCHANGED_COUNT || (has_stalled_group && unchanged_count > 1) {
             unchanged_count = 0;
             let mut addresses: Vec<_> =
-                current.nodes.iter().map(|node| &node.client_address).chain(&endpoints).collect();
+                current.nodes.iter().map(|node| &node.client_address).chain(&driver.endpoints).collect();
             addresses.shuffle(&mut rand::rng());
             let connected_addresses: HashSet<_> = {
                 let connections = driver.lock_connections();

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use rand::{Rng, TryRngCore, rngs::OsRng};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
 use connection::Connection;
@@ -33,11 +33,14 @@ pub struct Driver {
     runtime: Handle,
     timer_changed: Notify,
     metadata_requested: Notify,
+    metadata_changed: watch::Sender<()>,
+    /// Sources of metadata in addition to the nodes that it lists.
+    endpoints: Vec<String>,
     shutdown: CancellationToken,
 }
 
 impl Driver {
-    /// Starts the tasks. `endpoints` are sources of metadata in addition to the nodes of `metadata`.
+    /// Starts the tasks.
     pub fn start(metadata: Arc<ClusterMetadata>, endpoints: Vec<String>, config: ClientConfig) -> Arc<Self> {
         // Children of `fork` share the state of `rand::rng()`, and would get equal producer IDs from it.
         let seed = OsRng.unwrap_err().random();
@@ -50,11 +53,24 @@ impl Driver {
             runtime: Handle::current(),
             timer_changed: Notify::new(),
             metadata_requested: Notify::new(),
+            metadata_changed: watch::Sender::new(()),
+            endpoints,
             shutdown: CancellationToken::new(),
         });
         driver.spawn_task(driver.clone().run_timers());
-        driver.spawn_task(metadata::refresh_metadata(driver.clone(), endpoints));
+        driver.spawn_task(metadata::refresh_metadata(driver.clone()));
+        driver.spawn_task(metadata::resolve_node_addresses(driver.clone()));
         driver
+    }
+
+    /// Starts a driver for the same cluster on the same runtime, with connections of its own.
+    pub fn start_copy(self: &Arc<Self>) -> Arc<Self> {
+        let _guard = self.runtime.enter();
+        Self::start(
+            self.update_dispatcher(|dispatcher| dispatcher.get_metadata()),
+            self.endpoints.clone(),
+            self.config.clone(),
+        )
     }
 
     /// Submits a call. The permits return to `capacity` when it completes.
@@ -89,6 +105,9 @@ impl Driver {
         }
         if effects.needs_metadata {
             self.metadata_requested.notify_one();
+        }
+        if effects.has_new_metadata {
+            self.metadata_changed.send_replace(());
         }
         self.capacity.add_permits(effects.released_bytes);
         for (callback, call_result) in effects.completions {

@@ -134,3 +134,17 @@ async fn slow_subscriber_is_not_buffered_for_and_fails_behind_a_trim() {
     };
     assert_refused(result, ErrorCode::OffsetOutOfRange);
 }
+
+#[tokio::test]
+async fn subscription_that_continues_a_scan_reports_the_second_copy_of_its_records() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    cluster.inject("kill --target node:1").await;
+    client.append(create_put("key", "value")).await.unwrap();
+    let page = client.scan(Default::default()).await.unwrap();
+    assert_eq!((page.end_offset, page.two_copy_offset), (1, 0));
+    cluster.heal_faults().await.unwrap();
+    let mut subscription = client.subscribe(SubscribeRequest { from_offset: 1, ..Default::default() });
+    let reply = tokio::time::timeout(CONDITION_TIMEOUT, subscription.next()).await.unwrap().unwrap().unwrap();
+    assert_eq!((reply.records.len(), reply.two_copy_offset), (0, 1));
+}
