@@ -9,5 +9,7 @@
   that, because it may have been lost while the node was down.
 - **Tests:** `orphaned_file_stays_only_if_it_has_a_lost_entry`, and the reproduction `old_lost_range_keeps_orphans`.
 - **Cost:** Beside a lost range, the files are read once before their deletion.
-- **Still open:** In one run of CI, the deletion was logged, 195 MiB of files stayed, and the group was not paired after 90 s.
-  3 of 8 further runs failed too. The cause is not traced, so the reproduction is an expected failure.
+- **Second cause, fixed in pass 2:** In 3 of 8 runs 195 MiB still stayed. In five traced runs the search matched one data file and
+  one WAL file, and so all WAL files and the reserve file stayed too. If space is short, those now go unless they have a match. A
+  command without a record, an idempotency key or an expiry is no match. The test is
+  `kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk`.

@@ -13,3 +13,7 @@
   The process tests of damage had races of their own: they now wait for the exit of a stopped node and for its repair counter,
   accept short pages, and use failure timeouts of 10 s and more.
 - **Cost:** One more manifest for each replica that becomes damaged. A stop can take 2 s longer, and a removal 1 s.
+- **No fix for the last window:** Take two executions with the same corrupt block. In one the node crashes just before it reads
+  the block, and in the other just after, before any write or message is complete. All disks and processes then have the same
+  state, so no process can tell that the block was found. The window is one manifest write, in which no manifest delay applies.
+  The next read or scrub finds the block again.

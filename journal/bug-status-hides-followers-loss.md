@@ -12,3 +12,9 @@
 - **Tests:** The simulation `replaced_peer_that_returns_refills_both_replicas_before_its_removal`, and the reproduction
   `status_hides_followers_loss`.
 - **Cost:** Such a group is `catching_up` for 6 s.
+- **Remainders, fixed in pass 2:** A leader's restart lost the guard and all reports of its peer's damage, and a peer whose
+  request was delayed outlasted the guard. A replica now drops a node's answer when a new process of that node connects, and
+  relies on it for only 5 s. It sends its damage as the first items of each new link, so the leader knows it before it can be
+  paired. The tests are `answer_that_the_peer_lacks_a_range_ends_with_its_process_or_after_five_seconds` and
+  the simulation's case with a restart. If answers take over 3 s, a group with lost ranges is shown as `catching_up` at
+  times.

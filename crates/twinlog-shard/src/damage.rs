@@ -17,7 +17,7 @@ use crate::peers::frame::Item;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A report that a healthy peer has not repeated for this long has been revoked by a message that was lost.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
-/// A healthy peer with a lost range asks for it again, and then reports its damage, well within this time.
+/// Within this time, a peer with a lost range asks for it again or stops relying on the answer, and reports its damage.
 const PRESUMED_DAMAGE_LIFETIME: Duration = Duration::from_secs(6);
 /// Orphaned files must be obsolete for this long before they are deleted. A stale leader steps down sooner.
 const ORPHAN_DELETION_DELAY: Duration = Duration::from_secs(10);
@@ -79,6 +79,21 @@ impl Shard {
         }
         if context.storage.is_damaged(group_id) {
             context.damage.own.entry(group_id).or_insert(OwnDamage { found_at: now, next_report_at: now });
+        }
+    }
+
+    /// Sends this node's damage as the first items of a new link. A leader there thus knows it before it can be paired,
+    /// also after its restart.
+    pub(crate) fn report_damage_on_new_link(&mut self, node_id: NodeId, is_new_process: bool) {
+        if is_new_process {
+            self.context.storage.forget_loss_answers(node_id);
+        }
+        for group_id in self.context.storage.list_groups_in_repair() {
+            let first_offset = self.context.storage.get_first_damaged_offset(group_id);
+            if first_offset.is_some() {
+                self.context.peers.send_to_node(node_id, &Item::DamageReport { group_id, first_offset });
+                self.handle_repair_request(group_id);
+            }
         }
     }
 

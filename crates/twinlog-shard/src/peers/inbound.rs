@@ -14,6 +14,7 @@ impl Shard {
         let Some(peer) = self.context.peers.nodes.get_mut(&node_id) else { return };
         if kind == ConnectionKind::Bulk {
             peer.bulk_unanswered_since = None;
+            self.context.storage.record_transfer_progress(node_id);
         } else if let Some(link) = &mut peer.link {
             link.partial_frame_at = self.context.now.monotonic;
         }
@@ -21,8 +22,10 @@ impl Shard {
 
     pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
         let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
-        if kind == ConnectionKind::Bulk {
-            self.record_received_bytes(link_id);
+        if kind == ConnectionKind::Bulk
+            && let Some(peer) = self.context.peers.nodes.get_mut(&node_id)
+        {
+            peer.bulk_unanswered_since = None;
         }
         let result = match kind {
             ConnectionKind::Replication => {

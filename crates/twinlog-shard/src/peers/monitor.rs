@@ -53,6 +53,7 @@ impl Shard {
         self.context.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
         self.context.clock.handle_link_established(node_id);
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
+        self.report_damage_on_new_link(node_id, !was_running);
         self.notify_groups_of_peer(node_id, true);
     }
 

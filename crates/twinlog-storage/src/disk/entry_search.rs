@@ -2,8 +2,8 @@
 
 use std::io;
 
-use twinlog_consensus::{Epoch, LogIndex, LogSummary, Subterm, Term};
-use twinlog_state_machine::verify_entry;
+use twinlog_consensus::{Entry, Epoch, LogIndex, LogSummary, Subterm, Term};
+use twinlog_state_machine::{get_entry_offsets, verify_entry, visit_index_rows};
 
 use super::{losses::LostRange, pacing::PacedDisk};
 use crate::codec::{Decoder, decode_entries};
@@ -39,7 +39,17 @@ impl LostEntries {
     }
 }
 
-/// Returns false if the file `name` has no intact command with the index and the epoch of one of `lost_entries`.
+/// Returns whether `entry` is intact, and has a record, an idempotency key or the expiry of a producer.
+fn has_intact_data(entry: &Entry) -> bool {
+    if verify_entry(entry).is_err() {
+        return false;
+    }
+    let mut has_data = get_entry_offsets(entry).is_some();
+    visit_index_rows(entry, |_, _| has_data = true);
+    has_data
+}
+
+/// Returns false if the file `name` has no intact data with the index and the epoch of one of `lost_entries`.
 pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries: &[LostEntries]) -> io::Result<bool> {
     let file = disk.file_system.open_file(name, OpenMode::Read)?;
     let (size, step_bytes) = (file.get_size()?, disk.config.step_bytes);
@@ -61,7 +71,7 @@ pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries:
                 return Ok(true);
             }
             let candidate = read_bytes(position, length)?.into();
-            if decode_entries(&candidate).next().is_some_and(|entry| entry.and_then(|e| verify_entry(&e)).is_ok()) {
+            if decode_entries(&candidate).next().is_some_and(|entry| entry.is_ok_and(|entry| has_intact_data(&entry))) {
                 return Ok(true);
             }
             disk.yield_if_due().await;

@@ -15,6 +15,8 @@ use super::{data_file, manifest, parse_file_number, reserve_file};
 use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 
 const SUFFIX: &str = ".orphan";
+/// Marks a file with lost entries, which only an operator deletes. A node forgets the lost ranges of a group that moves.
+const KEPT_SUFFIX: &str = ".kept.orphan";
 /// The file in which a node notes that it was started with `--old-disk`.
 pub const OLD_DISK_FILE_NAME: &str = "old-disk-applied";
 const FIXED_NAMES: [&str; 6] = [
@@ -92,24 +94,39 @@ fn find_lost_file(
     Ok(is_manifest_lost.then_some(manifest::FILE_NAME))
 }
 
-/// Deletes the orphaned files unless one may have `lost_entries`. If space is short, the other data files go even then.
+/// Marks the orphaned files that have `lost_entries`, and deletes the others. Beside a marked or unreadable file, it
+/// deletes only the large ones, and only if space is short.
 pub(crate) async fn delete_orphans(
     disk: PacedDisk,
     lost_entries: Vec<LostEntries>,
     lacks_space: bool,
 ) -> io::Result<()> {
     let (mut names, mut has_needed_file) = (Vec::new(), false);
-    for (name, _) in disk.file_system.list_files()?.into_iter().filter(|(name, _)| is_orphan(name)) {
-        // A file that cannot be read may have them.
-        if !lost_entries.is_empty() && may_have_entries(&disk, &name, &lost_entries).await.unwrap_or(true) {
-            tracing::warn!(name, "keeping an orphaned file that may hold the only copy of lost records");
-            has_needed_file = true;
-        } else {
-            names.push(name);
+    for (mut name, _) in disk.file_system.list_files()?.into_iter().filter(|(name, _)| is_orphan(name)) {
+        if !name.ends_with(KEPT_SUFFIX) {
+            let result =
+                if lost_entries.is_empty() { Ok(false) } else { may_have_entries(&disk, &name, &lost_entries).await };
+            match result {
+                Ok(false) => {
+                    names.push(name);
+                    continue;
+                }
+                Ok(true) => {
+                    let kept_name = name.replace(SUFFIX, KEPT_SUFFIX);
+                    disk.file_system.rename_file(&name, &kept_name)?;
+                    disk.file_system.sync_directory()?;
+                    name = kept_name;
+                }
+                Err(error) => tracing::warn!(name, %error, "the search of an orphaned file for lost records failed"),
+            }
         }
+        tracing::warn!(name, "keeping an orphaned file that may hold the only copy of lost records");
+        has_needed_file = true;
     }
     if has_needed_file {
-        names.retain(|name| lacks_space && name.split('.').nth(1) == Some(data_file::FILE_EXTENSION));
+        let is_large =
+            |part: &str| [data_file::FILE_EXTENSION, wal::FILE_EXTENSION, reserve_file::FILE_NAME].contains(&part);
+        names.retain(|name| lacks_space && name.split('.').any(is_large));
     }
     for name in names {
         match disk.remove_file(&name).await {

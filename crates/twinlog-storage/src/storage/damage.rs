@@ -104,6 +104,11 @@ impl Storage {
         self.get_first_damaged_offset(group_id).is_some()
     }
 
+    /// Returns the groups for which [`Event::RepairNeeded`] recurs.
+    pub fn list_groups_in_repair(&self) -> Vec<GroupId> {
+        self.damage.list_group_ids()
+    }
+
     /// Returns an offset below which [`Self::is_damaged`] affects no record.
     pub fn get_first_damaged_offset(&self, group_id: GroupId) -> Option<u64> {
         let damage = self.damage.get(group_id);
@@ -231,12 +236,12 @@ impl Storage {
         self.watch_replica(group_id);
     }
 
-    pub(super) fn tick_damage(&mut self) {
+    pub(super) fn tick_damage(&mut self, sending_node_ids: &BTreeSet<NodeId>) {
         self.tick_rechecks();
         for group_id in self.damage.list_group_ids() {
             if let Some(damage) = self.damage.get_mut(group_id) {
                 damage.repair.advance_tick();
-                damage.search.advance_tick();
+                damage.search.advance_tick(sending_node_ids);
                 damage.former_replicas.retain(|_, tick_count| {
                     *tick_count -= 1;
                     *tick_count > 0
@@ -261,7 +266,10 @@ impl Storage {
         let (damage, log) = (self.damage.get_mut(group_id)?, self.replicas.get_log(group_id).ok()?);
         let layout = &log.stored.layout;
         if layout.has_damaged_segments() {
-            return damage.repair.select_loss_policy(layout).map(|policy| plan_salvage(log, policy));
+            return damage
+                .repair
+                .select_loss_policy(layout, self.space.is_full())
+                .map(|policy| plan_salvage(log, policy));
         }
         // This comes second, because it may have to rewrite a damaged segment.
         if let Some(found) = damage.search.get_found_entries() {
@@ -305,6 +313,13 @@ impl Storage {
             && salvaged.has_unknown_rows()
         {
             damage.repair.needs_source = true;
+            return;
+        }
+        if let Some(damage) = self.damage.get_mut(group_id)
+            && !damage.repair.may_lose_intact_data(self.space.is_full())
+            && salvaged.has_unreadable_segment
+        {
+            damage.repair.has_unreadable_segment = true;
             return;
         }
         if !self.apply_repair(group_id, |layout| salvaged.apply(planned, layout)) {

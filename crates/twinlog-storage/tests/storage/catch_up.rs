@@ -244,3 +244,65 @@ fn key_index_ceases_to_be_fragmented_although_new_checkpoints_keep_a_merge_due()
     }
     assert!(!receiver.storage.has_fragmented_key_index());
 }
+
+/// Returns a pair whose transfer was cancelled in the second half of the compacted prefix, at a reboot of the receiver.
+fn interrupt_transfer_within_prefix() -> NodePair {
+    let mut pair = NodePair::new(300, StorageConfig::new_for_simulation());
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 280);
+    pair.start_transfer();
+    let segment_bytes = pair.nodes[0].get_metric("segment_bytes");
+    pair.run_until(|pair| pair.nodes[1].get_metric("transfer_received_bytes") > segment_bytes * 2 / 3);
+    pair.nodes[1].run_for(Duration::from_secs(1));
+    pair.nodes[0].storage.cancel_transfer(GROUP);
+    pair.restart_receiver();
+    pair
+}
+
+#[test]
+fn interrupted_transfer_resumes_after_a_trim_unless_a_later_tombstone_is_dropped() {
+    for (has_tombstone, minute_count, is_resumed) in [(false, 12, true), (true, 5, true), (true, 12, false)] {
+        let mut pair = interrupt_transfer_within_prefix();
+        let value = (!has_tombstone).then(|| b"new".to_vec());
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(1), value)], None));
+        // That many trimmed records make the pass a full one.
+        pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&vec![(Vec::new(), Some(Vec::new())); 3000], None));
+        pair.nodes[0].trim_group(GROUP, &mut pair.log, 3301);
+        (0..minute_count).for_each(|_| pair.nodes[0].run_for(Duration::from_secs(60)));
+        let saved_bytes = pair.nodes[0].get_metric("segment_bytes") - pair.transfer_snapshot();
+        assert_eq!(saved_bytes > 15_000, is_resumed, "{saved_bytes} bytes are saved after {minute_count} minutes");
+    }
+}
+
+#[test]
+fn slow_link_carries_each_chunk_once() {
+    // A chunk takes about 10 s.
+    const BYTES_PER_ROUND: usize = 1;
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    let (mut link_queue, mut sent_bytes) = (std::collections::VecDeque::new(), 0);
+    pair.start_transfer();
+    for _ in 0..100_000 {
+        let [sender, receiver] = &mut pair.nodes;
+        sender.run_for(Duration::from_millis(10));
+        link_queue.extend(sender.events.drain(..).filter_map(|event| match event {
+            Event::SendTransferMessage { message, .. } => Some(message),
+            Event::TransferEnded { outcome, .. } => {
+                pair.outcomes.push(outcome);
+                None
+            }
+            _ => None,
+        }));
+        if !pair.outcomes.is_empty() {
+            break;
+        }
+        sent_bytes = if link_queue.is_empty() { 0 } else { sent_bytes + BYTES_PER_ROUND };
+        if let Some(message) = link_queue.pop_front_if(|message| message.len() <= sent_bytes) {
+            sent_bytes = 0;
+            receiver.storage.handle_transfer_message(NodeId(0), message).unwrap();
+        } else if sent_bytes > 0 {
+            receiver.storage.record_transfer_progress(NodeId(0));
+        }
+        pair.run_node(1);
+    }
+    assert_eq!(pair.outcomes, [TransferOutcome::Completed(pair.log.get_last_index())]);
+    assert!(pair.nodes[0].get_metric("transfer_sent_bytes") < pair.nodes[0].get_metric("segment_bytes") * 11 / 10);
+}

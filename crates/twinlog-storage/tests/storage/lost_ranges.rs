@@ -83,6 +83,18 @@ impl NodePair {
         assert_key_is_lost(node, 1000, offset);
     }
 
+    /// Makes the files of node 1 orphans, and offers it a snapshot once node 0 has found its damage.
+    fn refill_receiver_without_manifest(&mut self, is_disk_full: bool) {
+        self.disks[1].remove_file("manifest").unwrap();
+        self.disks[1].sync_directory().unwrap();
+        self.restart_receiver();
+        self.nodes[1].storage.create_replica(GROUP, Bytes::new()).unwrap();
+        self.run_rounds(SALVAGE_ROUND_COUNT);
+        self.disks[1].set_capacity(is_disk_full.then(|| self.disks[1].get_used_bytes()));
+        self.start_transfer();
+        self.run_rounds(300);
+    }
+
     fn delete_segment_file(&self, node: usize, offset: u64) {
         let (name, _) = find_bytes(&self.disks[node], "data", &format_value(GROUP, offset));
         self.disks[node].remove_file(&name).unwrap();
@@ -647,14 +659,7 @@ fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
         if !is_orphan_intact {
             (47..54).for_each(|offset| pair.damage_record(1, offset));
         }
-        pair.disks[1].remove_file("manifest").unwrap();
-        pair.disks[1].sync_directory().unwrap();
-        pair.restart_receiver();
-        pair.nodes[1].storage.create_replica(GROUP, Bytes::new()).unwrap();
-        pair.run_rounds(SALVAGE_ROUND_COUNT);
-        pair.disks[1].set_capacity(is_disk_full.then(|| pair.disks[1].get_used_bytes()));
-        pair.start_transfer();
-        pair.run_rounds(300);
+        pair.refill_receiver_without_manifest(is_disk_full);
 
         let disk = pair.disks[1].clone();
         let count_orphans = || disk.save_image().0.keys().filter(|name| name.contains(".data.")).count();
@@ -668,6 +673,28 @@ fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
             find_bytes(&disk, "orphan", &format_value(GROUP, 50));
         }
     }
+}
+
+#[test]
+fn kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk() {
+    let mut pair = create_pair(300);
+    pair.transfer_snapshot();
+    pair.nodes[1].run_checkpoint();
+    pair.damage_record(0, 50);
+    pair.refill_receiver_without_manifest(false);
+    pair.nodes[1].storage.delete_orphaned_files();
+    pair.run_rounds(300);
+    pair.nodes[1].storage.remove_replica(GROUP).unwrap();
+    pair.nodes[1].run_checkpoint();
+    pair.restart_receiver();
+    pair.disks[1].set_capacity(Some(pair.disks[1].get_used_bytes()));
+    pair.run_rounds(300);
+    pair.nodes[1].storage.delete_orphaned_files();
+    pair.run_rounds(300);
+    let (kept_name, _) = find_bytes(&pair.disks[1], "orphan", &format_value(GROUP, 50));
+    let is_large_orphan =
+        |name: &String| name.ends_with("orphan") && !name.starts_with("node") && !name.starts_with("manifest");
+    assert_eq!(Vec::from_iter(pair.disks[1].save_image().0.into_keys().filter(is_large_orphan)), [kept_name]);
 }
 
 #[test]
@@ -697,4 +724,20 @@ fn replicas_with_a_lost_range_repair_each_other_across_a_gap_between_damaged_seg
             assert_eq!(read_offset(node, *offset, ALL_VALUES), Ok(Some(*offset)));
         }
     }
+}
+
+#[test]
+fn answer_that_the_peer_lacks_a_range_ends_with_its_process_or_after_five_seconds() {
+    let mut pair = create_pair(100);
+    pair.damage_record(0, 50);
+    pair.salvage_and_transfer();
+    for _ in 0..2000 {
+        pair.run_rounds(1);
+        assert!(!pair.nodes[1].storage.is_damaged(GROUP));
+    }
+    pair.nodes[1].storage.forget_loss_answers(NodeId(0));
+    assert!(pair.nodes[1].storage.is_damaged(GROUP));
+    pair.run_until(|pair| !pair.nodes[1].storage.is_damaged(GROUP));
+    pair.nodes[1].run_for(Duration::from_millis(5010));
+    assert!(pair.nodes[1].storage.is_damaged(GROUP));
 }

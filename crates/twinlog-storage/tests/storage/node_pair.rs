@@ -31,21 +31,22 @@ impl NodePair {
 
     /// Exchanges messages for `round_count` rounds of 10 ms, and acts on events as the shard does.
     pub fn run_rounds(&mut self, round_count: usize) {
-        for node in [0, 1].repeat(round_count) {
-            self.nodes[node].run_for(Duration::from_millis(10));
-            for event in std::mem::take(&mut self.nodes[node].events) {
-                match event {
-                    Event::SendTransferMessage { message, .. } => {
-                        self.delivered_messages.push(message.clone());
-                        self.nodes[1 - node].storage.handle_transfer_message(NodeId(node as u32), message).unwrap();
-                    }
-                    Event::SnapshotStaged { .. } => assert!(self.nodes[node].storage.install_snapshot(GROUP).is_ok()),
-                    Event::RepairNeeded { .. } => {
-                        self.nodes[node].storage.start_repair(GROUP, &[NodeId(1 - node as u32)])
-                    }
-                    Event::TransferEnded { outcome, .. } => self.outcomes.push(outcome),
-                    _ => {}
+        [0, 1].repeat(round_count).into_iter().for_each(|node| self.run_node(node));
+    }
+
+    /// Runs the half of a round that belongs to `node`.
+    pub fn run_node(&mut self, node: usize) {
+        self.nodes[node].run_for(Duration::from_millis(10));
+        for event in std::mem::take(&mut self.nodes[node].events) {
+            match event {
+                Event::SendTransferMessage { message, .. } => {
+                    self.delivered_messages.push(message.clone());
+                    self.nodes[1 - node].storage.handle_transfer_message(NodeId(node as u32), message).unwrap();
                 }
+                Event::SnapshotStaged { .. } => assert!(self.nodes[node].storage.install_snapshot(GROUP).is_ok()),
+                Event::RepairNeeded { .. } => self.nodes[node].storage.start_repair(GROUP, &[NodeId(1 - node as u32)]),
+                Event::TransferEnded { outcome, .. } => self.outcomes.push(outcome),
+                _ => {}
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use twinlog_storage::{DiskStatus, SimulatedFileSystem, StorageConfig};
+use twinlog_storage::{DiskStatus, FileSystem, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
@@ -130,4 +130,43 @@ fn undeletable_data_file_keeps_no_other_from_being_deleted() {
     disk.fail_removal(None);
     node.run_for(Duration::from_secs(6));
     assert_eq!(check_presence(), [false, false]);
+}
+
+#[test]
+fn read_errors_of_the_source_postpone_the_salvage_for_five_minutes() {
+    for (minute_count, expected_salvage_count) in [(4, 0), (6, 1)] {
+        let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+        pair.transfer_snapshot();
+        pair.disks[1].fail_reads(".data", ALL_BYTES);
+        pair.damage_record(0, 50);
+        pair.run_rounds(minute_count * ROUNDS_PER_MINUTE);
+        pair.disks[1].end_read_errors();
+        pair.run_until(|pair| !pair.nodes[0].storage.is_damaged(GROUP));
+        assert_eq!(pair.nodes[0].get_metric("salvages"), expected_salvage_count);
+        pair.nodes[0].verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn replica_without_a_source_gives_up_a_missing_or_unreadable_file_only_on_a_full_disk() {
+    for (is_missing, is_disk_full) in [(false, false), (true, false), (false, true), (true, true)] {
+        let config = StorageConfig { min_free_disk_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+        let NodePair { disks: [disk, _], nodes: [mut node, _], log, .. } = NodePair::new(100, config);
+        let (name, _) = find_bytes(&disk, "data", &format_value(GROUP, 50));
+        if is_missing {
+            disk.rename_file(&name, "misplaced").unwrap();
+        } else {
+            disk.fail_reads(&name, ALL_BYTES);
+        }
+        disk.set_capacity(is_disk_full.then(|| disk.get_used_bytes() + (512 << 10)));
+        (0..15).for_each(|_| node.run_for(Duration::from_secs(60)));
+        assert_eq!(node.get_metric("salvages"), u64::from(is_disk_full), "is_missing {is_missing}");
+        if !is_disk_full {
+            disk.end_read_errors();
+            assert_eq!(disk.rename_file("misplaced", &name).is_ok(), is_missing);
+            node.run_for(Duration::from_secs(11));
+            assert!(!node.storage.is_damaged(GROUP));
+            node.verify_group(GROUP, &log);
+        }
+    }
 }

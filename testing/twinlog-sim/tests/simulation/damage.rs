@@ -97,7 +97,8 @@ fn drain_of_the_only_intact_copy_loses_nothing() -> TestResult {
 
 #[test]
 fn replaced_peer_that_returns_refills_both_replicas_before_its_removal() -> TestResult {
-    for (seed, absence_s) in (0..8).flat_map(|seed| [(seed, 0), (seed, 5)]) {
+    let cases = (0..8).flat_map(|seed| [(seed, 0, false), (seed, 5, false), (seed, 5, true)]);
+    for (seed, absence_s, mut restarts_leader) in cases {
         let mut simulation = start_cluster(SimulationConfig { idempotency_share: 0.4, ..create_config(seed, 4) })?;
         simulation.run_for(SECOND * 10)?;
         simulation.set_request_rate(0.0);
@@ -117,6 +118,13 @@ fn replaced_peer_that_returns_refills_both_replicas_before_its_removal() -> Test
             let lost_offsets = pair.map(|node_id| simulation.list_lost_offsets(node_id, 0));
             let is_complete = lost_offsets.iter().all(Vec::is_empty);
             let status = simulation.get_cluster_status()?;
+            if restarts_leader
+                && lost_offsets[0].is_empty()
+                && status.nodes[pair[0] as usize].damaged_replica_count == 0
+            {
+                restarts_leader = false;
+                simulation.inject_fault(Fault::Kill { node_id: pair[0] }, SECOND / 1000);
+            }
             let is_shown_complete = status.is_fully_paired() && status.lost_records.is_empty();
             let former_peer = &status.nodes[peer_id as usize];
             let is_removed = former_peer.is_reachable && former_peer.replica_count == 0;

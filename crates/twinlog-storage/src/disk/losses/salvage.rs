@@ -27,6 +27,8 @@ pub(crate) struct Salvaged {
     losses: Losses,
     /// The ranges that this salvage has given up.
     pub new_ranges: Vec<LostRange>,
+    /// True if it has given up a segment whose file is missing or whose sparse index is corrupt.
+    pub has_unreadable_segment: bool,
 }
 
 impl Salvaged {
@@ -65,6 +67,7 @@ pub(crate) async fn salvage_segments(
 ) -> Result<Salvaged, JobError> {
     let disk = writer.segments.disk;
     let (mut segments, mut damaged_ranges, mut may_have_results) = (Vec::new(), Vec::new(), false);
+    let has_unreadable_segment = positions.iter().any(|position| layout.segments[*position].is_unreadable(disk));
     for &position in positions {
         let mut entries = Vec::new();
         let segment = &layout.segments[position];
@@ -81,7 +84,7 @@ pub(crate) async fn salvage_segments(
     let mut losses = layout.losses.clone();
     let mut new_ranges = list_new_ranges(&damaged_ranges, &losses);
     if new_ranges.is_empty() {
-        return Ok(Salvaged { segments, losses, new_ranges });
+        return Ok(Salvaged { segments, losses, new_ranges, has_unreadable_segment });
     }
 
     let (runs, indexed_index) = layout.get_most_complete_index();
@@ -109,7 +112,7 @@ pub(crate) async fn salvage_segments(
     }
     losses.ranges.extend(new_ranges.iter().cloned());
     losses.ranges.sort_by_key(|range| range.first_index);
-    Ok(Salvaged { segments, losses, new_ranges })
+    Ok(Salvaged { segments, losses, new_ranges, has_unreadable_segment })
 }
 
 /// Joins adjacent blocks, and leaves out the gaps within them that `losses` already has.

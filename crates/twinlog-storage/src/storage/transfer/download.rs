@@ -28,8 +28,28 @@ fn can_continue(candidate: &StagedData, offer: &Offer, losses: &Losses) -> bool 
         // likewise right only for the entries that its replica has before it.
         return candidate.prefix_id == Some(offer.prefix.id);
     }
-    // Committed entries differ only after a forced recovery. The summary may not reach back far enough to tell.
-    candidate.last_epoch.is_some() && candidate.last_epoch == offer.summary.get_epoch(layout.last_index)
+    has_same_entries(candidate, offer)
+}
+
+/// Returns whether `staged`, which is a part of another compacted prefix, can count as the start of that of `offer`.
+/// Its records need only that the sender still has all later tombstones.
+fn can_change_prefix(staged: &StagedData, offer: &Offer, losses: &Losses) -> bool {
+    let layout = &staged.layout;
+    // A forced recovery discards the entries for which the other prefix may have dropped records.
+    let generations = offer.summary.get_runs().iter().map(|run| (run.epoch, run.start.generation));
+    let mut generations = generations.filter(|(epoch, _)| Some(*epoch) >= staged.last_epoch).map(|(_, value)| value);
+    let first_generation = generations.next();
+    has_same_entries(staged, offer)
+        && generations.all(|generation| Some(generation) == first_generation)
+        && layout.compacted_index == layout.last_index
+        && offer.prefix.dropped_tombstone_index <= layout.last_index
+        && layout.losses.is_empty()
+        && losses.is_empty()
+}
+
+/// Committed entries differ only after a forced recovery. The summary may not reach back far enough to tell.
+fn has_same_entries(candidate: &StagedData, offer: &Offer) -> bool {
+    candidate.last_epoch.is_some() && candidate.last_epoch == offer.summary.get_epoch(candidate.layout.last_index)
 }
 
 /// Returns whether `log` has committed entries that the sender of `offer` has lost. Release 0.2.0 makes such offers.
@@ -79,7 +99,11 @@ impl Storage {
             // Differs from the sender's ID, because this prefix was compacted here.
             prefix_id: Some(!offer.prefix.id),
         };
-        let candidates = log.stored.staged.as_deref().cloned().into_iter().chain([own]);
+        let mut earlier = log.stored.staged.as_deref().cloned();
+        if let Some(earlier) = earlier.as_mut().filter(|earlier| can_change_prefix(earlier, &offer, &losses)) {
+            earlier.prefix_id = Some(offer.prefix.id);
+        }
+        let candidates = earlier.into_iter().chain([own]);
         let staged = candidates
             .filter(|candidate| can_continue(candidate, &offer, &losses))
             .max_by_key(|candidate| candidate.layout.last_index);

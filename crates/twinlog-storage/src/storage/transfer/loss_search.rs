@@ -4,11 +4,13 @@
 //! If such a part cannot be combined with the entries here, the log is refilled from its start. Until then this replica
 //! is damaged, and the other one is neither overwritten nor removed.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
+use super::MAX_SILENT_TICK_COUNT;
 use super::message::{ChunkHeader, ChunkRequest, Message};
 use super::receiver::decode_chunk_entries;
 use super::sender::get_generation;
@@ -20,7 +22,10 @@ use crate::{GroupLog, Storage};
 const TIMEOUT_TICK_COUNT: u32 = 4;
 /// The ticks after which a node is asked again. It may have been repaired from a third one.
 const REPEAT_TICK_COUNT: u32 = 4;
-/// That interval doubles up to five minutes while refills from the node fail, because each holds its compaction.
+/// The ticks for which a node's answer holds that it lacks the entries too. A node that restores them presumes this
+/// replica damaged for longer than that.
+const MAX_ANSWER_TICK_COUNT: u32 = 10;
+/// The interval between passes doubles up to five minutes while refills from the node fail, because each holds its compaction.
 const MAX_REPEAT_TICK_COUNT: u32 = 600;
 
 /// The search for the lost ranges of one replica.
@@ -41,6 +46,8 @@ struct Pass {
     next_index: LogIndex,
     /// The unanswered request, and the ticks since it was sent.
     request: Option<(ChunkRequest, u32)>,
+    /// The ticks that `request` does not count, because its answer may have waited behind other messages.
+    queued_tick_count: u32,
 }
 
 struct PassResult {
@@ -53,7 +60,11 @@ struct PassResult {
 impl LossSearch {
     /// Returns whether other replicas are reachable, and none has any of the lost entries.
     pub fn is_exhausted(&self) -> bool {
-        !self.sources.is_empty() && self.sources.iter().all(|node_id| !self.may_have_lost_entries(*node_id))
+        let is_recent = |result: &PassResult| result.age_tick_count < MAX_ANSWER_TICK_COUNT;
+        let lacks_entries = |node_id: &NodeId| {
+            !self.may_have_lost_entries(*node_id) && self.results.get(node_id).is_some_and(is_recent)
+        };
+        !self.sources.is_empty() && self.sources.iter().all(lacks_entries)
     }
 
     fn may_have_lost_entries(&self, node_id: NodeId) -> bool {
@@ -64,7 +75,7 @@ impl LossSearch {
     fn start_pass_if_due(&mut self, peer: NodeId) {
         let is_due = self.results.get(&peer).is_none_or(|result| result.age_tick_count >= result.repeat_tick_count);
         if is_due {
-            self.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), request: None });
+            self.pass.get_or_insert(Pass { peer, next_index: LogIndex(1), request: None, queued_tick_count: 0 });
         }
     }
 
@@ -77,10 +88,14 @@ impl LossSearch {
         self.results.insert(peer, PassResult { has_lost_entries, age_tick_count: 0, repeat_tick_count });
     }
 
-    pub fn advance_tick(&mut self) {
+    pub fn advance_tick(&mut self, sending_node_ids: &BTreeSet<NodeId>) {
         self.results.values_mut().for_each(|result| result.age_tick_count = result.age_tick_count.saturating_add(1));
-        if let Some(Pass { request: Some((_, tick_count)), .. }) = &mut self.pass {
-            *tick_count += 1;
+        if let Some(Pass { peer, request: Some((_, tick_count)), queued_tick_count, .. }) = &mut self.pass {
+            if sending_node_ids.contains(peer) && *queued_tick_count < MAX_SILENT_TICK_COUNT {
+                *queued_tick_count += 1;
+            } else {
+                *tick_count += 1;
+            }
         }
     }
 
@@ -106,6 +121,15 @@ impl Storage {
         self.has_damaged_segments(group_id)
             || self.needs_to_ask(group_id, node_id)
             || self.has_unpublished_repair(group_id)
+    }
+
+    /// Drops the answers of an earlier process of `node_id`. The new one does not know whom that has refused.
+    pub fn forget_loss_answers(&mut self, node_id: NodeId) {
+        for group_id in self.damage.list_group_ids() {
+            if let Some(damage) = self.damage.get_mut(group_id) {
+                damage.search.results.remove(&node_id);
+            }
+        }
     }
 
     /// Returns whether this replica has lost entries that the one on `node_id` is not known to lack too.
@@ -175,7 +199,7 @@ impl Storage {
         let last_epoch = summary.get_epoch(last_index).filter(|epoch| summary.get_epoch(first_index) == Some(*epoch));
         let download_id = pass.request.map_or_else(|| self.transfers.allocate_id(), |(sent, _)| sent.download_id);
         let request = ChunkRequest { download_id, first_index, last_index, last_epoch };
-        pass.request = Some((request, 0));
+        (pass.request, pass.queued_tick_count) = (Some((request, 0)), 0);
         self.send_message(group_id, peer, &Message::RequestAvailableChunk(request));
         self.needs_poll = true;
     }

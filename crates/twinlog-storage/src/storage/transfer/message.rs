@@ -1,4 +1,5 @@
-//! The messages of bulk catch-up and repair: a format version, a header, and the entries of a chunk.
+//! The messages of bulk catch-up and repair: a format version, a header, from version 4 a checksum of both, and the
+//! entries of a chunk, whose checksum is in the header.
 //!
 //! The header is the postcard encoding of the types here, which format versions 1 and 2 share. So the order of their
 //! fields and variants is frozen, and a new variant goes at the end. The version is that of the sender's cluster: the
@@ -7,11 +8,11 @@
 #[cfg(test)]
 mod tests;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogSummary};
 
-use crate::codec::put_value;
+use crate::codec::{compute_checksum, put_value};
 use crate::{DecodeError, FormatVersion};
 
 /// What compaction has done to the start of the sender's log.
@@ -82,12 +83,17 @@ pub(super) enum Message {
     PartialChunk(ChunkHeader),
     /// From version 2: asks for the first part of a range that the replica has. The answer is a `Chunk` for that part.
     RequestAvailableChunk(ChunkRequest),
+    /// From version 4: like `ChunkUnavailable`, after an I/O error that may end.
+    ChunkUnreadable(ChunkRequest),
 }
 
 impl Message {
     pub fn encode(&self, version: FormatVersion, group_id: GroupId, entries: &[u8]) -> Bytes {
         let mut bytes = Vec::with_capacity(128 + entries.len());
         put_value(&mut bytes, &(version.get_number(), group_id, self));
+        if version >= FormatVersion::V4 {
+            bytes.put_u32_le(compute_checksum(&bytes));
+        }
         bytes.extend_from_slice(entries);
         bytes.into()
     }
@@ -98,7 +104,13 @@ impl Message {
         let (version_number, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(describe_error)?;
         let version = FormatVersion::try_from(version_number)
             .map_err(|_| DecodeError("the format version of a transfer message is not supported"))?;
-        let ((group_id, message), entries) = postcard::take_from_bytes(rest).map_err(describe_error)?;
+        let ((group_id, message), mut entries) = postcard::take_from_bytes(rest).map_err(describe_error)?;
+        if version >= FormatVersion::V4 {
+            let checksum = compute_checksum(&bytes[..bytes.len() - entries.len()]).to_le_bytes();
+            entries = entries
+                .strip_prefix(&checksum)
+                .ok_or(DecodeError("the checksum of a transfer message does not match"))?;
+        }
         Ok((version, group_id, message, bytes.slice_ref(entries)))
     }
 }

@@ -9,7 +9,8 @@ mod receiver;
 mod repair;
 mod sender;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, GroupId, NodeId};
@@ -32,6 +33,9 @@ const MAX_SILENT_TICK_COUNT: u32 = 120;
 /// The ticks for which compaction waits after a peer last read from disk. Otherwise the entries
 /// after a snapshot could be compacted before they are sent, and transfers would never end.
 const HOLD_TICK_COUNT: u32 = 60;
+/// The hold after a transfer that was cancelled within the compacted prefix, or ten minutes. It outlasts a reboot of the
+/// receiver, whose staged data a dropped tombstone would make useless.
+const INTERRUPTED_HOLD_TICK_COUNT: u32 = 1200;
 
 pub(super) struct Transfers {
     pub sender: sender::Sender,
@@ -42,6 +46,8 @@ pub(super) struct Transfers {
     holds: BTreeMap<GroupId, u32>,
     /// The lost ranges of each group's latest offer, until a snapshot is installed, also if the group has moved away.
     pub offered_losses: BTreeMap<GroupId, LostEntries>,
+    /// The peers from which a chunk or a part of a message has arrived in this tick. Their answers may wait behind it.
+    sending_node_ids: BTreeSet<NodeId>,
     last_id: u64,
 }
 
@@ -56,6 +62,7 @@ impl Transfers {
             admission: Default::default(),
             holds: BTreeMap::new(),
             offered_losses: BTreeMap::new(),
+            sending_node_ids: BTreeSet::new(),
             last_id,
         }
     }
@@ -70,6 +77,11 @@ impl Transfers {
         self.sender.forget_failures(group_id);
     }
 
+    fn extend_hold(&mut self, group_id: GroupId, min_tick_count: u32) {
+        let tick_count = self.holds.entry(group_id).or_default();
+        *tick_count = min_tick_count.max(*tick_count);
+    }
+
     fn allocate_id(&mut self) -> u64 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id
@@ -82,6 +94,9 @@ impl Storage {
         self.needs_poll = true;
         let (version, group_id, message, entries) = Message::decode(&message)?;
         self.raise_format_version(version);
+        if !entries.is_empty() {
+            self.record_transfer_progress(peer);
+        }
         match message {
             Message::Offer(offer) => self.handle_offer(group_id, peer, offer, Losses::default())?,
             Message::OfferWithLosses(offer, losses) => {
@@ -111,12 +126,23 @@ impl Storage {
                     self.handle_unavailable_chunk(group_id, peer, request);
                 }
             }
+            Message::ChunkUnreadable(request) => {
+                if let Some(damage) = self.damage.get_mut(group_id) {
+                    damage.repair.postpone_salvage();
+                }
+                self.handle_unavailable_chunk(group_id, peer, request);
+            }
         }
         Ok(())
     }
 
+    /// Reports that more bytes of a large message from `peer` have arrived, so that its other answers are not overdue.
+    pub fn record_transfer_progress(&mut self, peer: NodeId) {
+        self.transfers.sending_node_ids.insert(peer);
+    }
+
     pub(super) fn hold_compaction(&mut self, group_id: GroupId) {
-        self.transfers.holds.insert(group_id, HOLD_TICK_COUNT);
+        self.transfers.extend_hold(group_id, HOLD_TICK_COUNT);
     }
 
     fn send_message(&mut self, group_id: GroupId, peer: NodeId, message: &Message) {
@@ -129,8 +155,9 @@ impl Storage {
     pub(super) fn poll_transfers(&mut self) {
         if self.transfers.tick_timer.poll_expiry(self.now) {
             self.tick_sender();
-            self.tick_receiver();
-            self.tick_damage();
+            let sending_node_ids = std::mem::take(&mut self.transfers.sending_node_ids);
+            self.tick_receiver(&sending_node_ids);
+            self.tick_damage(&sending_node_ids);
             self.transfers.holds.retain(|group_id, tick_count| {
                 *tick_count -= 1;
                 self.compaction.add_candidates((*tick_count == 0).then_some(*group_id));

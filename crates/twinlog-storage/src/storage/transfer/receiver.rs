@@ -25,6 +25,9 @@ use crate::timer::Timer;
 use crate::{DecodeError, Event, OpenMode, Storage, WriteSequence};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
+/// A request counts as lost once this many later ones were sent, although its peer keeps sending. A sender's jobs
+/// reorder only a few answers.
+const MAX_LATER_REQUEST_COUNT: u64 = 4 * MAX_REQUESTS_PER_PEER as u64;
 const MAX_STAGING_JOB_COUNT: usize = 2;
 /// Small downloads wait this long after a job has started, so that many share its files. Each new file costs a commit of
 /// the file system's journal, which delays WAL flushes.
@@ -73,8 +76,10 @@ pub(super) struct Download {
     /// Set if an earlier download of the group has run out of space. Such downloads run one at a time, or each might
     /// take the space that the other needs.
     is_exclusive: bool,
-    /// The ticks since `request` was sent.
+    /// The ticks since `request` was sent, except those in which its answer may have waited behind others.
     request_tick_count: Option<u32>,
+    /// The peer's `sent_count` when `request` was sent.
+    request_number: u64,
     timeout_tick_count: u32,
     silent_tick_count: u32,
 }
@@ -121,6 +126,8 @@ struct PeerQueue {
     /// Like `waiting`, for large downloads that continue.
     waiting_large: VecDeque<GroupId>,
     request_count: usize,
+    /// All requests to this peer, answered or not.
+    sent_count: u64,
 }
 
 impl PeerQueue {
@@ -235,6 +242,8 @@ impl Receiver {
             if let Some(download) = self.downloads.get_mut(&group_id).filter(is_waiting) {
                 download.request_tick_count = Some(0);
                 queue.request_count += 1;
+                queue.sent_count += 1;
+                download.request_number = queue.sent_count;
                 return Some(group_id);
             }
         }
@@ -285,6 +294,7 @@ impl Storage {
             staging_bytes: 0,
             is_exclusive,
             request_tick_count: None,
+            request_number: 0,
             timeout_tick_count: INITIAL_TIMEOUT_TICK_COUNT,
             silent_tick_count: 0,
         };
@@ -443,10 +453,17 @@ impl Storage {
         self.enforce_space_limit(group_id);
     }
 
-    pub(super) fn tick_receiver(&mut self) {
+    pub(super) fn tick_receiver(&mut self, sending_node_ids: &BTreeSet<NodeId>) {
         let receiver = &mut self.transfers.receiver;
         let (mut timed_out, mut silent) = (Vec::new(), Vec::new());
         for (group_id, download) in &mut receiver.downloads {
+            let sent_count = receiver.peers.get(&download.peer).map_or(0, |queue| queue.sent_count);
+            let is_overtaken =
+                download.request_tick_count.is_some() && sent_count > download.request_number + MAX_LATER_REQUEST_COUNT;
+            if sending_node_ids.contains(&download.peer) && !is_overtaken {
+                // On a slow link, a repeated request would add a second copy of its chunk to the sender's queue.
+                continue;
+            }
             let awaits_job = download.is_staged() && matches!(download.goal, Goal::Repair { .. });
             download.silent_tick_count += u32::from(!awaits_job);
             download.request_tick_count = download.request_tick_count.map(|tick_count| tick_count + 1);
@@ -600,9 +617,10 @@ impl Storage {
             let is_last = extension.last_index == download.request.last_index;
             staged.layout.apply_extension(if is_last { extension } else { extension.without_summaries() });
             if let Some(prefix) = prefix {
-                (staged.layout.compacted_index, staged.layout.reference_index) =
-                    (staged.layout.last_index, prefix.reference_index);
-                staged.layout.dropped_tombstone_index = prefix.dropped_tombstone_index;
+                let layout = &mut staged.layout;
+                layout.compacted_index = layout.last_index;
+                layout.reference_index = layout.reference_index.max(prefix.reference_index);
+                layout.dropped_tombstone_index = layout.dropped_tombstone_index.max(prefix.dropped_tombstone_index);
             }
         }
         if let Goal::Snapshot { offer, .. } = &download.goal {

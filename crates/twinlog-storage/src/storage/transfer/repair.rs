@@ -22,7 +22,11 @@ const MAX_PAUSE_TICK_COUNT: u32 = 20;
 const MAX_SOURCELESS_TICK_COUNT: u32 = 600;
 /// The pause after a salvage that has ended at an I/O error, or ten seconds.
 const SALVAGE_PAUSE_TICK_COUNT: u32 = 20;
-/// After this many such salvages, or five minutes, one gives up the blocks whose errors persist.
+/// The pause of the salvage after a source's I/O error, which is longer than that between two rounds.
+const SOURCE_ERROR_PAUSE_TICK_COUNT: u32 = 3 * MAX_PAUSE_TICK_COUNT;
+/// Such errors postpone the salvage in the first five minutes of a repair. The source may have a bad sector.
+const MAX_SOURCE_ERROR_TICK_COUNT: u32 = 600;
+/// After this many failed salvages, or five minutes, one gives up the blocks whose errors persist.
 const MAX_FAILED_SALVAGE_COUNT: u32 = 30;
 /// Bounds the data that is staged beside the damaged segments.
 const MAX_SEGMENTS_PER_REQUEST: usize = 64;
@@ -40,10 +44,14 @@ pub(in crate::storage) struct SegmentRepair {
     pause_tick_count: u32,
     source_count: u32,
     sourceless_tick_count: u32,
+    age_tick_count: u32,
     failed_salvage_count: u32,
     salvage_pause_tick_count: u32,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
+    /// Set once a salvage would have given up a whole segment, whose file may return or have intact blocks. It is
+    /// repeated only after sources have refused, or on a full disk.
+    pub has_unreadable_segment: bool,
     /// Set once all segments have been searched for further bad sectors.
     pub has_searched_segments: bool,
     /// Set once the disk had no space for a second compacted prefix.
@@ -64,11 +72,28 @@ impl SegmentRepair {
         self.pause_tick_count = self.pause_tick_count.saturating_sub(1);
         self.salvage_pause_tick_count = self.salvage_pause_tick_count.saturating_sub(1);
         self.sourceless_tick_count += 1;
+        self.age_tick_count += 1;
+    }
+
+    /// Records that a source has refused because of an I/O error, so that it may still have the entries.
+    pub fn postpone_salvage(&mut self) {
+        if self.age_tick_count < MAX_SOURCE_ERROR_TICK_COUNT {
+            self.salvage_pause_tick_count = SOURCE_ERROR_PAUSE_TICK_COUNT;
+        }
+    }
+
+    /// Returns whether a salvage may give up data that is possibly intact. Without a source it only lets compaction run.
+    pub fn may_lose_intact_data(&self, is_disk_full: bool) -> bool {
+        self.is_refused() || is_disk_full
     }
 
     /// Returns what a salvage may give up, if one is due.
-    pub fn select_loss_policy(&self, layout: &Layout) -> Option<LossPolicy> {
-        let have_errors_lasted = self.failed_salvage_count >= MAX_FAILED_SALVAGE_COUNT;
+    pub fn select_loss_policy(&self, layout: &Layout, is_disk_full: bool) -> Option<LossPolicy> {
+        let may_lose_intact_data = self.may_lose_intact_data(is_disk_full);
+        if self.has_unreadable_segment && !may_lose_intact_data {
+            return None;
+        }
+        let have_errors_lasted = may_lose_intact_data && self.failed_salvage_count >= MAX_FAILED_SALVAGE_COUNT;
         let policy = if have_errors_lasted { LossPolicy::CorruptOrPersistent } else { LossPolicy::CorruptOnly };
         (self.has_failed(layout) && self.salvage_pause_tick_count == 0).then_some(policy)
     }

@@ -8,15 +8,15 @@ use std::{
 use bytes::Bytes;
 use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 
-use super::MAX_SILENT_TICK_COUNT;
 use super::loss_search::narrow_request;
 use super::message::{ChunkHeader, ChunkRequest, Message, Offer, Prefix};
+use super::{HOLD_TICK_COUNT, INTERRUPTED_HOLD_TICK_COUNT, MAX_SILENT_TICK_COUNT};
 use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
 use crate::collector::EntryCollector;
 use crate::disk::pacing::PacedDisk;
-use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
+use crate::disk::{Disk, ReadError, ReadErrorKind, layout::Layout, segment::Scan};
 use crate::storage::scheduler::IoClass;
-use crate::{Event, GroupLog, Storage, StorageError, TransferOutcome};
+use crate::{Event, FormatVersion, GroupLog, Storage, StorageError, TransferOutcome};
 
 const PROBE_TICK_COUNT: u32 = 4;
 /// Further requests are dropped, and their senders repeat them.
@@ -30,6 +30,8 @@ struct OutgoingTransfer {
     silent_tick_count: u32,
     /// The ticks since the peer requested a chunk of any group. A receiver answers probes even if it cannot advance.
     idle_tick_count: u32,
+    /// True if the peer's last request shows that it has received a part of the compacted prefix.
+    is_within_prefix: bool,
 }
 
 /// What a request accepts if the replica has only some of the entries.
@@ -109,18 +111,19 @@ impl Storage {
         let message =
             if losses.is_empty() { Message::Offer(offer) } else { Message::OfferWithLosses(offer, losses.encode()) };
         self.send_message(group_id, peer, &message);
-        self.transfers
-            .sender
-            .transfers
-            .insert(group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count: 0, idle_tick_count: 0 });
+        self.transfers.sender.transfers.insert(
+            group_id,
+            OutgoingTransfer { peer, transfer_id, silent_tick_count: 0, idle_tick_count: 0, is_within_prefix: false },
+        );
         self.needs_poll = true;
         Ok(())
     }
 
     /// Ends the group's outgoing transfer, if any, without an event. The peer keeps what it has staged.
     pub fn cancel_transfer(&mut self, group_id: GroupId) {
-        if self.transfers.sender.transfers.remove(&group_id).is_some() {
-            self.hold_compaction(group_id);
+        if let Some(transfer) = self.transfers.sender.transfers.remove(&group_id) {
+            let tick_count = if transfer.is_within_prefix { INTERRUPTED_HOLD_TICK_COUNT } else { HOLD_TICK_COUNT };
+            self.transfers.extend_hold(group_id, tick_count);
             self.needs_poll = true;
         }
     }
@@ -159,7 +162,8 @@ impl Storage {
             );
             return;
         };
-        self.cancel_transfer(group_id);
+        self.transfers.sender.transfers.remove(&group_id);
+        self.transfers.holds.insert(group_id, HOLD_TICK_COUNT);
         self.transfers.sender.forget_failures(group_id);
         self.events.push_back(Event::TransferEnded {
             group_id,
@@ -188,8 +192,9 @@ impl Storage {
             transfer.idle_tick_count += 1;
             transfers.push((*group_id, *transfer));
         }
-        for (group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count, idle_tick_count }) in transfers {
-            if silent_tick_count >= MAX_SILENT_TICK_COUNT {
+        for (group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count, idle_tick_count, .. }) in transfers {
+            // On a slow link the probes wait behind the chunks, so requests count as answers.
+            if silent_tick_count.min(idle_tick_count) >= MAX_SILENT_TICK_COUNT {
                 self.fail_transfer(group_id, peer, "the receiver is silent");
             } else if idle_tick_count >= MAX_SILENT_TICK_COUNT {
                 self.fail_transfer(group_id, peer, "the receiver requests no chunk");
@@ -238,6 +243,11 @@ impl Storage {
         }
         let layout = log.stored.layout.clone();
         let (prefix, generation) = (self.describe_prefix(&layout), get_generation(log));
+        if let Some(transfer) = self.transfers.sender.transfers.get_mut(&group_id)
+            && transfer.peer == peer
+        {
+            transfer.is_within_prefix = (LogIndex(2)..=prefix.compacted_index).contains(&request.first_index);
+        }
         self.transfers.sender.running_job_count += 1;
         self.hold_compaction(group_id);
         let read = move |disk: PacedDisk| async move {
@@ -268,7 +278,11 @@ impl Storage {
                         storage.report_read_error(group_id, &error);
                         // Other blocks of the range may be intact. After a salvage, the repeated request gets those.
                         if scope == ChunkScope::Whole {
-                            storage.send_message(group_id, peer, &Message::ChunkUnavailable(request));
+                            let may_end =
+                                error.kind != ReadErrorKind::Corrupt && storage.format_version >= FormatVersion::V4;
+                            let create_message =
+                                if may_end { Message::ChunkUnreadable } else { Message::ChunkUnavailable };
+                            storage.send_message(group_id, peer, &create_message(request));
                         }
                     }
                 }

@@ -49,3 +49,15 @@ fn unknown_version_is_refused() {
     bytes[0] += 1;
     assert!(Message::decode(&bytes.into()).unwrap_err().to_string().contains("format version"));
 }
+
+#[test]
+fn every_flipped_bit_of_a_header_is_refused() {
+    for message in create_sample_messages() {
+        let bytes = message.encode(FormatVersion::V4, GroupId(300), &[]);
+        for bit_index in 0..8 * bytes.len() {
+            let mut corrupt_bytes = bytes.to_vec();
+            corrupt_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(Message::decode(&corrupt_bytes.into()).is_err(), "bit {bit_index} of {message:?}");
+        }
+    }
+}
